@@ -48,6 +48,8 @@ pub struct ShownCall {
     pub cancelling: bool,
     /// Whether that has yet to be asked of this call: the request stays behind at a move.
     pub owes_cancel: bool,
+    /// The first frame of each urgent press that was heard before there was a view.
+    pub early_presses: BTreeMap<DeviceId, u32>,
     /// How often the tickets have changed.
     pub ticket_round: u32,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
@@ -94,6 +96,7 @@ impl ShownCall {
             invites: false,
             owes_ticket: false,
             cancelling: false,
+            early_presses: BTreeMap::new(),
             owes_cancel: false,
             ticket_round: 0,
             muted: false,

@@ -15,7 +15,7 @@ impl Session {
         opening: Opening,
     ) -> Result<CallId, Failure> {
         let id = cx.peer.join_channel(cx.now, channel, opening)?;
-        self.stay_out(channel, false);
+        self.stay_in(channel);
         self.want(cx, id).channel = Some(channel.clone());
         Ok(id)
     }

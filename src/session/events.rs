@@ -23,7 +23,7 @@ impl Session {
         }
         match &event {
             Event::Unverified => self.mute(id),
-            Event::View(view) => self.come_back(id, view),
+            Event::View(view) => self.come_back(cx, id, view),
             _ => {}
         }
         let entry = self.calls.get_mut(&id).expect("it was just entered");
@@ -51,7 +51,11 @@ impl Session {
             Event::Moved { successor } => return self.move_on(cx, id, successor),
             _ if entry.stage == CallStage::Over => return,
             Event::View(view) => {
+                let was_spare = entry.stage == CallStage::Spare;
                 entry.install(view.clone());
+                if was_spare && entry.is_shown() && entry.muted {
+                    self.audience.announce(Report::Microphone { open: false, call });
+                }
                 Report::View(names::members(&view))
             }
             // The founder of a call asks nobody.
@@ -103,26 +107,40 @@ impl Session {
         for earlier in self.calls.values_mut().filter(|call| call.successor == Some(id)) {
             earlier.successor = Some(successor);
         }
-        // The person may be in both. Sound that went into either goes on.
-        let beside = self.calls.get(&successor).filter(|it| it.is_shown() && it.view.is_some());
+        // The person may be in both, or have asked for the successor. Sound for either goes on.
+        let is_asked =
+            |it: &&ShownCall| it.view.is_some() || matches!(it.stage, CallStage::Joining(_));
+        let beside = self.calls.get(&successor).filter(|it| it.is_shown()).filter(is_asked);
         let muted = old.muted && beside.is_none_or(|it| it.muted);
+        let seat = beside.and_then(|it| it.view.clone());
         let new = self.calls.entry(successor).or_insert_with(|| ShownCall::new(old.stage));
         if !old.is_open() {
             new.stage = old.stage;
             let _ = cx.peer.leave(cx.now, successor);
+        } else if old.is_shown() && new.stage == CallStage::Spare {
+            new.stage = CallStage::Wanted;
         }
-        (new.hearing, new.muted, new.urgent_until) = (old.hearing, muted, old.urgent_until);
-        (new.owes_cancel, new.cancelling) = (old.cancelling, old.cancelling);
-        new.is_urgent_unsent = old.is_urgent_unsent;
+        new.muted = muted;
+        // A ticket may have led to a call that is under way here.
+        if old.view.is_some() || seat.is_none() {
+            (new.hearing, new.urgent_until) = (old.hearing, old.urgent_until);
+            new.is_urgent_unsent = old.is_urgent_unsent;
+        }
+        new.owes_cancel |= old.cancelling;
+        new.cancelling |= old.cancelling;
+        new.early_presses.extend(old.early_presses);
         // To the person, finding a channel's call is no move.
         let found = old.channel.is_some() && old.view.is_none();
         new.came_from = (old.channel.is_some() && !found).then_some(id);
-        new.channel = old.channel;
+        new.channel = old.channel.or(new.channel.take());
         if new.is_shown() && !found {
             self.audience.announce(moved(id, successor));
         }
         self.sound.iter().for_each(|sound| sound.talk().follow(id, successor));
         self.audience.redirect(id, successor);
+        if let Some(view) = seat {
+            self.audience.answer(successor, Report::View(names::members(&view)).into());
+        }
         if old.held {
             self.handle_held(successor, false);
         }

@@ -6,7 +6,7 @@ use muster_node::{CallId, Context, DeviceId};
 use muster_voice::Tone;
 
 use super::Session;
-use crate::names::{label, tag};
+use crate::names::label;
 use crate::org::Vetting;
 use crate::report::Report;
 
@@ -62,10 +62,25 @@ impl Session {
         speaker: DeviceId,
         first: u32,
     ) {
-        let cited = self.cite(cx, id, speaker).map_or_else(|| tag("", speaker), |(_, it)| it);
+        let Some((_, cited)) = self.cite(cx, id, speaker) else {
+            // Frames are played before the first view is saved.
+            return self
+                .calls
+                .get_mut(&id)
+                .into_iter()
+                .for_each(|call| _ = call.early_presses.insert(speaker, first));
+        };
         let call = self.calls.get_mut(&id).filter(|call| call.is_shown());
         if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker, first, cited)) {
             self.raise_alarm(cx, id, speaker);
+        }
+    }
+
+    /// Tells of the presses that came before any view could name their speakers.
+    pub(super) fn review_presses(&mut self, cx: &mut Context, id: CallId) {
+        let early = self.calls.get_mut(&id).map(|call| std::mem::take(&mut call.early_presses));
+        for (speaker, first) in early.into_iter().flatten() {
+            self.handle_urgent(cx, id, speaker, first);
         }
     }
 

@@ -97,8 +97,9 @@ impl Session {
                 self.fallback = None;
                 self.calls.entry(call).and_modify(|call| call.stage = CallStage::Wanted);
                 self.hang_up(cx, call);
-                if let Some(report) = status.channel.as_ref().and_then(|on| self.stay_out(on, true))
-                {
+                let carded = cx.peer.card().map_or(&[][..], |card| card.channels());
+                let channel = status.channel.as_ref().filter(|it| carded.contains(it));
+                if let Some(report) = channel.and_then(|on| self.stay_out(on, false)) {
                     sink.send(report.clone());
                     self.audience.announce(report);
                 }

@@ -28,6 +28,7 @@ impl Session {
         let statuses = cx.peer.status(cx.now);
         for status in &statuses {
             self.review_call(cx, status);
+            self.review_presses(cx, status.call);
         }
         self.review_fallback(cx, &statuses);
         self.review_stopgap(cx);
@@ -54,10 +55,9 @@ impl Session {
         let done = done && !self.stays(cx);
         // A hang-up that nobody has recorded may be waiting for its turn to be saved.
         if done && !cx.peer.is_saving() {
-            // A join that failed must not cost the person the calls that were saved.
+            // A saved call that the person has not asked for stays saved.
             if self.failure.is_none() {
                 self.failure = statuses.iter().any(|it| !it.writable).then(|| unsaved(REFUSED));
-                self.hang_up_all(cx);
             }
             let _audience = std::mem::take(&mut self.audience);
             let _ = self.finished.send(Farewell { failure: self.failure.take(), _audience });

@@ -152,8 +152,11 @@ impl Session {
     }
 
     /// Among channels that it joined by itself, the call that a person asks for is the one to talk on.
+    /// Only `talk` takes a gateway's sound from the call that has it.
     fn attend(&mut self, cx: &mut Context, call: CallId) {
-        if self.stays_up {
+        let is_taken =
+            self.is_gateway() && self.sound.iter().any(|it| it.talk().target().is_some());
+        if self.stays_up && !is_taken {
             self.choose(cx, call);
         }
     }

@@ -1,12 +1,12 @@
 //! Keeping a peer that is up on every channel of its card, except those that the person has left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Channel, Context, DamagedSetting, Home, Opening, Time, View, read_setting,
+    CallId, Channel, Context, DamagedSetting, DeviceId, Home, Opening, Time, View, read_setting,
     reserve_setting, save_setting,
 };
 
@@ -15,7 +15,8 @@ use super::call::{CallStage, ShownCall};
 use crate::failure::Failure;
 use crate::report::{ChannelPlace, ChannelState, Report};
 
-/// The setting that lists the channels that were left, one a line.
+/// The setting that lists the channels that were left, one a line. Where a twin put the device out, a
+/// tab and its id follow: a new card has no twin.
 const LEFT: &str = "left-channels";
 /// How long a channel that has refused this peer is let be. It doubles each time.
 const FIRST_REST: Duration = Duration::from_secs(10);
@@ -23,7 +24,7 @@ const LONGEST_REST: Duration = Duration::from_secs(600);
 
 pub struct Standby {
     home: PathBuf,
-    left: BTreeSet<Channel>,
+    left: BTreeMap<Channel, Option<DeviceId>>,
     /// When each channel was last asked, and how long it is then let be.
     asked: BTreeMap<Channel, (Time, Duration)>,
     /// Whether the disk has yet to be given [`Self::left`].
@@ -40,11 +41,22 @@ impl Standby {
             Ok(None) => keep(home.path(), ""),
             _ => reserve_setting(home.path(), LEFT),
         });
+        let me = home.identity().device();
+        let read = |line: &str| match line.split_once('\t') {
+            Some((channel, twin)) => {
+                Some((channel.parse().ok()?, Some(me))).filter(|_| twin == me.to_string())
+            }
+            None => Some((line.parse().ok()?, None)),
+        };
         let left = match list {
-            Ok(list) => list.iter().flat_map(|it| it.lines()).flat_map(str::parse).collect(),
+            Ok(list) => list.iter().flat_map(|it| it.lines()).filter_map(read).collect(),
             Err(damage) => {
                 damaged.push(damage);
-                home.card().iter().flat_map(|card| card.channels()).cloned().collect()
+                home.card()
+                    .iter()
+                    .flat_map(|card| card.channels())
+                    .map(|it| (it.clone(), None))
+                    .collect()
             }
         };
         Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
@@ -58,7 +70,11 @@ impl Standby {
     /// Has the list saved, if it has changed.
     pub(super) fn save(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.changed) {
-            let lines: String = self.left.iter().map(|channel| format!("{channel}\n")).collect();
+            let line = |(channel, twin): (&Channel, &Option<DeviceId>)| match twin {
+                Some(device) => format!("{channel}\t{device}\n"),
+                None => format!("{channel}\n"),
+            };
+            let lines: String = self.left.iter().map(line).collect();
             let home = self.home.clone();
             cx.keep(LEFT, move || keep(&home, &lines));
         }
@@ -79,22 +95,30 @@ impl Session {
         Ok(())
     }
 
-    /// Notes that the person has left `channel`, or has asked for it again.
-    pub(super) fn stay_out(&mut self, channel: &Channel, out: bool) -> Option<Report> {
-        let left = &mut self.standby.left;
-        let changed =
-            if out { self.stays_up && left.insert(channel.clone()) } else { left.remove(channel) };
-        self.standby.changed |= changed;
-        changed.then(|| Report::StayingOut { channel: channel.to_string() })
+    /// Notes that the person has left `channel`, or has given way there to a `twin`.
+    pub(super) fn stay_out(&mut self, channel: &Channel, twin: bool) -> Option<Report> {
+        let is_news = self.stays_up && !self.standby.left.contains_key(channel);
+        is_news.then(|| {
+            self.standby.left.insert(channel.clone(), twin.then_some(self.device));
+            self.standby.changed = true;
+            Report::StayingOut { channel: channel.to_string() }
+        })
+    }
+
+    /// Notes that the person has asked for `channel` again.
+    pub(super) fn stay_in(&mut self, channel: &Channel) {
+        self.standby.changed |= self.standby.left.remove(channel).is_some();
     }
 
     /// Notes that the person is back on a channel that they had left, if a ticket has led to `view`.
-    pub(super) fn come_back(&mut self, id: CallId, view: &View) {
-        let Some((_, channel)) = &view.charter.channel else { return };
+    pub(super) fn come_back(&mut self, cx: &Context, id: CallId, view: &View) {
+        let ours = cx.peer.card().map(|card| card.organisation());
+        let chartered = view.charter.channel.as_ref();
+        let Some((_, channel)) = chartered.filter(|(of, _)| Some(*of) == ours) else { return };
         let asked = self.calls.get_mut(&id).filter(|it| matches!(it.stage, CallStage::Joining(_)));
-        if let Some(call) = asked.filter(|_| self.standby.left.contains(channel)) {
+        if let Some(call) = asked.filter(|_| self.standby.left.contains_key(channel)) {
             call.channel = Some(channel.clone());
-            self.stay_out(channel, false);
+            self.stay_in(channel);
         }
     }
 
@@ -111,7 +135,7 @@ impl Session {
             if self.on(channel).is_some_and(|(_, call)| call.view.is_some()) {
                 self.standby.asked.insert(channel.clone(), (cx.now, FIRST_REST));
             } else if !self.is_on(channel)
-                && !self.standby.left.contains(channel)
+                && !self.standby.left.contains_key(channel)
                 && asked.is_none_or(|(at, rest)| cx.now >= at + rest)
             {
                 let rest = asked.map_or(FIRST_REST, |(_, rest)| LONGEST_REST.min(2 * rest));
@@ -129,7 +153,7 @@ impl Session {
             let place = match call {
                 Some((_, call)) if call.is_waiting() => ChannelPlace::Waiting,
                 Some(_) => ChannelPlace::In,
-                None if self.stays_up && !self.standby.left.contains(channel) => {
+                None if self.stays_up && !self.standby.left.contains_key(channel) => {
                     ChannelPlace::Refused
                 }
                 None => ChannelPlace::Out,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{CallId, Context, Phase};
+use muster_node::{CallId, Context, Event, Phase};
 
 use super::call::{CallStage, ShownCall};
 use super::{ControlRequest, Session, Subscriber};
@@ -99,6 +99,14 @@ impl Session {
         if !self.stays(cx) && !self.calls.values().any(ShownCall::is_open) {
             let problem = "no call is saved: give a channel or a ticket";
             self.failure.get_or_insert(Reason::NotPossible.because(problem));
+        }
+        // A call that has moved on already is wanted as much as its successor.
+        for (call, event) in self.early.iter().rev() {
+            if let Event::Moved { successor } = event
+                && let Some(&ShownCall { stage, muted, .. }) = self.calls.get(successor)
+            {
+                self.calls.entry(*call).or_insert(ShownCall { muted, ..ShownCall::new(stage) });
+            }
         }
         for (call, event) in std::mem::take(&mut self.early) {
             self.handle_event(cx, call, event);

@@ -4,6 +4,7 @@ use std::sync::mpsc;
 
 use muster_node::{Authority, Channel, Event, Home, Name, Node, Person, ViewNumber};
 
+use super::call::{CallStage, ShownCall};
 use super::{Audio, Session, Standby, Subscriber};
 use crate::log::LogKeeper;
 use crate::report::{HowEnded, Report};
@@ -78,4 +79,50 @@ fn a_channel_is_asked_for_again_at_once_when_its_call_ends_with_no_refusal() {
         session.is_on(&channel)
     });
     assert_eq!(is_on, Ok(true));
+}
+
+/// As on a slow disk, where the key comes before the view is saved.
+#[test]
+fn an_urgent_press_that_is_heard_before_the_first_view_is_reported_with_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = start(Home::open(folder.path()).unwrap());
+    let (sink, reports) = Subscriber::new();
+    let heard = node.handle().call(|session, cx| {
+        session.audience.follow(sink);
+        session.next_review = Some(cx.now);
+        let call = session.start_call(cx, None, false);
+        session.handle_event(cx, call, Event::Urgent(muster_node::DeviceId([7; 32]), 1));
+    });
+    heard.unwrap();
+    let next = || reports.recv_timeout(std::time::Duration::from_secs(45)).ok();
+    assert!(std::iter::from_fn(next).take(20).any(|it| matches!(*it, Report::Urgent { .. })));
+}
+
+/// Moves from a call at stage `old`, with no view, to one at stage `new`. Gives whether that is shown, and muted.
+fn after_a_move(old: (CallStage, bool), new: (CallStage, bool)) -> (bool, bool) {
+    let folder = tempfile::tempdir().unwrap();
+    let node = start(Home::open(folder.path()).unwrap());
+    let moved = node.handle().call(move |session, cx| {
+        let [from, to] = [old, new].map(|(stage, muted)| {
+            let id = session.start_call(cx, None, false);
+            session.calls.insert(id, ShownCall { muted, ..ShownCall::new(stage) });
+            id
+        });
+        session.handle_event(cx, from, Event::Moved { successor: to });
+        (session.calls[&to].is_shown(), session.calls[&to].muted)
+    });
+    moved.unwrap()
+}
+
+#[test]
+fn a_ticket_that_leads_to_a_saved_call_makes_that_the_person_s() {
+    let asked = CallStage::Joining(muster_node::now());
+    assert_eq!(after_a_move((asked, false), (CallStage::Spare, true)), (true, false));
+}
+
+#[test]
+fn a_saved_call_that_goes_on_in_the_one_asked_for_does_not_mute_it() {
+    let asked = CallStage::Joining(muster_node::now());
+    assert_eq!(after_a_move((CallStage::Spare, true), (asked, false)), (true, false));
+    assert_eq!(after_a_move((CallStage::Wanted, true), (CallStage::Wanted, false)), (true, true));
 }

@@ -12,6 +12,7 @@ mod page;
 mod restarts;
 mod rings;
 mod saved_homes;
+mod side_by_side;
 mod sound;
 mod support;
 mod terminal;
