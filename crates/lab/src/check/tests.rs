@@ -2,6 +2,7 @@
 
 mod figures;
 mod holds;
+mod keyless;
 mod left_out;
 mod oversights;
 mod promises;

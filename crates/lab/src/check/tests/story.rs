@@ -52,6 +52,8 @@ pub struct Change {
     pub voters: Vec<PeerIndex>,
     pub members: Vec<PeerIndex>,
     pub dropped: Vec<PeerIndex>,
+    /// Those who have gone by their own leave.
+    pub left: Vec<PeerIndex>,
     pub barred: Vec<PeerIndex>,
     /// Voters whose standing is not sure.
     pub standings: Vec<(PeerIndex, Standing)>,
@@ -222,7 +224,7 @@ impl Story {
                 device: device(peer),
                 name: name.clone(),
                 since: number,
-                dropped: true,
+                dropped: change.dropped.contains(peer),
             })
         };
         Arc::new(View::unchecked(Content {
@@ -241,7 +243,7 @@ impl Story {
             seats: change.members.iter().map(seat).collect(),
             leader: device(&change.voters[0]),
             barred: Arc::new(change.barred.iter().map(device).collect()),
-            absent: change.dropped.iter().map(absentee).collect(),
+            absent: change.dropped.iter().chain(&change.left).map(absentee).collect(),
             tickets: vec![DeviceId([0; 32])],
             step: Digest([0; 32]),
         }))
