@@ -16,6 +16,8 @@ use crate::{Time, ms};
 /// A higher rate, in bits a second, is no limit.
 const WIDE: f32 = 25e6;
 const SLOWEST: f32 = 32e3;
+/// No lower rate is believed on the word of one train whose head met no queue.
+const LEAST_LONE: f32 = super::LEAST_CAP as f32 * 0.75;
 /// A burst that leaves in fewer milliseconds shows no cap. A radio spreads every burst a little.
 pub(super) const LEAST_SPREAD: f32 = 30.0;
 /// Nor does one of fewer bytes, by itself.
@@ -74,6 +76,9 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
             let sure = surprise > SURE + HASTY / fit.witnesses.powi(2);
             let steady = fit.freedom >= MANY && fit.slope() * SLOWEST < 8_000.0;
             let tells = cap.is_some() || fit.longest >= LEAST_TELLING as f32 || steady;
+            // A receiver that is paused between two marks spreads them as the thinnest of uplinks would.
+            let is_lone = cap.is_none() && fit.witnesses < 2.0;
+            let tells = tells && !(is_lone && fit.slope() * LEAST_LONE > 8_000.0);
             if sure && matters && tells && boldest.is_none_or(|(most, _)| surprise > most) {
                 boldest = Some((surprise, fit));
             }
@@ -160,5 +165,44 @@ impl LeastSquares {
         let unexplained = (self.yy - self.xy * self.slope()).max(0.0);
         let variance = (unexplained + PRIOR * noise.powi(2)) / (self.freedom - 1.0 + PRIOR);
         (variance.max(noise.powi(2)) / self.xx).sqrt()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::uplink::{Delays, TrainSample};
+
+    /// Pairs of marks around 1,600 bytes. Each gives how much longer the second took than its head,
+    /// and then the same of their replies.
+    fn trains(spreads: &[(f32, f32)]) -> Trains {
+        let mut trains = Trains::default();
+        for (at, (out, back)) in (1..).zip(spreads) {
+            let at = Time::default() + ms(100 * at);
+            let head = trains.add(Train::new(at, Duration::ZERO, &[0, 1_600]));
+            for (id, out, back) in [(head, 0.0, 0.0), (head + 1, *out, *back)] {
+                let delays = Delays { out, back };
+                trains.handle_sample(id, TrainSample { delays, waits: delays, loaded: false });
+            }
+        }
+        trains
+    }
+
+    fn cap(spreads: &[(f32, f32)], believed: Option<u32>) -> Option<u32> {
+        judge(&trains(spreads), believed, 0).map_or(believed, |it| it.cap)
+    }
+
+    #[test]
+    fn a_receiver_that_is_paused_between_two_marks_shows_no_cap() {
+        assert_eq!(cap(&[(200.0, 0.0)], None), None);
+        assert_eq!(cap(&[(200.0, 0.0); 2], None), Some(64_000));
+        assert_eq!(cap(&[(100.0, 0.0)], None), Some(128_000));
+    }
+
+    #[test]
+    fn jitter_that_lets_a_mark_overtake_its_head_does_not_keep_a_false_cap() {
+        let overtaken = [(-20.0, 1.0), (3.0, 2.0), (5.0, -1.0), (1.0, 0.0)];
+        assert_eq!(cap(&overtaken, Some(64_000)), Some(64_000), "a queue has shuffled them");
+        assert_eq!(cap(&[&[(2.0, 20.0)], &overtaken[..]].concat(), Some(64_000)), None);
     }
 }

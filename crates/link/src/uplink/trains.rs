@@ -183,22 +183,26 @@ impl Trains {
     /// Whether a mark has lately overtaken another by far, and the replies are unsteady too. If they
     /// are not, a little jitter has shuffled the burst on its way to a queue.
     pub fn is_rough(&self) -> bool {
-        let mut recent = self.all.iter().rev().take(ROUGH.0);
-        recent.clone().any(|train| train.spread_of_replies() > ROUGH.1 / 2.0)
-            && recent.any(|train| {
+        self.are_replies_unsteady()
+            && self.all.iter().rev().take(ROUGH.0).any(|train| {
                 let delays =
                     train.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
                 delays.clone().zip(delays.skip(1)).any(|(first, second)| first - second > ROUGH.1)
             })
     }
 
+    fn are_replies_unsteady(&self) -> bool {
+        self.all.iter().rev().take(ROUGH.0).any(|train| train.spread_of_replies() > ROUGH.1 / 2.0)
+    }
+
     /// Whether a queue further on has lately turned a little jitter into a mark far ahead of its head.
+    /// Jitter that can do so by itself unsettles the replies too.
     pub fn is_shuffled(&self) -> bool {
         let shows = |train: &Train| {
             train.spread().is_some_and(|it| -it > SHUFFLED.0)
                 && train.spread_of_replies() < SHUFFLED.1
         };
-        self.all.iter().any(shows) && !self.is_rough()
+        self.all.iter().any(shows) && !self.are_replies_unsteady()
     }
 
     /// That of any mark from `time` on.
