@@ -119,6 +119,13 @@ impl Sound {
         lock(&self.recording).take().map_or(Ok(()), Recording::finish)
     }
 
+    /// Why the recording has ended before the peer, if it has.
+    pub fn recording_fault(&self) -> Option<String> {
+        self.options.speaker.as_ref().filter(|path| !options::is_pipe(path))?;
+        let fault = self.faults().into_iter().find(|it| it.part == SoundPart::Speaker)?;
+        Some(fault.message.trim_end_matches(listening::GOES_ON).to_owned())
+    }
+
     /// The talk state. The peer's thread uses it too: let go at once.
     pub fn talk(&self) -> MutexGuard<'_, Talk> {
         let mut talk = lock(&self.talk);

@@ -371,3 +371,14 @@ fn a_gateway_s_first_message_is_heard_though_somebody_has_joined_before_it() {
     };
     eventually(|| frames().filter(|frames| *frames >= 50));
 }
+
+#[test]
+fn a_recorder_whose_disk_was_full_does_not_exit_as_if_all_were_well() {
+    let home = Device::new("Log");
+    let mut command = home.command(&["call", "--listen", "127.0.0.1:0", "--speaker", "/dev/full"]);
+    command.env("ALSA_CONFIG_PATH", "/dev/null");
+    let mut recorder = Process::spawn(command);
+    recorder.until("sound", |it| it["part"] == "speaker" && it["condition"] == "failed");
+    recorder.signal(Signal::SIGINT);
+    assert!(recorder.fails(1, "other").contains("the recording is not whole"));
+}
