@@ -32,6 +32,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod unasked;
+mod voted_out;
 mod witness;
 mod world;
 

@@ -96,7 +96,7 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
 }
 
 /// Whether a step asked for the expulsion, and a majority of the deciding view had said yes.
-fn was_voted_out(case: &Case, before: &Commit, subject: CastIndex, by: Micros) -> bool {
+pub fn was_voted_out(case: &Case, before: &Commit, subject: CastIndex, by: Micros) -> bool {
     let Case { cast, .. } = case;
     let asked = cast[subject].part.deeds.iter().any(|(at, deed)| {
         *at <= by + STEP_SLACK && matches!(deed, Deed::Expel(_, call, _) if *call == cast.call)

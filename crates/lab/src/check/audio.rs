@@ -8,6 +8,7 @@ use super::findings::{Findings, Measure, Timing};
 use super::keyless::without_common_key;
 use super::mute::FRAME;
 use super::spans::{Spans, overlap};
+use super::voted_out::voted_out;
 use super::witness::CastIndex;
 use super::world::Period;
 use super::{Case, MS, Micros};
@@ -58,6 +59,8 @@ pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
             let (stays, relayed) = (air.pair(case, a, b), air.relayed_pair(case, a, b));
             let bridged = air.bridged_pair(case, a, b);
             for (speaker, listener) in [(a, b), (b, a)] {
+                let voted_out = voted_out(case, speaker, listener);
+                let (stays, relayed) = (stays.without(&voted_out), relayed.without(&voted_out));
                 Pair::new(case, speaker, listener, true).follow(&stays, findings).sample(findings);
                 let pair = Pair::new(case, speaker, listener, false);
                 Pair { bridged: Some(&bridged), ..pair }.follow(&relayed, findings);

@@ -196,16 +196,20 @@ pub fn was_agreed<'a>(
         || seconded.any(|it| {
             quorum_chose(it)
                 || follows_majority(case, who, from, it.at)
-                || lacks_only_disks(case, who, from, it.at)
+                || reaches_unhealthy_quorum(case, who, from, it.at)
         })
 }
 
-/// Whether those whom `who` reached were a quorum of `call`, once the full disks are counted that it
-/// could not know of. A second is never saved, so it shows none to be full.
-fn lacks_only_disks(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
+/// Whether those whom `who` reached were a quorum of `call` that can second a move, though no vote is
+/// demanded of it. Either a split parts them, and only a restarted member is between. Or some have full disks
+/// that it could not know of: a second is never saved, so it shows none to be full.
+fn reaches_unhealthy_quorum(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
     let Some(view) = case.chain.last(call, at) else { return false };
-    let (epoch, mut count, mut full) = (case.world.at(at), VoteCount::default(), false);
-    for (&member, seat) in view.seats.iter().filter(|(member, _)| epoch.reach(who, **member)) {
+    let (epoch, mut count, mut counted) = (case.world.at(at), VoteCount::default(), Vec::new());
+    let reaches = |member: CastIndex| {
+        view.seats.keys().any(|&relay| epoch.reach(who, relay) && epoch.reach(relay, member))
+    };
+    for (&member, seat) in view.seats.iter().filter(|(member, _)| reaches(**member)) {
         let (state, mut notes) = (epoch.peers[member], case.cast[member].notes_until(at).to_vec());
         notes.retain(|it| it.life == state.life as usize);
         let known_until = if member == who { at } else { at.saturating_sub(LATELY) };
@@ -215,10 +219,12 @@ fn lacks_only_disks(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bo
         if !has_failed && held(&notes).last().is_some_and(|own| own.call == call) {
             let is_sure = seat.life == state.life as usize;
             count.add(if is_sure { Standing::Sure } else { Standing::Restarted }, false);
-            full |= state.full;
+            counted.push(member);
         }
     }
-    full && count.is_quorum(view.seats.len())
+    let is_apart = |&one: &CastIndex| counted.iter().any(|&other| epoch.parts(one, other));
+    counted.iter().any(|it| epoch.peers[*it].full || is_apart(it))
+        && count.is_quorum(view.seats.len())
 }
 
 /// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.

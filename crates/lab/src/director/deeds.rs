@@ -220,6 +220,7 @@ impl Director {
         };
         let person = &mut self.cast.peers[peer];
         (person.process, person.lives) = (ProcessState::Starting, person.lives + 1);
+        person.started_at = self.now;
         self.command(Directive::Start(briefing, disk));
     }
 

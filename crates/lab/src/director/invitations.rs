@@ -23,6 +23,7 @@ const STRAYS_EVERY: Duration = Duration::from_millis(1_500);
 
 /// How many members with the key fail to make a ticket before an old one is tried.
 const HOSTS_TRIED: usize = 3;
+/// For each id of a call.
 const TICKETS_KEPT: usize = 6;
 
 /// A peer's attempt to get in.
@@ -92,11 +93,13 @@ impl Director {
         moved(&peer) && members[&peer].knew.iter().all(lost)
     }
 
-    /// Whether `peer` is in a successor, and all there and in the original have moved since they parted.
+    /// Whether `peer` is in a successor, and all there and in the oldest call that goes on have moved since
+    /// they parted.
     fn has_lost_the_original(&self, call: CallIndex, peer: PeerIndex) -> bool {
         let CallCast { members, ids, .. } = &self.cast.calls[call];
-        let (own, original) = (&members[&peer], ids.first().copied());
         let within = |id| self.cast.present(call, |it| it.has_key() && it.id == id);
+        let original = ids.iter().copied().find(|id| !within(Some(*id)).is_empty());
+        let own = &members[&peer];
         let moved = |who: &PeerIndex| {
             self.cast.peers[*who].moved_at.is_some_and(|at| at + NOTICES_A_CUT > own.lost_at)
         };
@@ -154,8 +157,12 @@ impl Director {
     pub(super) fn keep_ticket(&mut self, call: CallIndex, ticket: Option<Ticket>) {
         let tickets = &mut self.cast.calls[call].tickets;
         if let Some(ticket) = ticket.filter(|ticket| !tickets.contains(ticket)) {
+            let (id, mut kept) = (ticket.call(), 0);
             tickets.push_front(ticket);
-            tickets.truncate(TICKETS_KEPT);
+            tickets.retain(|it| {
+                kept += usize::from(it.call() == id);
+                it.call() != id || kept <= TICKETS_KEPT
+            });
         }
     }
 
@@ -171,9 +178,11 @@ impl Director {
             it.holds_a_call() && (it.phase != Some(Phase::Leaving) || it.id.is_some_and(has_ticket))
         };
         let own = members.get(&guest).filter(is_bound).and_then(|it| it.id);
-        let named = own.or(id.filter(|id| is_held(*id) && has_ticket(*id)));
+        let mut ids = id.iter().copied().chain(tickets.iter().map(Ticket::call));
+        let named = own.or(ids.find(|id| is_held(*id) && has_ticket(*id)));
         let mut tickets: Vec<_> = tickets.iter().collect();
         tickets.retain(|ticket| named.is_none_or(|id| ticket.call() == id));
+        tickets.truncate(TICKETS_KEPT);
         let Some(member) = members.get_mut(&guest).filter(|_| is_up) else { return };
         let Some(asking) = &mut member.asking else { return };
         let ticket = match ticket {

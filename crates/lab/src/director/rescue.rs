@@ -11,6 +11,8 @@ use crate::record::{CallIndex, Deed, PeerIndex};
 
 /// How long the next person waits to see what came of the last one's act.
 const NEXT_PERSON: Duration = Duration::from_secs(3);
+/// A peer that has just started refuses a Regroup, until it has looked for its call.
+const LOOK: Duration = Duration::from_secs(3);
 
 impl Director {
     /// Those who hold a call that has no quorum, if all who belong there are in reach and can save.
@@ -36,7 +38,8 @@ impl Director {
         }
         let people = self.rescuers(call).into_iter().rev();
         let rank = |peer: &PeerIndex| (state.members[peer].has_key(), state.members[peer].view);
-        let Some(peer) = people.max_by_key(rank) else { return false };
+        let has_looked = |peer: &PeerIndex| self.now >= self.cast.peers[*peer].started_at + LOOK;
+        let Some(peer) = people.max_by_key(rank).filter(has_looked) else { return false };
         self.cast.calls[call].rescued_at = Some(self.now);
         let member = self.cast.member(call, peer);
         (member.rescued, member.regrouping) = (true, true);

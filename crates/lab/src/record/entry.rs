@@ -103,6 +103,8 @@ pub(crate) enum Note {
     Twin,
     /// The peer offers its person to follow a regroup.
     Offered,
+    /// Whether the peer now shows a majority's yes to expelling this device.
+    Condemned(DeviceId, bool),
 }
 
 /// The entries of a record, up to its end or its first damage.

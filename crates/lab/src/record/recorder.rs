@@ -281,8 +281,12 @@ impl<S: Sink> Recorder<S> {
         match event {
             Event::View(view) => self.note(now, slot, Note::Saved(id(view))),
             Event::Refused(refusal) => self.note(now, slot, Note::Refused(*refusal)),
-            Event::Poll(poll) if poll.motion == Motion::Expel && poll.mine == Some(true) => {
-                self.note(now, slot, Note::Agreed(poll.subject));
+            Event::Poll(poll) if poll.motion == Motion::Expel => {
+                if poll.mine == Some(true) {
+                    self.note(now, slot, Note::Agreed(poll.subject));
+                }
+                let stands = poll.outcome.unwrap_or(poll.yes >= poll.needed);
+                self.note(now, slot, Note::Condemned(poll.subject, stands));
             }
             Event::Phase(phase) => {
                 self.note(now, slot, Note::Live(matches!(phase, Phase::Live | Phase::CutOff)));

@@ -1,7 +1,7 @@
 //! Runs in which the lab demanded what no design can do.
 
 found! {
-    lab_voted_out_is_owed_audio: "The checker can raise a false alarm", "breaks progress";
+    lab_voted_out_is_owed_audio;
     lab_barred_listener_1;
     lab_barred_listener_2;
     lab_everybody_moved_2;
@@ -15,4 +15,8 @@ found! {
     lab_second_record;
     lab_follows_before_its_seat;
     lab_seconds_before_it_is_live;
+    lab_seconds_from_both_sides;
+    lab_regroups_too_soon;
+    lab_tickets_of_a_vanished_call;
+    lab_all_moved_since_a_closing;
 }

@@ -1,6 +1,6 @@
 //! What the removed played.
 
-use muster_node::{Action, Trace};
+use muster_node::{Action, Event, Motion, Poll, PollId, Trace};
 
 use super::promises::{assert_breaks, assert_holds};
 use super::story::{CALL, Change, Story, change, ms};
@@ -60,4 +60,62 @@ fn a_view_of_a_few_milliseconds_forbids_the_frames_that_were_sealed_in_them() {
         story.check().violations.iter().any(|it| it.detail.contains("whose newest view omits it"))
     };
     assert!(overheard(5) && !overheard(2));
+}
+
+/// Shows peer 0 the question whether to expel peer 2, which takes two yeses.
+fn show_poll(story: &mut Story, at: u64, outcome: Option<bool>) {
+    let (id, subject, name) = (PollId(1), story.log.devices[2], "x".parse().unwrap());
+    let (motion, mine) = (Motion::Expel, Some(true));
+    let poll = Poll { id, motion, subject, name, yes: 2, no: 0, needed: 2, mine, outcome };
+    story.act(at, 0, Action::Event(CALL, Event::Poll(poll)));
+}
+
+/// How peer 0 comes to know, at 2 s, that peer 2 has been voted out.
+type Learns = fn(&mut Story);
+const IS_SHOWN: Learns = |story| show_poll(story, 2000, None);
+const VOTES: Learns = |story| {
+    let view = story.draft(&Change { barred: vec![2], ..change(2000, &[0, 1], &[0, 1]) });
+    story.trace(1990, 1, Trace::Proposed(view.clone()));
+    story.trace(2000, 0, Trace::VoteSaved(view, Default::default()));
+};
+
+/// The people who `agree` vote to expel peer 2, and peer 0 `learns` of a majority. No view follows, and
+/// one pair is deaf from then on.
+fn deaf_after_a_vote(
+    agree: &[usize],
+    learns: Learns,
+    (speaker, listener): (usize, usize),
+) -> Story {
+    let mut story = Story::new(3, 16_000);
+    story.expel(1900, 2, agree);
+    learns(&mut story);
+    story.lost.push((speaker, listener, 2000..17_000));
+    story
+}
+
+#[test]
+fn only_one_who_knows_of_a_real_majority_owes_no_audio_and_only_to_the_voted_out() {
+    for learns in [IS_SHOWN, VOTES] {
+        assert_holds(deaf_after_a_vote(&[0, 1], learns, (0, 2)));
+        let no_majority = [(&[0][..], (0, 2)), (&[0, 2], (0, 2))];
+        let other_pairs = [(1, 2), (0, 1), (2, 0)].map(|pair| (&[0, 1][..], pair));
+        for (agree, pair) in no_majority.into_iter().chain(other_pairs) {
+            for promise in [Promise::Time, Promise::Progress] {
+                assert_breaks(deaf_after_a_vote(agree, learns, pair), promise, "missed");
+            }
+        }
+    }
+}
+
+#[test]
+fn audio_is_owed_before_a_vote_to_expel_and_once_it_has_lapsed() {
+    let mut early = deaf_after_a_vote(&[0, 1], IS_SHOWN, (0, 2));
+    early.lost.push((0, 2, 1100..1800));
+    assert_breaks(early, Promise::Time, "missed");
+    let mut lapsed = deaf_after_a_vote(&[0, 1], IS_SHOWN, (0, 2));
+    show_poll(&mut lapsed, 3000, Some(false));
+    assert_breaks(lapsed, Promise::Progress, "missed");
+    let mut overtaken = deaf_after_a_vote(&[0, 1], VOTES, (0, 2));
+    overtaken.commit(change(3000, &[1, 2], &[0, 1, 2]));
+    assert_breaks(overtaken, Promise::Progress, "missed");
 }

@@ -81,6 +81,10 @@ fn phase(story: &mut Story, at: u64, peer: PeerIndex, phase: Phase) {
 /// Peer 0 regroups alone, and its second view seats `who`, who had first seen that call at `asked`.
 fn seated_later(mut story: Story, who: PeerIndex, asked: u64) -> Story {
     story.deed(2000, split(&[0, 1, 5], &[2, 3, 4]));
+    seat_in_relative(story, who, asked)
+}
+
+fn seat_in_relative(mut story: Story, who: PeerIndex, asked: u64) -> Story {
     story.regroup(2900, 0);
     let first = found_relative(&mut story, &[0], &[]);
     let (number, device) = (ViewNumber(2), story.log.devices[who]);
@@ -175,6 +179,21 @@ fn a_full_disk_may_second_a_move_but_makes_no_minority_a_quorum() {
     };
     assert!(moves(&[2, 3, 4], false));
     assert!(!moves(&[2, 3, 4], true) && !moves(&[0], true));
+}
+
+#[test]
+fn a_restarted_member_between_two_sides_may_gather_its_seconds_from_both() {
+    let moves = |sides: [&[PeerIndex]; 2], seconded: bool| {
+        let mut story = Story::new(3, 4000);
+        story.deed(2000, split(sides[0], sides[1]));
+        story.restart(2100, 1);
+        if seconded {
+            story.trace(2800, 1, Trace::Seconded(RELATIVE));
+        }
+        !is_unasked(seat_in_relative(story, 1, 3100), 1)
+    };
+    assert!(moves([&[0], &[2]], true));
+    assert!(!moves([&[0], &[2]], false) && !moves([&[0, 1], &[2]], true));
 }
 
 #[test]
