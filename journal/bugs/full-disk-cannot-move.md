@@ -20,3 +20,14 @@ a wait for a press is carried in memory, and written with the first record.
 (`it_comes_back_from_a_crash_…`). And a follower whose own seat took the successor's quorum never moved there (`it_follows_a_regrouper_who_is_still_alone`).
 
 **Cost.** If it follows a regrouper who is still alone, that call is frozen again, and the next newcomer needs another regroup.
+
+## A follower freezes a lone regrouper
+
+Testers met that cost twice more. It stays: both are told, the others' call is offered, and a second Regroup works
+(`the_regrouper_whom_it_has_frozen_is_told_and_a_second_regroup_will_do`). The same holds if half of a larger successor have full disks.
+
+| Way out | Why not |
+| --- | --- |
+| Keep the follower unseated | Its Regroup would then give it nobody to talk to |
+| Let it vote unsaved in a call of two, as an empty disk breaks a tie | The seat keys would make that safe. But "a disk that fails has no vote" would no longer be one rule |
+| Move both on to the others' call unasked | Nothing may happen unasked beside a frozen call |

@@ -18,3 +18,16 @@ The leader probes those who have yet to.
 
 **What remains.** A lone member's first newcomer is half of the list, and no rule can avoid that. Members who have
 taken their seats and then die together are a lost majority like any other.
+
+## One seat of a few milliseconds was still enough
+
+**Found by** the check from outside, and traced by the tester of the core. Eight knocked at a call of five, and died as the first was seated. The list went on to 9 and then 11.
+
+**Cause.** That first newcomer had shown its view, so it counted for as long as it had been heard lately, through every later view.
+
+**Fix.** For about 1.5 s after its seat, a member counts toward further growth only if it has shown the *newest* view (`Reach::on_probation`).
+Half that time was tried first, and the dead newcomer counted again when it ran out.
+
+**Test.** `newcomers_who_die_as_the_first_takes_its_seat_do_not_freeze_the_call`.
+
+**Cost.** A probe, and a round trip where growth rests on the entrants of the view before last. Whoever shows the newest view and dies before the next is chosen is still counted.

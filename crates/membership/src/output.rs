@@ -185,9 +185,10 @@ pub enum Refusal {
         "the others are in a call of their own, and the two have expelled too many devices to merge: start a new call"
     )]
     TooManyBars,
-    /// A leave or an expulsion would leave too few who can save a vote. It is never sent.
+    /// A leave, an expulsion or a return would leave too few who can save a vote. It is sent only to a
+    /// returner whose status says that its disk is full, which the second release never does.
     #[error(
-        "a member's disk is full, so nobody else can leave or be expelled until it is freed or somebody joins"
+        "a member's disk is full, and this change would leave too few who can vote: it waits until the disk is freed or somebody joins"
     )]
     FullDisk,
 }

@@ -105,6 +105,8 @@ pub(crate) struct Reach {
     pub in_touch: bool,
     /// It has shown that it knows of its seat. An entrant is heard long before that.
     pub has_taken_seat: bool,
+    /// It has only just been seated, and has yet to show the newest view. It may have died since.
+    pub on_probation: bool,
     /// A stand-in has taken its place, and it has not been in touch since. It is most likely dead.
     pub deposed: bool,
     /// It is sent audio. That outlasts being in touch, and the loss of a hub.

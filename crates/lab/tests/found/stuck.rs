@@ -23,6 +23,8 @@ found! {
     rejoins_with_ticket_after_ticket;
     invited_back;
     regrouper_and_all_move;
+    expulsion_waits_for_the_dead;
+    seated_with_no_chain: "Calls stay stuck or apart", "breaks progress";
     blank_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
     no_chain_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
     strangers_beside_a_thief: "Calls stay stuck or apart", "breaks progress";

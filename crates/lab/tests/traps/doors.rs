@@ -162,6 +162,21 @@ fn two_expulsions_that_carry_together_do_not_freeze_the_call() {
 
 /// A seat takes five trips of 30 ms, so each of them is heard and none learns of its seat.
 #[test]
+fn newcomers_who_die_as_the_first_takes_its_seat_do_not_freeze_the_call() {
+    for (seed, life_ms) in (1..=8).zip((2..).step_by(6)) {
+        let mut call = Incident::from_scenario(&format!(
+            "seed = {seed}\npeers = 14\nnetwork.delay_ms = 34\n\
+             call = [{{ name = 'call', members = '0-4' }}]"
+        ));
+        call.advance(1_000).step("do = 'join', who = '5-12', over_s = 0.02");
+        call.within(1_000, |call| (5..=12).any(|it| call.view_number(it) > 0));
+        call.advance(life_ms).make("5-12", "kill").advance(3_000).make("13", "join");
+        call.within(2_000, |call| call.all_hear("0-4,13"));
+        call.finish();
+    }
+}
+
+#[test]
 fn newcomers_who_die_while_they_join_do_not_freeze_the_call() {
     for (seed, life_ms) in (1..=8).zip((70..).step_by(10)) {
         let mut call = Incident::from_scenario(&format!(

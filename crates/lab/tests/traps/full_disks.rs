@@ -1,7 +1,7 @@
 //! A member whose disk is full goes wherever its call goes, and reports no view as saved meanwhile.
 
 use muster_lab::sim::Incident;
-use muster_node::{Event, Peer, Phase, Trace};
+use muster_node::{Event, Peer, Phase, Refusal, Trace};
 
 use crate::{PROMISED_GAP, call_by_hand, churn_views};
 
@@ -119,4 +119,63 @@ fn it_makes_no_quorum_for_a_move_that_nobody_has_asked_for() {
         })
     };
     assert_eq!(Vec::from_iter((300..1_000).step_by(100).filter(moves)), [0; 0]);
+}
+
+/// Its seat takes that call's quorum. Nothing may then happen unasked, so both must act again.
+#[test]
+fn the_regrouper_whom_it_has_frozen_is_told_and_a_second_regroup_will_do() {
+    let mut call = call_by_hand(4);
+    regroup(fill(&mut call).make("2,3", "kill").advance(3_000), &[0, 1]);
+    call.advance(3_000);
+    assert_eq!([0, 1].map(|it| call.phase(it)), [Some(Phase::CutOff); 2]);
+    regroup(call.restart("2,3", "intact").advance(4_000), &[2, 3]);
+    let theirs = call.advance(3_000).calls(2)[0];
+    assert_eq!([0, 1].map(|it| call.status(it).unwrap().regroup_offer), [Some(theirs); 2]);
+    assert!(call.advance(10_000).is_call_of("0,1") && call.is_call_of("2,3"));
+    regroup(&mut call, &[0, 1]);
+    call.becomes_call_of("0-3", 3_000);
+}
+
+/// Requires that peer 0's call lives on without `returner`, who is told why, once, and not otherwise.
+#[track_caller]
+fn holds_back(call: &mut Incident, returner: usize) {
+    call.advance(3_000).take_events();
+    let events = call.advance(20_000).take_events();
+    assert!(!events.iter().any(|it| matches!(it.1, Event::Refused(_))), "{events:?}");
+    assert_eq!(call.status(returner).unwrap().refusal, Some(Refusal::FullDisk));
+    assert_eq!(call.phase(0), Some(Phase::Live));
+    assert!(!call.members(0).contains(&returner));
+}
+
+#[test]
+fn two_that_return_do_not_freeze_a_call_of_two() {
+    let mut call = call_by_hand(4);
+    call.split(&["0,2,3", "1"]).advance(4_000).split(&["0,2", "1,3"]).advance(4_000);
+    call.step("do = 'disk', who = '1,3', full = true").heal().advance(1_000);
+    let waits = if call.members(0).contains(&1) { 3 } else { 1 };
+    holds_back(&mut call, waits);
+    let ticket = call.invite(0);
+    call.join("4", &ticket)
+        .within(3_000, |call| call.all_hear("0-4") && call.members(0).len() == 5);
+}
+
+#[test]
+fn one_that_returns_to_a_call_of_one_waits_for_room_or_for_a_third() {
+    for (is_freed, restarts) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut call = call_by_hand(3);
+        call.split(&["0,2", "1"]).advance(4_000).command(2, Peer::leave).unwrap();
+        call.advance(2_000).step("do = 'disk', who = '1', full = true").heal();
+        if restarts {
+            call.restart("1", "intact");
+        }
+        holds_back(&mut call, 1);
+        if is_freed {
+            call.step("do = 'disk', who = '1', full = false").becomes_call_of("0,1", 3_000);
+        } else {
+            let ticket = call.invite(0);
+            call.join("3", &ticket)
+                .within(3_000, |call| call.all_hear("0,1,3") && call.members(0).len() == 3);
+        }
+        assert_eq!(call.status(1).unwrap().refusal, None);
+    }
 }

@@ -180,7 +180,8 @@ impl Membership {
         let mut members = view.seats.iter().map(|seat| &seat.device);
         if members.any(|member| is_due_to_go(member) && self.is_indispensable(member)) {
             self.refuse(Refusal::FullDisk);
-        } else {
+        } else if !view.dropped(&self.me.0) {
+            // A returner is told so at the door.
             self.refusal.take_if(|it| *it == Refusal::FullDisk);
         }
     }

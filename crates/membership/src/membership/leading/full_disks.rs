@@ -1,0 +1,44 @@
+//! Keeping a returner whose disk is full from taking the call's quorum.
+//!
+//! Its seat would never vote and never be dropped. So where the list would need that vote, the
+//! returner first shows that it can save the newest view.
+
+use muster_link::{DeviceId, Incarnation, Time};
+
+use crate::membership::Membership;
+use crate::message::Flag;
+use crate::tuning::BEAT;
+use crate::{View, ViewNumber};
+
+impl Membership {
+    /// Whether `peer` is known to have a full disk, and would freeze the call by its return.
+    pub(in crate::membership) fn would_freeze(&self, view: &View, peer: &Incarnation) -> bool {
+        self.presence.contact(peer).is_some_and(|contact| {
+            contact.status.is(Flag::Unwritable) && self.must_save(view, &contact.device)
+        })
+    }
+
+    /// The same, or it has views to fetch and has yet to save them. One with no record has nothing to
+    /// write, and is not waited for long.
+    pub(super) fn may_freeze(&self, now: Time, view: &View, peer: &Incarnation) -> bool {
+        let contact = self.presence.contact(peer);
+        let Some(contact) = contact.filter(|it| self.must_save(view, &it.device)) else {
+            return false;
+        };
+        let mut claims = self.agenda.applications().map(|it| &it.request.claim);
+        let was_behind = claims.any(|it| it.incarnation == *peer && it.basis < view.number);
+        let has_saved = contact.status.view >= view.number && !contact.status.is(Flag::Unsaved);
+        let patience = BEAT + 4 * self.presence.round_trip();
+        let is_early = self.agenda.applied_at(contact.device).is_some_and(|at| now - at < patience);
+        contact.status.is(Flag::Unwritable) || was_behind && !has_saved && is_early
+    }
+
+    /// Whether `device` was dropped, and a list with it would have no majority of other sound disks.
+    /// One who follows a regroup was dropped by none, and has asked for this call whatever comes of it.
+    fn must_save(&self, view: &View, device: &DeviceId) -> bool {
+        let returns =
+            view.absentee(device).is_some_and(|it| it.dropped && it.since > ViewNumber(0));
+        let sound = self.presence.seats().iter().filter(|seat| !seat.status.is(Flag::Unwritable));
+        returns && 2 * sound.count() <= view.seats.len() + 1
+    }
+}

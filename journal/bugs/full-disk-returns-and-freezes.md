@@ -1,0 +1,15 @@
+# A healthy call froze itself by seating returners whose disks were full
+
+**Found by** the tester of the core, with real processes. The second release does it too.
+
+**How it showed.** Two members voted two dropped ones back in, unasked, and were cut off until a disk was freed or somebody regrouped. One full disk did it to a call of one.
+
+**Cause.** Every entrant counted as a future voter. A returner often does not know of its full disk itself, until it tries to save the views that it has missed.
+
+**Fix.** Where the other sound disks would be no majority of the new list, a returner is seated only once it has saved the newest view. If its write fails it is
+told `not_possible`, and gets its seat when its disk has room or somebody else has joined.
+
+**Tests.** `two_that_return_do_not_freeze_a_call_of_two` and `one_that_returns_to_a_call_of_one_waits_for_room_or_for_a_third` in `traps`.
+
+**Cost.** Until then it is off the air, where it used to talk in a frozen call. Any return to a call of one takes about a round trip longer, or half a second
+with an empty disk. A newcomer writes nothing before its seat, so its full disk can still freeze a call of one, and so can [a follower's](full-disk-cannot-move.md#a-follower-freezes-a-lone-regrouper).
