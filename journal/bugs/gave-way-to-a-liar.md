@@ -19,3 +19,9 @@ An ancestor that has given no seat in 3 s gives up its turn.
 
 The thief's call was on offer, so Regroup followed it, and nothing came of that however often the person tapped. An attempt that a person has asked for now ends in a new call
 if it proves to have no chain, if it lapses, or if an ancestor has given no seat in 3 s. A real ancestor is then merged with. The test is `regroup_towards_a_thief`.
+
+## Three seconds were still too many
+
+The search found it again at seeds 171002309 and 171005225. Followers of a regroup give up after the same 3 s, and started a rival just as the first opened.
+Off a channel, a call of one now holds nobody off for an ancestor. On one it still does, since two calls there rank each other by size.
+The test is `a_thief_who_answers_for_a_frozen_call_keeps_nobody_from_its_successor`. Whoever it admits meanwhile moves with it.

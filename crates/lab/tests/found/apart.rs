@@ -14,11 +14,12 @@ found! {
     thief_shuts_a_call;
     unproven_trial;
     only_the_barred_finds_it;
-    bridged_returner: "A bridge is found late", "breaks time";
+    bridged_returner;
     only_a_leaver_holds_it;
     rebuffed_too_soon;
     regroup_towards_a_thief;
     press_opens_a_call;
     bar_while_frames_wait;
     stale_regroup;
+    thief_poses_as_a_remote_ancestor;
 }

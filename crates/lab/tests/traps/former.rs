@@ -2,9 +2,9 @@
 
 use muster_lab::report::Promise;
 use muster_lab::sim::Incident;
-use muster_node::Trace;
+use muster_node::{Event, Peer, Refusal, Trace};
 
-use crate::{bars, call_by_hand, move_to_expel, took_path};
+use crate::{bars, call_by_hand, churn_views, move_to_expel, took_path};
 
 /// Traffic is taped only where a step will steal. Its replays show the victims where to knock.
 const TAPED: &str = "step = [{ at_s = 1e6, do = 'steal', who = 0 }]";
@@ -70,4 +70,37 @@ fn a_bar_is_kept_though_it_comes_with_the_view_that_ends_the_call() {
     call.drop_nothing().within(5_000, |call| call.calls(5).is_empty());
     let barred = call.advance(500).device(6);
     assert!(call.has_on_disk(5, &barred.0));
+}
+
+/// The regrouper tries the frozen call again on the thief's word. While it still has that call, it must not
+/// answer there for the successor's ticket. Later it knows nothing of it, and must not wait for the thief.
+#[test]
+fn a_thief_who_answers_for_a_frozen_call_keeps_nobody_from_its_successor() {
+    for later in [100, 20_000] {
+        let mut call = Incident::with_settings(5, TAPED);
+        call.make("4", "snapshot").make("4", "kill").advance(4_000);
+        call.make("1-3", "kill").advance(3_000).make("0", "regroup").advance(later);
+        call.make("4", "steal").take_traces();
+        let tries = |call: &mut Incident| {
+            call.take_traces().iter().any(|it| matches!(it, (0, Trace::Seconded(_))))
+        };
+        call.within(3_000, tries);
+        call.restart("1", "empty").take_events();
+        call.becomes_call_of("0,1", 500);
+        assert!(!call.take_events().iter().any(|it| matches!(it, (1, Event::Moved { .. }))));
+    }
+}
+
+/// A seat in a relative is no way past a cancel, since anybody with an old record can make one.
+#[test]
+fn a_former_member_who_regroups_beside_a_call_that_has_cancelled_needs_one_new_ticket() {
+    let mut call = call_by_hand(3);
+    call.make("2", "snapshot").command(2, Peer::leave).unwrap();
+    churn_views(call.advance(1_000), 0, 1);
+    call.split(&["0,1", "2"]).restart("2", "old").advance(3_000).command(2, Peer::regroup).unwrap();
+    let events = call.heal().advance(30_000).take_events();
+    assert!(events.iter().any(|it| matches!(it, (2, Event::Refused(Refusal::Apart)))));
+    assert!(call.is_call_of("0,1") && call.are_apart("0,1", "2"));
+    let ticket = call.invite(0);
+    call.join("2", &ticket).becomes_call_of("0-2", 3_000);
 }

@@ -53,6 +53,9 @@ impl Peer {
         self.take_over(at, own);
         let post = self.calls[own].membership.post();
         self.calls[at].membership.take_over_post(now, post);
+        if let Ok([trial, own]) = self.calls.get_disjoint_mut([at, own]) {
+            trial.membership.spare_gate_of(now, &own.membership);
+        }
     }
 
     /// A person who hung up in one call and joined its relative still knows where its people were.

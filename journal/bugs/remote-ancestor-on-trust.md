@@ -1,0 +1,16 @@
+# A thief's word was taken for an ancestor that the charter no longer listed
+
+**Found by** the fault search, at seed 172003604. It broke `one_view`.
+
+**How it showed.** A cut-off member followed an offer of a call five moves back, and took a forged view 6 of it. It was never seated there, and sent no frame.
+
+**Cause.** An ancestor must prove itself from the view at which we parted. But a charter lists only the original and the last three. An
+earlier one passed for any other relative, where [a mover believes whoever of its own list leads it there](../../docs/threat-model.md). The thief had
+the disk of a member who was listed as dropped, and not barred.
+
+**Fix.** A peer remembers the partings that fall off its charter, up to 64, and demands the same proof for them.
+
+**Test.** `thief_poses_as_a_remote_ancestor` in `found`.
+
+**Cost.** They are not saved. After a restart, and for whoever joined later, such a call is a relative like any other, and its first view is the word
+of whoever shows the way. That gives a thief nothing that it would not get by naming a call of its own, and the lab's thief does not try it.
