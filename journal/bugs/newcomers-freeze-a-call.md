@@ -25,9 +25,11 @@ taken their seats and then die together are a lost majority like any other.
 
 **Cause.** That first newcomer had shown its view, so it counted for as long as it had been heard lately, through every later view.
 
-**Fix.** For about 1.5 s after its seat, a member counts toward further growth only if it has shown the *newest* view (`Reach::on_probation`).
-Half that time was tried first, and the dead newcomer counted again when it ran out.
+**Fix.** A member who was seated after a request came counts toward that request only once it has shown the *newest* view. That ends when such members
+are half of the list, since their death would then freeze it anyway.
+
+**Failed tries.** The same for 0.7 s after any seat: the dead newcomer counted again when that ran out. For 1.5 s: fifty who joined a call of two took over 1.5 s, not 0.4.
 
 **Test.** `newcomers_who_die_as_the_first_takes_its_seat_do_not_freeze_the_call`.
 
-**Cost.** A probe, and a round trip where growth rests on the entrants of the view before last. Whoever shows the newest view and dies before the next is chosen is still counted.
+**Cost.** Up to a round trip, once, when a call more than doubles. Whoever shows the newest view and dies before the next is chosen is still counted.

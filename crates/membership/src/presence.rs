@@ -105,8 +105,10 @@ pub(crate) struct Reach {
     pub in_touch: bool,
     /// It has shown that it knows of its seat. An entrant is heard long before that.
     pub has_taken_seat: bool,
-    /// It has only just been seated, and has yet to show the newest view. It may have died since.
-    pub on_probation: bool,
+    /// The newest view that it has shown a sign of.
+    pub shown: ViewNumber,
+    /// When we learned of its seat, if it is another's.
+    pub seated_at: Option<Time>,
     /// A stand-in has taken its place, and it has not been in touch since. It is most likely dead.
     pub deposed: bool,
     /// It is sent audio. That outlasts being in touch, and the loss of a hub.
