@@ -574,3 +574,4 @@ and goes on. The rule and the scenario are unchanged. Take this out with the fix
 | Change | Why | Verdict |
 | --- | --- | --- |
 | `who_needs_a_new_card_is_known_without_the_old_files` expects A1 too | A1 loses a channel in that run, and was [wrongly left out](bugs/enrol-forgot-who-was-owed.md) | |
+| `a_ticket_leaves_the_screen_when_it_is_cancelled` waits 10 s for its key before it types it again, where it waited 0.5 s | It failed once on a loaded machine, and not in 40 more plays. By reading, a second key closed the sheet before the cancel could | |

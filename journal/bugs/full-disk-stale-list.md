@@ -12,3 +12,6 @@ done.
 **Test.** `a_member_whose_disk_has_filled_up_shows_the_view_that_did_its_cancel`.
 
 **Cost.** None.
+
+**What that broke,** as the tester who tried to break it found. `join` of a call that the device was in waited for a `view`, which a full disk never
+gives. It prints the status instead. Only the tester's script shows that, since it needs a disk that fills.

@@ -12,3 +12,6 @@ card.
 **Test.** `a_press_ends_when_its_page_hangs_and_a_later_one_does_not`, and the tester's script in a real browser.
 
 **Cost.** After such a stall the button must be pressed again.
+
+**What that missed and broke,** as the tester who tried to break it found. A second window kept the one pulse alive, and carried on the press. And a stall of
+the peer itself passed for the page's. Each page now has its own pulse, and 100 ms to catch up (`another_window_does_not_carry_on_…`).

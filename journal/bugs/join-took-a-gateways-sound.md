@@ -11,3 +11,6 @@
 **Test.** `a_gateway_that_is_up_keeps_sending_to_its_channel_when_it_joins_a_call`.
 
 **Cost.** None.
+
+**What that broke,** as the tester who tried to break it found. A ticket that nobody answered held the sound too. Only a seat or a channel does now,
+and a call that does not get the sound says so by `microphone` (`a_ticket_that_nobody_answers_…`).

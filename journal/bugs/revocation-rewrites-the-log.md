@@ -9,9 +9,11 @@ the row then said *because the card was revoked*, and `approved_by` was empty.
 `approved_by`](approved-unasked.md) then took the mark for a cause.
 
 **Fix.** A notice counts from its place in the log, card or no card. A device already writes the notices that it holds before each
-view, so nothing needed the exception. A new file now starts with its papers. A window of time was considered, and a flag on the
-line: neither is needed.
+view, so nothing needed the exception. A new file now starts with its papers.
 
 **Test.** `a_later_revocation_leaves_the_people_s_vote_in_the_log`.
 
-**Cost.** If the view outruns the notice, a log without the subject's card gives no cause. The yeses are still in `upheld_by`.
+**What that broke,** as the tester who tried to break it found. A returner gets the view before the notice, and its log called the revoked a guest.
+An expulsion that devices upheld now takes a notice of the next 10 s as its cause (`a_notice_that_comes_just_after_…`).
+
+**Cost.** A notice that comes later than that gives no cause. The yeses are still in `upheld_by`.

@@ -193,6 +193,13 @@ impl Story {
             let (members, approved_by) = (self.names_of(&voters), self.names_of(&yeses));
             let mut row =
                 Row { members, approved_by, ..self.about(line, event, device.to_string()) };
+            // The view can outrun the notice that devices upheld.
+            let noticed = self.papers.noticed_around(&device.to_string(), line.time);
+            if let Some(place) = noticed.filter(|_| fate == Fate::Upheld) {
+                let Marks { mark, callsign } =
+                    self.papers.standing(&device.to_string(), None, place);
+                (row.mark, row.callsign) = (mark, callsign);
+            }
             // An earlier release marks no question. No person can ask about a device that is not listed.
             let unasked = row.mark == Some("revoked") || !listed.contains(&device);
             if fate == Fate::Upheld || (fate == Fate::Expelled && unasked) {

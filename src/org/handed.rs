@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use muster_node::{Card, Digest, read_setting, save_setting};
 
-/// A setting in the organisation's folder. Each line has a card's digest, a space and its callsign.
+/// A setting in the organisation's folder. Each line has a card's digest, organisation and callsign.
 const HANDED: &str = "handed";
 /// In the place of a digest: a card is owed, and no run has lived to say so.
 const OWED: &str = "owed";
@@ -47,7 +47,7 @@ impl Handed {
 }
 
 fn callsign(card: &Card) -> String {
-    card.credential().callsign.folded()
+    format!("{} {}", card.organisation(), card.credential().callsign.folded())
 }
 
 fn digest(card: &Card) -> String {

@@ -54,11 +54,11 @@ impl Session {
             ControlRequest::Join(ticket) => {
                 let ticket = ticket.ok_or(Reason::NotPossible.because("--add needs a ticket"))?;
                 let call = self.join(cx, &ticket);
-                self.once_seated(cx, call)
+                self.once_seated(cx, call)?
             }
             ControlRequest::Channel { channel, opening } => {
                 let call = self.join_channel(cx, &channel, opening)?;
-                self.once_seated(cx, call)
+                self.once_seated(cx, call)?
             }
             ControlRequest::Events => {
                 for view in self.open_calls(cx).iter().filter_map(CallStatus::saved_view) {
@@ -109,17 +109,21 @@ impl Session {
     }
 
     /// The reply to a request to join `call`.
-    fn once_seated(&mut self, cx: &mut Context, call: CallId) -> ControlReply {
+    fn once_seated(&mut self, cx: &mut Context, call: CallId) -> Result<ControlReply, Failure> {
         self.attend(cx, call);
-        match self.open_calls(cx).into_iter().find(|status| status.call == call) {
+        Ok(match self.open_calls(cx).into_iter().find(|status| status.call == call) {
             // Whoever has just hung up may still hold a seat that is about to go.
             Some(CallStatus { view: Some(view), saved: true, phase, .. })
                 if phase != Phase::Joining =>
             {
                 ControlReply::Now(Report::View(names::members(&view)))
             }
+            // No view is reported that the disk has refused.
+            Some(CallStatus { view: Some(_), saved: false, .. }) => {
+                ControlReply::Now(self.status(cx, None)?)
+            }
             _ => ControlReply::Later(call, Until::Seated),
-        }
+        })
     }
 
     pub(super) fn start_call(
@@ -154,9 +158,14 @@ impl Session {
     /// Among channels that it joined by itself, the call that a person asks for is the one to talk on.
     /// Only `talk` takes a gateway's sound from the call that has it.
     fn attend(&mut self, cx: &mut Context, call: CallId) {
+        let target =
+            self.sound.as_ref().filter(|_| self.is_gateway()).and_then(|it| it.talk().target());
+        let is_there = |it: &ShownCall| it.view.is_some() || it.channel.is_some();
         let is_taken =
-            self.is_gateway() && self.sound.iter().any(|it| it.talk().target().is_some());
-        if self.stays_up && !is_taken {
+            target.is_some_and(|id| id != call && self.calls.get(&id).is_some_and(is_there));
+        if self.stays_up && is_taken {
+            self.audience.announce(Report::Microphone { open: false, call: call.to_string() });
+        } else if self.stays_up {
             self.choose(cx, call);
         }
     }

@@ -2,12 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use muster_node::Time;
 use muster_voice::{BLOCK, Block, Microphone, Tone};
 
 use super::{LEASE, Sound, lock};
 use crate::report::{Condition, SoundState};
+
+/// How long the blocks of a page may take to be read, after a stall that was our own.
+const CATCH_UP: Duration = Duration::from_millis(100);
+
+/// When a page last offered to exchange sound, and when it was first found silent since.
+pub(super) struct Pulse {
+    heard_at: Time,
+    missed_at: Option<Time>,
+}
 
 /// A page's microphone and loudspeaker. They take the place of the system's, but not of a file.
 pub struct Headset {
@@ -21,9 +31,15 @@ impl Sound {
         Headset { sound: self.clone(), number: self.headsets.fetch_add(1, Ordering::Relaxed) }
     }
 
-    /// A page that has hung cannot say that its button was let go.
+    /// A page that has hung cannot say that its button was let go. Whatever takes its place calls this.
     pub(super) fn end_press_of_hung_page(&self, now: Time) {
-        let lapsed_at = lock(&self.page_heard_at).map(|at| at + LEASE).filter(|at| *at <= now);
+        let mut pages = lock(&self.pages);
+        let silent = pages.values_mut().filter(|page| page.heard_at + LEASE <= now);
+        let hung = silent.filter_map(|page| {
+            (*page.missed_at.get_or_insert(now) + CATCH_UP <= now).then_some(page.heard_at + LEASE)
+        });
+        let lapsed_at = hung.max();
+        drop(pages);
         let mut talk = self.talk();
         if matches!(talk.microphone(), Microphone::Pressed(since) if Some(since) < lapsed_at) {
             talk.mute();
@@ -38,7 +54,7 @@ impl Headset {
     /// no microphone and the system's devices work.
     pub fn exchange(&self, microphone: Option<(Time, &Block)>) -> Option<Block> {
         let (sound, now) = (&self.sound, muster_node::now());
-        *lock(&sound.page_heard_at) = Some(now);
+        lock(&sound.pages).insert(self.number, Pulse { heard_at: now, missed_at: None });
         let works = |state: &&SoundState| state.condition == Condition::Working;
         if microphone.is_none() && lock(&sound.states).iter().filter(works).count() == 2 {
             return None;
@@ -50,6 +66,7 @@ impl Headset {
             }
             *lease = Some((self.number, now));
         }
+        sound.end_press_of_hung_page(now);
         sound.page_microphone.store(microphone.is_some(), Ordering::Relaxed);
         if let Some((captured, block)) = microphone.filter(|_| sound.options.mic.is_none()) {
             sound.capture(captured, block);
@@ -61,7 +78,7 @@ impl Headset {
 impl Drop for Headset {
     /// A page that is closed must not leave the system's microphone live in its place.
     fn drop(&mut self) {
-        *lock(&self.sound.page_heard_at) = None;
+        lock(&self.sound.pages).remove(&self.number);
         if lock(&self.sound.lease).take_if(|(holder, _)| *holder == self.number).is_some() {
             let mut talk = self.sound.talk();
             talk.mute();
@@ -76,23 +93,42 @@ mod tests {
 
     use super::*;
 
+    /// Sound whose button is down, and two pages that have just exchanged some.
+    fn pressed() -> (Arc<Sound>, [Headset; 2]) {
+        let options = crate::sound::SoundOptions { mic: None, speaker: None, rate: 48_000 };
+        let sound = Sound::new(options);
+        let pages = [sound.headset(), sound.headset()];
+        sound.talk().set_calls(&[CallId([1; 16])]);
+        sound.talk().press(now());
+        pages.iter().for_each(speak);
+        (sound, pages)
+    }
+
+    fn speak(page: &Headset) {
+        page.exchange(Some((now(), &[0.0; BLOCK])));
+    }
+
     #[test]
     fn a_press_ends_when_its_page_hangs_and_a_later_one_does_not() {
-        let options = crate::sound::SoundOptions { mic: None, speaker: None, rate: 48_000 };
-        let (sound, call) = (Sound::new(options), CallId([1; 16]));
-        let page = sound.headset();
-        sound.talk().set_calls(&[call]);
-        sound.talk().press(now());
-        let before = now();
-        page.exchange(Some((before, &[0.0; BLOCK])));
-        sound.end_press_of_hung_page(before + LEASE / 2);
-        assert_eq!(sound.talk().target(), Some(call));
+        let (sound, _pages) = pressed();
         let later = now() + LEASE;
         sound.end_press_of_hung_page(later);
+        assert!(sound.talk().target().is_some(), "the stall may have been our own");
+        sound.end_press_of_hung_page(later + CATCH_UP);
         assert_eq!(sound.talk().target(), None);
         sound.talk().release();
         sound.talk().press(later);
         sound.end_press_of_hung_page(later + LEASE);
-        assert_eq!(sound.talk().target(), Some(call));
+        assert!(sound.talk().target().is_some());
+    }
+
+    #[test]
+    fn another_window_does_not_carry_on_the_press_of_one_that_has_hung() {
+        let (sound, [older, _hung]) = pressed();
+        for _ in 0..100 {
+            std::thread::sleep(Duration::from_millis(10));
+            speak(&older);
+        }
+        assert_eq!(sound.talk().target(), None);
     }
 }

@@ -10,6 +10,7 @@ mod pipes;
 mod recording;
 mod speaking;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -60,8 +61,8 @@ pub struct Sound {
     lease: Mutex<Option<(u64, Time)>>,
     /// Whether that page has a microphone.
     page_microphone: AtomicBool,
-    /// When any page last offered to exchange sound.
-    page_heard_at: Mutex<Option<Time>>,
+    /// Each page that has offered to exchange sound.
+    pages: Mutex<BTreeMap<u64, headset::Pulse>>,
     headsets: AtomicU64,
     /// Whether somebody is there to hear the call that is talked on.
     company: AtomicBool,
@@ -96,7 +97,7 @@ impl Sound {
             recording: Mutex::default(),
             lease: Mutex::default(),
             page_microphone: AtomicBool::new(false),
-            page_heard_at: Mutex::default(),
+            pages: Mutex::default(),
             headsets: AtomicU64::new(0),
             company: AtomicBool::new(false),
             need: Need::default(),

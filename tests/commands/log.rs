@@ -434,3 +434,22 @@ fn a_new_card_with_other_capitals_leaves_the_earlier_rows_verified() {
     eventually(|| log().contains("[verified] Cat Lee (C1)").then_some(()));
     assert!(!log().contains("[guest]"), "{}", log());
 }
+
+#[test]
+fn a_notice_that_comes_just_after_the_view_that_upheld_it_is_still_the_cause() {
+    let [ann, bo, lou] = enrolled([("Ann", "A1", ""), ("Bo", "B1", ""), ("Lou", "L1", "")]);
+    let (mut anns, ticket) = ann.call(&[]);
+    let _others = (bo.join(&ticket), lou.join(&ticket));
+    anns.view_of(&["Ann", "Bo", "Lou"]);
+    let card = Home::peek_card(&lou.home).unwrap().unwrap();
+    ann.ask(&["notice", &authority().revoke(card.credential()).text()]);
+    eventually(|| rows(&ann, &[]).into_iter().find(|row| row["event"] == "expelled"));
+    let export = ann.words(&["log", "--export"]);
+    let (notices, rest): (Vec<_>, Vec<_>) =
+        export.lines().partition(|line| line.contains(r#""entry":"revoked""#));
+    let file = ann.home.with_file_name("export");
+    fs::write(&file, [rest, notices].concat().join("\n") + "\n").unwrap();
+    let audit = rows(&ann, &["--verify", file.to_str().unwrap()]);
+    let row = audit.iter().find(|row| row["event"] == "expelled").unwrap();
+    assert_eq!(json!([row["mark"], row["callsign"]]), json!(["revoked", "L1"]));
+}

@@ -13,6 +13,17 @@ fn person(name: &str, callsign: &str) -> Person {
     Person { name: name.parse().unwrap(), callsign: callsign.parse().unwrap(), channels }
 }
 
+/// `up`, with sound from a pipe that never ends.
+fn gateway(radio: &Device, options: &[&str]) -> Process {
+    let mut up = radio.command(&["up", "--name", "Radio", "--listen", "127.0.0.1:0", "--mic", "-"]);
+    up.args(options).env("ALSA_CONFIG_PATH", "/dev/null").stdin(Stdio::piped());
+    let mut gateway = Process::spawn(up);
+    let mut source = gateway.child.stdin.take().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(7), &mut source));
+    gateway.next("started");
+    gateway
+}
+
 #[test]
 fn another_organisation_s_channel_of_the_same_name_is_not_the_card_s() {
     let (ann, other) = (Device::enrolled("Ann", "A1", "MED"), Device::new("Oz"));
@@ -73,11 +84,7 @@ fn a_saved_call_outlasts_the_end_of_another() {
 fn a_gateway_that_is_up_keeps_sending_to_its_channel_when_it_joins_a_call() {
     let [ann, radio] = enrolled([("Ann", "A1", "MED"), ("Radio", "R1", "MED")]);
     let (mut anns, via) = ann.up(&[]);
-    let mut up = radio.command(&["up", "--via", &via, "--listen", "127.0.0.1:0", "--mic", "-"]);
-    up.env("ALSA_CONFIG_PATH", "/dev/null").stdin(Stdio::piped());
-    let mut gateway = Process::spawn(up);
-    let mut source = gateway.child.stdin.take().unwrap();
-    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(7), &mut source));
+    let mut gateway = gateway(&radio, &["--via", &via]);
     gateway.view_of(&["Ann", "Radio"]);
     let talk = radio.run(&["talk", "MED"]);
     anns.hears(&["Radio"]);
@@ -109,4 +116,16 @@ fn a_ticket_of_a_call_that_has_merged_leads_to_the_winner_after_a_crash_and_besi
     let mut dis = di.start(&["join", &ticket]);
     dis.hears(&["Ann", "Bob", "Cat"]);
     assert_eq!(di.ask(&["join", "--add", &ticket])["event"], "view");
+}
+
+#[test]
+fn a_ticket_that_nobody_answers_does_not_keep_a_gateway_s_sound_from_the_next() {
+    let ([ann, gone], radio) =
+        (["Ann", "Gone"].map(Device::new), Device::enrolled("Radio", "R1", ""));
+    let ((mut anns, ticket), dead) = (ann.call(&[]), gone.call(&[]).1);
+    let mut gateway = gateway(&radio, &[]);
+    let _first = radio.run(&["join", "--add", &dead]);
+    gateway.phase("joining");
+    radio.ask(&["join", "--add", &ticket]);
+    anns.hears(&["Radio"]);
 }

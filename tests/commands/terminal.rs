@@ -152,12 +152,14 @@ fn a_window_that_closes_in_half_an_escape_sequence_leaves_the_peer_muted_and_at_
 #[test]
 fn a_ticket_leaves_the_screen_when_it_is_cancelled() {
     let mut window = Window::open("");
-    // The key does nothing until the screen has the seat.
+    // The key does nothing until the screen has the seat, and a second one would close the sheet.
     eventually(|| {
         window.types("i");
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        let _ = window.keys.read_to_end(&mut window.shown);
-        String::from_utf8_lossy(&window.shown).contains("muster join").then_some(())
+        (0..200).find(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            let _ = window.keys.read_to_end(&mut window.shown);
+            String::from_utf8_lossy(&window.shown).contains("muster join")
+        })
     });
     window.shown.clear();
     window.devices[0].invite(&["--cancel"]);
