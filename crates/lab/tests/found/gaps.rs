@@ -30,4 +30,5 @@ found! {
     cut_in_a_breath;
     bridged_after_a_queue;
     offered_dead_relay;
+    camp_cut_in_mid_talk;
 }

@@ -93,6 +93,18 @@ fn a_broken_link_is_relayed_whichever_way_it_broke_and_then_returns() {
 }
 
 #[test]
+fn a_relay_drops_no_audio_for_a_cap_that_it_only_assumes() {
+    let mut net = talking(12);
+    (1..11).for_each(|other| net.cut(0, other));
+    net.streams = (1..11).map(|listener| (0, listener)).collect();
+    net.run(ms(3_000));
+    net.forget();
+    net.peers[11].links.begin_talk(net.now, Some(120_000));
+    net.run(ms(300));
+    assert_eq!((1..11).map(|listener| net.gap(listener)).max(), Some(ms(0)));
+}
+
+#[test]
 fn the_longest_payloads_fit_through_a_relay_and_media_shows_as_media() {
     let mut net = Net::call(3, CALM, 1);
     net.cut(0, 1);
