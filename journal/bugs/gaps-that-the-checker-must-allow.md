@@ -7,4 +7,5 @@
 
 **Fix.** Both are now [exceptions](../../crates/lab/src/check/exceptions.md) to `time`, and are still held to `progress`. This makes the checker more lenient.
 
-**Tests.** `back_as_the_leave_is_voted` and `bar_while_frames_wait` in `found`.
+**Tests.** `back_as_the_leave_is_voted` and `bar_while_frames_wait` in `found`. Those of `check/tests/keyless.rs` show where each excuse ends: at a new seat, for a dropped
+speaker, for a listener who has not heard of the leave, and for one whose seat the speaker was shown.

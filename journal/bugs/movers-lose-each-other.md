@@ -24,7 +24,10 @@ at once at each new address from which sealed strays come, eight in a bout at mo
 `co_movers_unseated_third_1` from 900 ms to 100 at most, on nine seeds.
 
 **What remains.** If the only device that stayed put is a newcomer, has left, or has an empty disk, the gap lasts 0.5 to 2.7 s (`co_movers_unseated_third_2`, marked).
-That is now the commonest gap in [the search](../gaps-on-wide-links.md). Mostly the movers send it nothing, so it cannot know where they are.
+It was the commonest gap in one round of [the search](../gaps-on-wide-links.md), and did not show in the next. Mostly the movers send it nothing, so it cannot know where they are.
 
 **Not tried.** The movers could knock at late leavers and knockers as soon as all fall silent, and whoever has met both could give each the other's address.
 That lets a guest's word steer a member, and takes six trips, which is too many at 70 ms.
+In the marked test the third has no link to anybody yet, and counting the trips gives about 470 ms even at 25 ms.
+
+A restarted third knocks only once at each new address. In one generated move of 150 a mover was met late, most likely because that knock was lost, and the gap was 1 s.

@@ -15,6 +15,7 @@ talker twice. Idle members exchange nothing that would show the cut.
 **Cost.** A pulse each way, on the second question and its answer.
 
 **What remains.** In a camp of over 13 the roll is answered only by a no, so silence shows nothing, and the gap is 2 to 3.5 s (`bridged_camp`, marked).
+A bulletin takes too long to name the talker, so only a roll that everybody answers could keep to 500 ms. That doubles a roll's packets, and was not tried.
 
 **Beside it.** A forged multicast from a talker's address passed for one under a key that we lack, and stopped the search for a path to that talker.
 The search's former members found that, in `bridged_returner`. It now explains only the stall of a stream that came by multicast.
