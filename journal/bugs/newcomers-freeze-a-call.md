@@ -25,10 +25,11 @@ taken their seats and then die together are a lost majority like any other.
 
 **Cause.** That first newcomer had shown its view, so it counted for as long as it had been heard lately, through every later view.
 
-**Fix.** A member who was seated after a request came counts toward that request only once it has shown the *newest* view. That ends when such members
+**Fix.** A member who was seated after a request came, or in the half second before, counts toward that request only once it has shown the *newest* view. That ends when such members
 are half of the list, since their death would then freeze it anyway.
 
 **Failed tries.** The same for 0.7 s after any seat: the dead newcomer counted again when that ran out. For 1.5 s: fifty who joined a call of two took over 1.5 s, not 0.4.
+Only for seats given after the request: real processes start over 0.2 s, and four tries of six still froze.
 
 **Test.** `newcomers_who_die_as_the_first_takes_its_seat_do_not_freeze_the_call`.
 

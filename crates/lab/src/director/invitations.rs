@@ -118,10 +118,8 @@ impl Director {
                 }
             }
             for peer in self.cast.present(call, |it| it.belongs() && it.has_key()) {
-                match self.has_lost_the_original(call, peer) {
-                    true if self.uses_card(call, peer) => self.introduce(call, peer),
-                    true => self.ask_outside(call, peer, false),
-                    false => {}
+                if self.has_lost_the_original(call, peer) {
+                    self.ask_outside(call, peer, false);
                 }
             }
         }

@@ -163,12 +163,14 @@ fn two_expulsions_that_carry_together_do_not_freeze_the_call() {
 /// A seat takes five trips of 30 ms, so each of them is heard and none learns of its seat.
 #[test]
 fn newcomers_who_die_as_the_first_takes_its_seat_do_not_freeze_the_call() {
-    for (seed, life_ms) in (1..=8).zip((2..).step_by(6)) {
+    // In the second eight, the last requests come after the first seat has been given.
+    for (seed, life_ms) in (1..=16).zip((2..50).step_by(6).cycle()) {
+        let over_s = if seed <= 8 { 0.02 } else { 0.13 };
         let mut call = Incident::from_scenario(&format!(
             "seed = {seed}\npeers = 14\nnetwork.delay_ms = 34\n\
              call = [{{ name = 'call', members = '0-4' }}]"
         ));
-        call.advance(1_000).step("do = 'join', who = '5-12', over_s = 0.02");
+        call.advance(1_000).step(&format!("do = 'join', who = '5-12', over_s = {over_s}"));
         call.within(1_000, |call| (5..=12).any(|it| call.view_number(it) > 0));
         call.advance(life_ms).make("5-12", "kill").advance(3_000).make("13", "join");
         call.within(2_000, |call| call.all_hear("0-4,13"));
