@@ -25,6 +25,7 @@ found! {
     regrouper_and_all_move;
     expulsion_waits_for_the_dead;
     seated_with_no_chain: "Calls stay stuck or apart", "breaks progress";
+    six_regroups_at_once: "Calls stay stuck or apart", "breaks progress";
     blank_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
     no_chain_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
     strangers_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
