@@ -61,6 +61,52 @@ def backlog_from_before_the_seat(history: History) -> None:
                     return
 
 
+def late_with_frames_from_before_the_seat(history: History) -> None:
+    """A new listener is 2 s behind, and then plays 5 frames more than its seat can have had."""
+    for hearing in history.all("hearing"):
+        views = history.views(hearing.who, hearing.data["call"])
+        for heard in hearing.data["speakers"]:
+            speaker = history.homes.get(heard["device"], "a stranger")
+            for span in history.seatings(speaker, hearing.who, hearing.data["call"])[:1]:
+                is_new = views and 0 < views[0].at - span.voted < 0.5
+                if is_new and 2 < hearing.at - span.voted < 3 and span.end > hearing.at + 1:
+                    delay(history, hearing)
+                    # It has waited a second for that seat.
+                    history.all("start", hearing.who)[0].at -= 1
+                    heard["recent"] = round(50 * (hearing.at + judges.SLACK_S - span.voted)) + 5
+                    for earlier in history.all("hearing", hearing.who):
+                        if earlier.at < hearing.at:
+                            earlier.data["speakers"] = []
+                    return
+
+
+def late_with_frames_from_after_the_seat(history: History) -> None:
+    """A listener that has missed nothing is late with its views, and plays on after its removal."""
+    for began, hearing in history.seconds_heard():
+        call = hearing.data["call"]
+        views = [v for v in history.views(hearing.who, call) if v.at < hearing.at]
+        frames = judges.played(history, hearing)
+        if views and began - 2 < views[-1].at < began - 1 and views[0].at < began - 4:
+            for speaker in (who for who in frames if frames[who] > 45):
+                last = history.last(speaker, "view", began + 0.1)
+                if last and last.data == views[-1].data:
+                    device = history.all("started", hearing.who)[0].data["device"]
+                    rest = [other for other in last.data["devices"] if other != device]
+                    data = last.data | {"number": last.data["number"] + 1, "devices": rest}
+                    delay(history, hearing)
+                    # The record ends here, so only this report can give it away.
+                    history.entries = [e for e in history.entries if e.at <= hearing.at]
+                    history.entries.append(Entry(began + 0.1, speaker, "view", data))
+                    return
+
+
+def delay(history: History, hearing: Entry) -> None:
+    """The listener comes by the views of the last 3 s only just before this report."""
+    for view in history.all("view", hearing.who):
+        if hearing.at - 3 < view.at < hearing.at:
+            view.at = hearing.at - (hearing.at - view.at) / 100
+
+
 def barred_and_hearing(history: History) -> None:
     poll = next(p for p in history.all("poll") if p.data["motion"] == "expel" and p.data["carried"])
     device = history.all("started", poll.who)[0].data["device"]
@@ -89,6 +135,46 @@ def no_view_after_restart(history: History) -> None:
     for view in history.all("view", again.who):
         if view.at > again.at:
             history.entries.remove(view)
+
+
+def restart_on_a_full_disk(history: History) -> Entry:
+    """Finds one, and takes away what that peer hears once it has room, which tells nothing of it."""
+    start = next(s for s in history.all("start") if history.is_full(s.who, s.at, s.at))
+    freed = history.next(start.who, "disk_freed", start.at)
+    history.entries = [
+        e for e in history.entries if (e.who, e.what) != (start.who, "hearing") or e.at < freed
+    ]
+    return start
+
+
+def full_and_in_its_old_view(history: History) -> None:
+    """The call has no view after the restart, and the peer plays all the same."""
+    start = restart_on_a_full_disk(history)
+    history.entries = [e for e in history.entries if e.what != "view" or e.at < start.at]
+
+
+def full_and_in_its_old_seat(history: History) -> None:
+    """The call has a new view, but that still seats the peer's former life."""
+    start = restart_on_a_full_disk(history)
+    for row in rows(history, "returned"):
+        if history.homes[row["device"]] == start.who:
+            row["event"] = "in_touch"
+
+
+def full_and_hearing_an_old_view(history: History) -> None:
+    """The peer has a new seat, but also plays a speaker who is still in the view before."""
+    start = restart_on_a_full_disk(history)
+    speaker = next(v.who for v in history.all("view") if v.at > start.at and v.who != start.who)
+    history.entries = [
+        e for e in history.entries if (e.who, e.what) != (speaker, "view") or e.at < start.at
+    ]
+
+
+def full_and_live_before_its_seat(history: History) -> None:
+    start = restart_on_a_full_disk(history)
+    for view in history.all("view"):
+        if view.at > start.at:
+            view.at += 0.5
 
 
 def leave_on_the_small_side(history: History) -> None:
@@ -150,6 +236,13 @@ def long_speech(history: History) -> None:
         row["seconds"] *= 2
 
 
+def speech_through_silence(history: History) -> None:
+    """Each frame ends a pause that is too long for a stretch, and the log counts all the time."""
+    for hearing in history.all("hearing"):
+        for heard in hearing.data["speakers"]:
+            heard |= {"recent": min(heard["recent"], 1), "gap_ms": logbook.PAUSE_MS}
+
+
 def deaf_member(history: History) -> None:
     for hearing in history.all("hearing", history.all("view")[0].who):
         hearing.data["speakers"] = []
@@ -174,6 +267,8 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.majority_was_there, view_from_the_dead),
     (judges.only_the_seated_hear, expelled_and_heard),
     (judges.only_the_seated_hear, backlog_from_before_the_seat),
+    (judges.only_the_seated_hear, late_with_frames_from_before_the_seat),
+    (judges.only_the_seated_hear, late_with_frames_from_after_the_seat),
     (judges.no_false_alarm, fork_alarm),
     (judges.the_barred_hear_nothing, barred_and_hearing),
     (judges.minority_starts_nothing, new_call_on_the_small_side),
@@ -181,6 +276,10 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.nothing_from_before, earlier_frames),
     (judges.never_back, older_view),
     (judges.never_live_in_the_past, no_view_after_restart),
+    (judges.never_live_in_the_past, full_and_in_its_old_view),
+    (judges.never_live_in_the_past, full_and_in_its_old_seat),
+    (judges.never_live_in_the_past, full_and_hearing_an_old_view),
+    (judges.never_live_in_the_past, full_and_live_before_its_seat),
     (judges.minority_changes_nothing, leave_on_the_small_side),
     (judges.rekey_in_time, late_views),
     (judges.no_long_gap, long_gap),
@@ -189,6 +288,7 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (logbook.a_majority_signed, one_voter),
     (logbook.no_change_is_missing, lost_rows),
     (logbook.talk_adds_up, long_speech),
+    (logbook.talk_adds_up, speech_through_silence),
     (joint.the_settled_hear_each_other, deaf_member),
     (joint.seated_in_time, never_seated),
     (joint.the_revoked_stay_out, tablet_hears),

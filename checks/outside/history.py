@@ -16,6 +16,8 @@ PARTINGS = {"hang_up", "expelling"} | PAUSES
 DISTURBANCES = BEGINS | HALTS | PARTINGS
 ACTS = {"regrouping", "opening"}
 """What a person does on purpose to leave a frozen call."""
+ARRIVALS = {"joined", "returned"}
+"""The rows of a log that give somebody a seat."""
 SILENCERS = {"muting", "withheld", "unverified", "disk_full"}
 SYNC_S = 0.1
 TIME = attrgetter("at")

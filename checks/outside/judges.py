@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from history import ACTS, History
+from history import ACTS, ARRIVALS, History
 from record import Entry
 
 REKEY_S = 2.0
@@ -48,7 +48,10 @@ def majority_was_there(history: History) -> Iterator[Finding]:
 def only_the_seated_hear(history: History) -> Iterator[Finding]:
     """A listener plays no more frames than were spoken while the speaker's view seated it."""
     second_before: dict[tuple[str, str], int] = {}
+    reports: dict[tuple[str, str], list[tuple[float, Entry]]] = {}
     for began, hearing in history.seconds_heard():
+        own = reports.setdefault((hearing.who, hearing.data["call"]), [])
+        own.append((began, hearing))
         # A stopped listener finds older frames waiting in its socket.
         if history.latest(hearing.who, {"cont"}, hearing.at) > began - SLACK_S:
             began = min(began, history.latest(hearing.who, {"stop"}, hearing.at))
@@ -77,13 +80,39 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
             # A speaker that has no seat yet may talk to those who were dropped with it.
             listed = listed or are_companions(history, hearing, speaker)
             # A listener that is short of CPU plays a second's frames late, if it had a seat then.
+            waiting = 0.0
             if spoken > 50 * (until - since) - 1:
                 earlier = ((call, since - 1, min(since, end)) for call, _, end in spans)
                 seconds = sum(history.seconds_seating(speaker, hearing.who, *s) for s in earlier)
-                spoken += max(50 * min(seconds, 1) - played_before, 0)
+                waiting = max(50 * min(seconds, 1) - played_before, 0)
+            if heard["recent"] > spoken + waiting:
+                waiting = max(waiting, backlog(history, own, speaker, since))
+            spoken += waiting
             # The frame that is being captured at either end of a seat may count or not.
             held = listed and spoken > 0 and heard["recent"] <= spoken + 2
             yield Finding(held, hearing, f"{heard['recent']} frames of {speaker}'s {spoken:.0f}")
+
+
+def backlog(
+    history: History, reports: list[tuple[float, Entry]], speaker: str, until: float
+) -> float:
+    """How many frames, spoken under its seat before `until`, a late listener has yet to play.
+
+    It counts back through its `hearing` reports, for as long as each ended with the listener
+    still to come by a view that another had reported.
+    """
+    *earlier, (_, hearing) = reports
+    listener, call = hearing.who, hearing.data["call"]
+    views = [view for view in history.views(listener, call) if view.at < hearing.at + SLACK_S]
+    calm = history.calm_since(listener, speaker, hearing.at)
+    most, frames = 0.0, 0
+    for since, report in reversed(earlier):
+        if report.at < calm or not any(decided(history, v) < report.at < v.at for v in views):
+            break
+        frames += played(history, report).get(speaker, 0)
+        seconds = history.seconds_seating(speaker, listener, call, max(since, calm), until)
+        most = max(most, 50 * seconds - frames)
+    return most
 
 
 def are_companions(history: History, hearing: Entry, speaker: str) -> bool:
@@ -150,7 +179,37 @@ def never_live_in_the_past(history: History) -> Iterator[Finding]:
             views = history.views(hearing.who, hearing.data["call"])
             if before := [view.data["number"] for view in views if view.at < born]:
                 now = [v.data["number"] for v in views if born < v.at < hearing.at + SLACK_S]
-                yield Finding(max(now, default=0) > max(before), hearing, f"in views {now}")
+                held = max(now, default=0) > max(before)
+                if not now and history.is_full(hearing.who, hearing.at - SLACK_S, hearing.at):
+                    held = plays_in_an_unsaved_view(history, hearing, born, max(before))
+                yield Finding(held, hearing, f"in views {now}")
+
+
+def plays_in_an_unsaved_view(history: History, hearing: Entry, born: float, before: int) -> bool:
+    """Whether the others show a listener, which can save and report no view, to be in a new one.
+
+    A log names the view that gave this life its seat. Each speaker that it plays has had that
+    view, or a later one that seats it, for long enough to speak those frames.
+    """
+    call, until = hearing.data["call"], hearing.at + SLACK_S
+    arrivals = {
+        row["view"]
+        for book in history.all("logbook")
+        for row in book.data["rows"]
+        if row["event"] in ARRIVALS
+        and (row["call"], history.homes.get(row["device"])) == (call, hearing.who)
+    }
+    firsts = (history.first_reports.get((call, n)) for n in sorted(arrivals) if n > before)
+    seat = next((first for first in firsts if first and first.at > born), None)
+    return seat is not None and all(
+        frames <= 50 * (until - seat.at)
+        and any(
+            view.data["number"] >= seat.data["number"] and hearing.who in history.seated(view)
+            for view in history.views(speaker, call)
+            if view.at < until
+        )
+        for speaker, frames in played(history, hearing).items()
+    )
 
 
 def minority_changes_nothing(history: History) -> Iterator[Finding]:

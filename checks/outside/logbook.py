@@ -1,17 +1,20 @@
 """`muster log`, held against this check's own record of who came, went and spoke."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from history import History
+from history import ARRIVALS, History
 from judges import SLACK_S, Finding, Judge
 from record import Entry, Json
 from scene import PROGRESS_S, Scene
 
-ARRIVALS = {"joined", "returned"}
 DEPARTURES = {"left", "dropped", "expelled"}
 UNSAVED_S = 5 + SLACK_S
 """How much of the log a crash may lose."""
+HOLE_MS = 250
+"""A gap that shows frames to be lost, and not just bundled."""
+PAUSE_MS = 1000
+"""The silence that ends a stretch of talk."""
 
 
 def read_logs(scene: Scene) -> None:
@@ -116,8 +119,14 @@ def talk_adds_up(history: History) -> Iterator[Finding]:
         played: Counter[str] = Counter()
         logged: Counter[str] = Counter()
         stretches: Counter[str] = Counter()
+        bridged: dict[str, float] = defaultdict(float)
         for hearing in history.all("hearing", book.who):
             played.update({s["device"]: s["recent"] / 50 for s in hearing.data["speakers"]})
+            # A stretch goes on through lost frames. Each one that came bridges at most the gap.
+            for heard in hearing.data["speakers"]:
+                if HOLE_MS < heard["gap_ms"] < PAUSE_MS:
+                    spanned = min(heard["recent"] * heard["gap_ms"] / 1000, 1)
+                    bridged[heard["device"]] += max(spanned - heard["recent"] / 50, 0)
         for row in book.data["rows"]:
             if row["event"] == "spoke" and history.homes.get(row["device"]) != book.who:
                 logged[row["device"]] += row["seconds"]
@@ -129,7 +138,8 @@ def talk_adds_up(history: History) -> Iterator[Finding]:
             lives = len(history.all("start", history.homes.get(device)))
             slack = 2 * max(stretches[device], lives) + 0.1 * played[device]
             excess = logged[device] - played[device]
-            held = excess <= slack and (not whole or -excess <= 0.5 + 0.1 * played[device])
+            held = excess <= slack + bridged[device]
+            held &= not whole or -excess <= 0.5 + 0.1 * played[device]
             detail = f"{logged[device]:.1f} s of {history.homes.get(device)}'s {played[device]:.1f}"
             yield Finding(held, book, detail)
 

@@ -1,6 +1,7 @@
 """The command line of a check, and the playing of one story."""
 
 import argparse
+import gc
 import os
 import signal
 import subprocess
@@ -44,6 +45,8 @@ def play(story: Story, muster: Path, out: Path, seed: int) -> None:
     # The pool ends its workers with SIGTERM, and they must take their peers along.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    # A sweep of a large record stops every reader for up to 0.7 s, and so falsifies the events' times.
+    gc.disable()
     folder = out / story.__name__
     folder.mkdir(parents=True)
     scene = Scene(muster, folder, seed)
