@@ -17,7 +17,7 @@
 | Seed | What is known |
 | --- | --- |
 | 130030404, 130032016 | People hung up for another old ticket every 500 ms, and none had time to work. Both pass on new luck |
-| 130101027 | Three of a list of five come back with old disks as they are seated. It takes a Regroup. The seed passes on new luck, and its scenario fails on one other seed of eight. Not traced |
+| 130101027 | Three of a list of five come back with old disks as they are seated. It takes a Regroup. The seed passes on new luck, and its scenario fails on one other seed of eight: the closing needs a member who has no chain, and the way back is offered only after 6 s |
 | 171106537, 171112859, 171113236 | Everybody changes address, and those who must meet have none that works. The lab gives no ticket on a channel, to a leaver, or to one who was live for a moment since |
 | 171105638, 171112229 | Disks stay full, and [each follower freezes the regroup that it follows](full-disk-cannot-move.md#a-follower-freezes-a-lone-regrouper). 171201429 has full disks too, and is not traced |
 | 171008463, 171105356, 171109534 | One blackout follows another within 4 s, with old or empty disks. The checker adds up the waits |
