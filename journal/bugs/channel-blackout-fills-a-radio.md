@@ -24,4 +24,4 @@ leaves the closing room. People were also told that they were left out while it 
 notice waits two round trips longer, and is withdrawn once all have been in touch or the device has signed.
 
 **What is left.** On about half the seeds of `channel_collapse_halow`, the first talk after the closing has a gap of 0.5 to 1 s. Every new link is proven
-then, and the ticket fetched. On one seed of eight, fifty on Wi-Fi take 11 s: the roll goes to each by unicast, people regroup before it is signed, and the call is built anew.
+then, and the ticket fetched. Fifty on Wi-Fi had [a fault of their own](roll-to-each-signer.md).

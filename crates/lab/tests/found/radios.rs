@@ -7,9 +7,11 @@ use muster_lab::sim::{Options, Sim};
 found! {
     channel_collapse_halow: "A radio can fill itself", "breaks time";
     channel_collapse_wifi;
-    channel_collapse_wifi_50: "A radio can fill itself", "breaks progress";
+    channel_collapse_wifi_50;
     camp_returns: "A radio can fill itself", "breaks time";
     camp_and_rest;
+    half_on_one_radio: "A radio can fill itself", "breaks time";
+    too_many_half_on_one_radio: "A radio can fill itself", "breaks progress";
     expel_no_multicast;
     teams_no_multicast;
     teams_slow_multicast;
@@ -24,12 +26,19 @@ found! {
     large_no_multicast;
 }
 
-/// The mark on that scenario excuses its gaps, and must not hide a radio that stays full.
 #[test]
 fn fourteen_on_halow_all_get_back_after_a_blackout() {
-    for seed in 1..=8 {
-        let scenario = Scenario::parse(include_str!("channel_collapse_halow.toml"), Some(seed));
-        let report = Sim::new(scenario.unwrap(), Options::default()).run().check();
-        assert!(!report.broke(Promise::Progress), "seed {seed}: {report}");
-    }
+    (1..=8).for_each(|seed| recovers(include_str!("channel_collapse_halow.toml"), seed));
+}
+
+#[test]
+fn twenty_one_who_all_talk_clear_the_radio_that_half_of_them_share() {
+    (1..=4).for_each(|seed| recovers(include_str!("half_on_one_radio.toml"), seed));
+}
+
+/// The mark on a scenario excuses its gaps, and must not hide a radio that stays full.
+fn recovers(scenario: &str, seed: u64) {
+    let scenario = Scenario::parse(scenario, Some(seed)).unwrap();
+    let report = Sim::new(scenario, Options::default()).run().check();
+    assert!(!report.broke(Promise::Progress), "seed {seed}: {report}");
 }

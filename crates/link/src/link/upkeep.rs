@@ -68,7 +68,7 @@ impl Link {
 
     /// Whether it has a signal that is more than a try. A beating link keeps a seat alive, so all of
     /// its signals are.
-    pub fn has_debt(&self, now: Time) -> bool {
+    pub fn has_debt(&self, now: Time, common: &Common) -> bool {
         let is_asked = self.vitals.flags & Pulse::ASK != 0
             && self.vitals.pulse_heard_at() > Some(self.pulsed_at);
         // A doubt counts from its first question, so that must not wait.
@@ -78,18 +78,32 @@ impl Link {
             || (self.has_fragment(now, false) && self.outbox.has_news());
         (self.beats() && self.has_signal(now))
             || (routed && self.paths.route().is_some())
-            || self.errands.iter().any(|(_, echo)| echo.is_some())
+            || self
+                .errands
+                .iter()
+                .any(|(path, echo)| echo.is_some() || self.saves_air(now, *path, common))
     }
 
     /// Like [`Self::compose_signal`], but tries along other paths than the route stay behind.
     pub fn compose_debt(&mut self, now: Time, common: &mut Common) -> Option<(Path, Vec<u8>)> {
         let (route, beats) = (self.paths.route(), self.beats());
-        let is_try =
-            |(path, echo): &mut (Path, Option<_>)| !beats && echo.is_none() && Some(*path) != route;
-        let tries: Vec<_> = self.errands.extract_if(.., is_try).collect();
+        let is_try = |&(path, echo): &(Path, Option<_>)| {
+            !beats && echo.is_none() && Some(path) != route && !self.saves_air(now, path, common)
+        };
+        let (tries, debts): (Vec<_>, _) = self.errands.iter().copied().partition(is_try);
+        self.errands = debts;
         let composed = self.compose_signal(now, common);
         self.errands.extend(tries);
         composed
+    }
+
+    /// Whether `path` would take our audio off a relay, where it costs our radio twice the air. That must
+    /// not wait for the radio to have room.
+    fn saves_air(&self, now: Time, path: Path, common: &Common) -> bool {
+        matches!(path, Path::Direct(_))
+            && self.paths.relay().is_some()
+            && self.streamed_at.is_some_and(|at| now - at < IN_USE)
+            && common.uplink.device().shares_air(now)
     }
 
     pub fn beats(&self) -> bool {

@@ -26,6 +26,8 @@ const FURTHER: Duration = ms(60);
 const YOUNG: Duration = ms(700);
 /// A prompt reply this soon after a late one only shows that the queue is on another path.
 const ELSEWHERE: Duration = ms(100);
+/// Late replies that come closer together may all be of one stall.
+const APART: Duration = ms(50);
 
 #[derive(Default)]
 pub(super) struct Trips {
@@ -33,6 +35,8 @@ pub(super) struct Trips {
     queue: Strain,
     /// By how much round trips exceed the quickest on average, and when the last came.
     jitter: (Duration, Time),
+    /// When the first and the latest wait of the queue were seen.
+    seen: (Time, Time),
 }
 
 /// The least round trip of the window before and of this one, and when this one began.
@@ -47,6 +51,12 @@ impl Trips {
     /// The same, unless it has stood for so long that a link which is really cut must be tried again.
     pub fn young_queue(&self, now: Time) -> Duration {
         if self.queue.stood(now) < YOUNG { self.queue(now) } else { Duration::ZERO }
+    }
+
+    /// Whether the queue was seen at more than one moment. Whoever wakes from a stall reads and answers
+    /// all that has waited at once.
+    pub fn has_recurred(&self) -> bool {
+        self.seen.1 - self.seen.0 >= APART
     }
 
     /// Whether there has been time to measure the queue. More of that would only keep it full.
@@ -77,6 +87,7 @@ impl Trips {
 
     /// Takes a wait that was seen on one way alone.
     pub fn add_wait(&mut self, now: Time, wait: Duration) {
+        self.seen = (if self.queue(now).is_zero() { now } else { self.seen.0 }, now);
         self.queue.add(now, wait.min(FULL_QUEUE));
     }
 }
@@ -114,6 +125,19 @@ mod tests {
     fn longer_round_trips_are_a_queue_until_they_end_or_have_lasted() {
         assert_eq!(queues([(1_000, 40), (500, 100), (500, 240), (200, 40)]), [0, 0, 200, 0]);
         assert_eq!(queues([(1_000, 40), (1_000, 240), (1_500, 240)]), [0, 200, 0]);
+    }
+
+    #[test]
+    fn late_replies_that_all_come_at_once_do_not_make_the_air_short() {
+        let counts = |second| {
+            let (mut device, at) =
+                (crate::uplink::Device::default(), |it| Time::default() + ms(it));
+            for (now, trip) in [(0, 40), (900, 400), (second, 500)] {
+                device.heard_trip(at(now), ms(trip), &mut Quickest::default());
+            }
+            [device.is_short(at(1_000)), device.has_surely_queued(at(1_000))]
+        };
+        assert_eq!([901, 960].map(counts), [[false; 2], [true; 2]]);
     }
 
     #[test]

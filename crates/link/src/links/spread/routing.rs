@@ -165,7 +165,9 @@ impl Links {
         to: Vec<Slot>,
     ) -> Reliance {
         let Broadcast { repeats, ref message, .. } = *broadcast;
-        let listens = |slot: &Slot| self.table[*slot].reception.camp == self.camp() && repeats < 2;
+        // We may go by a label that we have overheard. Whoever has opened our multicast bears that one's.
+        let labels = [self.camp(), self.group.as_ref().map(|group| group.camping.proven())];
+        let listens = |it: &Slot| labels.contains(&self.table[*it].reception.camp) && repeats < 2;
         let (listeners, rest): (Vec<_>, Vec<_>) = to.iter().copied().partition(listens);
         let rest = if listeners.len() < MIN_LISTENERS {
             to
