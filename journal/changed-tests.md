@@ -565,9 +565,9 @@ The same model read these, and ran none.
 **After that review,** and not yet judged by anybody else: the `found` tests of up to 12 peers play all nine seeds and report the worst. `bar_known_to_one`, `leader_cut_no_multicast`, `first_word` and
 `radio/no_multicast` pass, and have no mark. `bridged_returner` (520 ms on one seed, since bridged pairs are held to time) and `relay_starves_own_voice` (740 ms on one) are newly marked.
 
-**Looser, and not yet judged either:** with real processes `small_calls` broke the new rule of 3 s, by half a second, in its first run under that rule. It is the open bug of
-[the late telling](bugs/told-late.md), which shows by chance in real time. `.ci/run` now reports a real run whose only violations are such tellings, of under 10 s, as that known issue,
-and goes on. The rule and the scenario are unchanged. Take this out with the fix.
+**Looser, and not yet judged either:** with real processes `small_calls` broke the new rule of 3 s, by half a second, in its first run under that rule. It was
+[the late telling](bugs/told-late.md), which shows by chance in real time. For a while `.ci/run` excused a real run whose only violations were such tellings.
+That went with the fix.
 
 ## Changes since then
 
@@ -575,3 +575,5 @@ and goes on. The rule and the scenario are unchanged. Take this out with the fix
 | --- | --- | --- |
 | `who_needs_a_new_card_is_known_without_the_old_files` expects A1 too | A1 loses a channel in that run, and was [wrongly left out](bugs/enrol-forgot-who-was-owed.md) | |
 | `a_ticket_leaves_the_screen_when_it_is_cancelled` waits 10 s for its key before it types it again, where it waited 0.5 s | It failed once on a loaded machine, and not in 40 more plays. By reading, a second key closed the sheet before the cancel could | |
+| The left out must be told in 3 s: so must a ticket's holder, and no ticket or Regroup starts the time again | Stricter. It was [narrowed](bugs/told-late.md) while the product could not keep it | |
+| `newcomer_promised_by_a_thief` is new, and marked | Only the stricter rule shows it | |

@@ -1,31 +1,37 @@
-# Somebody who is left out can be told late (open)
+# Somebody who is left out was told late (mostly fixed)
 
-**Found by** the checker's rule for it, `check/left_out.rs`, on its first run. Until then only directed tests demanded the 3 s.
+**Found by** the checker's rule for it, `check/left_out.rs`, on its first run, and by a run of `small_calls` with real processes.
 
-**How it shows.** In five of the seeds from 150000000 to 150002499 with up to 14 peers, a device had no voice and was not told for 3.05 to 3.9 s.
-Of those from 151000000 to 151001499 with up to 12, one was.
+**How it showed.** A device had no voice beside a frozen call, and was not told for 3 to 5 s. With a ticket entered every 500 ms, it could go for 107 s with no refusal.
 
-| Seed | Who | From the timeline |
+| Cause | Fix | Test |
 | --- | --- | --- |
-| 150000042 | One of nine, restarted | It is told 5.3 s after its start. A thief's answers now and then count as a promise of a seat, and each starts the wait again, until the promise lapses after 4 s |
-| 150000257 | Back on a channel just after a leave | A split leaves it with two others, who are told in 1.6 s. It is told in 3.3 s |
-| 150000010, 150002375 | A newcomer to a channel | It is first told that nobody is on the air |
-| 150002416 | One of eight, restarted | 3.2 s. Not traced |
+| Once all had been in touch, a closing got over 3 s, though one of them was dead. This was the real run: a member died 0.4 s before the last came back | That wait ends soon after one goes missing, unless the radio is full | `signer_dies_as_all_gather` |
+| Members take up to 2 s to miss their quorum, and promise seats meanwhile. The wait of 1 s began after that | After 2.4 s with no voice, 300 ms will do, if the members say that there is no quorum | `promised_by_a_stale_quorum` |
+| A thief's promise of a seat was believed for 4 to 8 s | It is void once the members have gainsaid it for about 2 s, with no view come of it | `told_late` |
+| Each ticket with another list of addresses began a new search, and a new wait | The wait runs over all searches. Only an address that no ticket has named starts one | `tickets_that_are_given_again_and_again_put_off_no_refusal` |
 
-With real processes, two members of one crew of `small_calls` were told after 3.5 s. That is not traced.
+The rule is stricter again: it covers a ticket's holder, and no act starts its clock anew. Seeds that break it, with up to 12 peers, before the exception for full radios was widened:
 
-**Fix.** None yet.
+| Seeds | Played | Before | After | Other breaks of `progress`, before and after |
+| --- | --- | --- | --- | --- |
+| 160000000 to 160002999, from which the causes were traced | 2,206 | 50 | 2 | 2, 3 |
+| 175000000 to 175002499, fresh | 1,812 | 36 | 3 | 6, 7 |
 
-**Test.** `told_late` in `found`, marked. `check/tests/left_out.rs` shows that the rule can fail. With every telling dropped before the
-lab's people saw it, it failed 3 of the 57 seeds below 100 with up to 8 peers, and none without that.
+**Cost.** `cut_off` is said more often, since it comes sooner and can be withdrawn and repeated. In the fresh seeds it was said 1,320 times to a peer that the checker counts as
+connected to a quorum, on whatever links, and before 1,209 times. Those were in 397 seeds and 395, counting "no call". They were not traced.
+
+**Failed tries.** With the shorter waits on a full radio too, `channel_collapse_halow` broke `progress` on 4 seeds of 24, against 2. Sparing every peer that had
+lately met any queue left people untold on links with room.
+
+## Still open
+
+- A newcomer who has no view cannot hear what the members say, and believes a thief for 4 s. It is told after about 5 s: `newcomer_promised_by_a_thief`, marked.
+  To go by the answers to its knocks was not tried, since a busy member of a live call looks the same.
+- In seed 160002544 two who have both moved never find each other, and are told that nobody answers. The three fresh seeds were not traced.
+- By reading, the program holds back `cut_off` for one more second from a newcomer to a channel, which the checker does not see.
 
 ## What the rule leaves out
 
-Its first form failed 23 of the seeds below 150000900. These are no longer demanded:
-
-- A ticket's holder who has no record, or had hung up. [The protocol](../../docs/protocol.md#without-a-majority) does not count it as left out. It too was refused late, after up to 4.5 s. That was
-  taken out after it had failed `regroup_towards_a_thief` and `empty_promise`.
-- The time before a person's last act. The lab hands over an old ticket every 500 ms, and such a device went for up to 107 s with no refusal. A ticket with other addresses
-  starts the search anew; seed 150000843, whose tickets all name one peer, was not traced.
 - A device whose disk is full, which has a warning of its own.
 - The time in which a closing gathers its signers, or has them all.

@@ -50,8 +50,8 @@ and not while a revoked device has a seat. The tests are in `channels/slow_links
 led to it, and switching off the rests of the links' tries mended all five seeds that were tried. Which try waited was not traced. Behind a wide cap of the device's own they no longer rest.
 Exempting every cap broke `overload`, `overload_lifts` and an urgent press at 500 kbit/s. `.ci/run` simulates the scenario.
 
-**Two more are open,** from the same tester. After a heal on paths of 150 ms, returners come back one by one, and some are told for a moment that the call is cut off or not there
-(`returners_are_not_told_that_the_live_call_is_cut_off`, marked: four seeds of eight). And in a multicasting call of 16, a bridge was found 1.2 to 2.4 times as late, before the last fixes of
+**Two more are open,** from the same tester. After a heal on paths of 150 ms, returners come back one by one, in up to 4.5 s. They are
+[no longer told](returners-told-of-a-frozen-call.md) that the call is cut off. And in a multicasting call of 16, a bridge was found 1.2 to 2.4 times as late, before the last fixes of
 bridges. The budget stays, because a radio that never recovered was worse.
 
 **Tried in vain.**

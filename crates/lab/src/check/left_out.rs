@@ -1,5 +1,6 @@
 //! Whoever a frozen call keeps from talking with somebody in reach is told so within 3 s. That is
-//! anybody with no voice who has been in the call and not hung up, or comes onto its channel.
+//! anybody with no voice who has been in the call and not hung up, comes onto its channel, or
+//! has given a ticket. No further ticket starts that time again.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -23,16 +24,15 @@ struct Screen {
     live: BTreeSet<CallId>,
     refusal: Option<Refusal>,
     offered: bool,
+    /// Its person has given a ticket, and has neither got in nor hung up since.
+    asks: bool,
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
     let Case { script, cast, .. } = case;
     let on_channel = script.log.calls[cast.call].channel;
     for who in 0..cast.len() {
-        // Each new ticket, and each Regroup, is a new try.
-        let acts = cast[who].notes.iter().filter(|it| it.note == Note::Acted);
-        let untold = when(case, who, |screen| screen.is_untold(on_channel))
-            .without(&acts.map(|it| it.at..it.at + 1).collect());
+        let untold = when(case, who, |screen| screen.is_untold(on_channel));
         for span in untold.iter().filter(|it| it.end - it.start > TOLD_WITHIN) {
             let others = (0..cast.len()).filter(|&other| other != who);
             let waits = others.flat_map(|other| {
@@ -117,13 +117,15 @@ impl Screen {
             Note::Live(true) => {
                 self.held.insert(call);
                 self.live.insert(call);
-                (self.refusal, self.offered) = (None, false);
+                (self.refusal, self.offered, self.asks) = (None, false, false);
             }
             Note::Live(false) => _ = self.live.remove(&call),
             Note::Leaving | Note::Forgot | Note::Ended => {
                 self.held.remove(&call);
                 self.live.remove(&call);
+                self.asks &= note != Note::Leaving;
             }
+            Note::Acted => self.asks = self.live.is_empty(),
             Note::Refused(refusal) => self.refusal = Some(refusal),
             Note::Offered => self.offered = true,
             _ => {}
@@ -131,7 +133,12 @@ impl Screen {
     }
 
     fn is_untold(&self, on_channel: bool) -> bool {
-        let is_told = !matches!(self.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall));
-        (on_channel || !self.held.is_empty()) && self.live.is_empty() && !is_told && !self.offered
+        let is_owed = match self.refusal {
+            None => self.asks || on_channel || !self.held.is_empty(),
+            // A ticket may lead to nobody who is in reach.
+            Some(Refusal::Unreachable | Refusal::NoCall) => on_channel || !self.held.is_empty(),
+            Some(_) => false,
+        };
+        is_owed && self.live.is_empty() && !self.offered
     }
 }

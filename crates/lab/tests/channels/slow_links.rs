@@ -52,12 +52,5 @@ fn returners_are_not_told_that_the_live_call_is_cut_off() {
         site.within(30_000, |site| is_whole(site, 15));
         site.take_events().iter().any(|(_, event)| matches!(event, Event::Refused(_)))
     });
-    let told = Vec::from_iter(told);
-    muster_known::issue(
-        "Returners can be told that a live call is cut off",
-        "they are refused",
-        || {
-            assert!(told.is_empty(), "they are refused on seeds {told:?}");
-        },
-    );
+    assert_eq!(Vec::from_iter(told), [0; 0]);
 }

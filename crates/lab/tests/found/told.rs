@@ -1,5 +1,8 @@
-//! People who are left out beside a frozen call, and are not told in time.
+//! People who are left out beside a frozen call, and must be told in time.
 
 found! {
-    told_late: "Somebody who is left out can be told late", "was left out beside";
+    newcomer_promised_by_a_thief: "Somebody who is left out can be told late", "was left out beside";
+    promised_by_a_stale_quorum;
+    signer_dies_as_all_gather;
+    told_late;
 }

@@ -274,10 +274,34 @@ fn whoever_was_told_to_get_a_ticket_gets_in_with_one_whose_issuer_has_hung_up() 
     let ticket = call.invite(5);
     call.command(5, |peer, now, id| peer.leave(now, id)).unwrap();
     call.advance(2_000).heal().within(10_000, |call| is_told_apart(call, 2));
-    call.join("2", &ticket).advance(10_000);
-    muster_known::issue("Calls stay stuck or apart", "the ticket does nothing", || {
-        assert!(call.is_call_of("2,6"), "the ticket does nothing");
-    });
+    call.join("2", &ticket).becomes_call_of("2,6", 3_000);
+    assert_eq!(call.advance(1_000).calls(2), [ticket.call()]);
+}
+
+#[test]
+fn one_ticket_whose_issuer_has_hung_up_brings_along_all_who_were_told() {
+    let mut call = hand_over_to_strangers(&[2, 3, 4], true);
+    let ticket = call.invite(5);
+    call.command(5, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(2_000).heal().within(10_000, |call| is_told_apart(call, 2));
+    call.join("2", &ticket).becomes_call_of("2-4,6", 3_000);
+}
+
+/// The original gives way to nobody, so no merge would ever use the ticket.
+#[test]
+fn a_ticket_works_for_one_who_was_told_to_get_it_while_the_original_was_frozen() {
+    let mut call = call_by_hand(3);
+    call.split(&["0,1", "2,5,6"]).advance(4_000);
+    regroup(&mut call, &[2]);
+    churn_views(call.becomes_call_of("2", 1_000), 2, 1);
+    let ticket = call.invite(2);
+    call.join("5", &ticket).becomes_call_of("2,5", 2_000).advance(1_000);
+    call.command(2, |peer, now, id| peer.leave(now, id)).unwrap();
+    churn_views(&mut call, 0, 1);
+    call.advance(17_000).split(&["0,5", "1"]).within(15_000, |call| is_told_apart(call, 0));
+    call.split(&["0,1", "5"]).becomes_call_of("0,1", 3_000).advance(1_000);
+    let ticket = call.heal().invite(5);
+    call.join("0", &ticket).within(3_000, |call| call.members(5).contains(&0));
 }
 
 #[test]
@@ -295,7 +319,20 @@ fn all_of_a_large_frozen_call_are_offered_its_successor_and_the_offer_stands() {
         (0..40).filter(|it| call.status(*it).is_none_or(|it| it.regroup_offer.is_none())).count()
     };
     let most = (0..20).map(|_| lacking()).max();
-    muster_known::issue("Somebody who is left out can be told late", "have no offer", || {
-        assert!(most == Some(0), "{most:?} have no offer");
-    });
+    assert!(most == Some(0), "{most:?} have no offer");
+}
+
+#[test]
+fn a_regroup_starts_a_call_if_the_one_on_offer_has_expelled_the_person_unseen() {
+    let mut call = call_by_hand(5);
+    call.make("4", "kill").advance(500);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1-3", true).within(3_000, |call| bars(call, 0, 4));
+    call.make("2,3", "kill").advance(3_000);
+    regroup(&mut call, &[0, 1]);
+    call.becomes_call_of("0,1", 2_000).advance(17_000).restart("4", "intact");
+    call.within(5_000, |call| call.status(4).is_some_and(|it| it.regroup_offer.is_some()));
+    regroup(&mut call, &[4]);
+    call.becomes_call_of("4", 1_000);
+    assert!(call.advance(3_000).are_apart("0,1", "4"));
 }

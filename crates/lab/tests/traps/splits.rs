@@ -120,3 +120,18 @@ fn a_majority_asks_for_no_key_that_it_erased_during_a_split() {
     assert_eq!(call.take_traces().iter().filter(handed).count(), 0);
     call.finish();
 }
+
+#[test]
+fn tickets_that_are_given_again_and_again_put_off_no_refusal() {
+    for (dead, due) in [("0-4", Refusal::Unreachable), ("2-4", Refusal::CutOff)] {
+        let mut call = call_by_hand(5);
+        let tickets = [0, 1].map(|host| call.invite(host));
+        assert!(!tickets[0].addresses().eq(tickets[1].addresses()));
+        // One who has restarted has no seat, and so gives no verdict.
+        call.make("0-4", "kill").restart("0-4", "intact").make(dead, "kill");
+        for ticket in tickets.iter().cycle().take(6) {
+            call.join("5", ticket).advance(500);
+        }
+        assert_eq!(call.status(5).unwrap().refusal, Some(due));
+    }
+}

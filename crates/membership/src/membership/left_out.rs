@@ -10,16 +10,23 @@ use muster_link::{Time, ms};
 use super::Membership;
 use crate::message::{Answer, Flag};
 use crate::presence::Reach;
-use crate::tuning::{FEW, GUEST_LIFE};
+use crate::tuning::{FEW, GUEST_LIFE, REPEAT_EVERY};
 use crate::{Refusal, ViewNumber};
 
 /// A quorum that is missing for less than this is nothing to tell a person.
 const TELL_AFTER: Duration = ms(1_000);
+/// By then somebody with no voice is told, even if it was promised a seat in between. Members take
+/// up to two seconds to miss their quorum, and promise seats meanwhile.
+const TELL_BY: Duration = ms(2_400);
+/// For how long the members must say that there is no quorum, to outweigh a promise of a seat.
+const GAINSAID_FOR: Duration = ms(1_800);
 /// How long a closing gets, once everybody that it needs is in touch.
 const CLOSING_TAKES: Duration = ms(3_000);
 /// How long the next to restart may take to come in touch, for each seat. A knock and a bulletin
 /// add two round trips.
 const GATHERS_ONE: Duration = ms(25);
+/// How often the clocks are read while a telling may fall due. Knocks can be seconds apart.
+const LOOK_EVERY: Duration = ms(100);
 /// No longer round trip keeps a person waiting.
 const LONGEST_TRIP: Duration = ms(500);
 
@@ -30,9 +37,23 @@ pub(super) struct LeftOut {
     met_at: Option<Time>,
     /// The most members who have been in touch, and when that last grew.
     gathered: (usize, Time),
-    /// The view whose members have all been in touch, with us or with a founder, and since when. On a
-    /// full radio some are always late.
-    whole: Option<(ViewNumber, Time)>,
+    whole: Option<Whole>,
+    /// The view whose closing we have signed.
+    signed: Option<ViewNumber>,
+    /// Since when the person has wanted a voice and had none. A quorum that gives none changes nothing.
+    voiceless_since: Option<Time>,
+    /// At which view the members have said all along that there is no quorum, and since when.
+    gainsaid: Option<(ViewNumber, Time)>,
+    /// That has lasted long enough to void any promise of a seat that stood then.
+    has_doubted: bool,
+}
+
+/// All the members of a view have lately been in touch, with us or with a founder.
+#[derive(Clone, Copy)]
+struct Whole {
+    view: ViewNumber,
+    since: Time,
+    last_at: Time,
 }
 
 impl Membership {
@@ -57,16 +78,64 @@ impl Membership {
 
     /// Whether somebody is in reach with whom we cannot talk.
     pub(super) fn is_kept_apart(&self, now: Time) -> bool {
-        let mut others =
-            self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0);
+        // One who is at a later view has news for us, and may have found the quorum.
+        let is_cut_off = |seat: &Reach| !self.is_voiced(seat) && seat.status.view <= self.number();
         self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
             || self.offer.is_some() && !self.has_voice()
-            || others.any(|seat| !(self.has_voice() && self.is_voiced(seat)))
+            || self.others_in_touch().any(|seat| !self.has_voice() || is_cut_off(seat))
+    }
+
+    /// Whether the members in touch say that there is no quorum: all of them, or so many that the rest
+    /// are too few.
+    fn is_said_to_be_frozen(&self) -> bool {
+        let deny = self.others_in_touch().filter(|seat| seat.status.is(Flag::NoQuorum)).count();
+        let listed = self.view().filter(|view| view.seat(&self.me.0).is_some());
+        let are_too_few = listed.is_some_and(|view| view.seats.len() - deny <= view.majority());
+        deny > 0
+            && (deny == self.others_in_touch().count() || are_too_few)
+            && !self.presence.is_quorate()
+    }
+
+    /// Stops believing in a seat that the members gainsay, and of which no view has come. Any former
+    /// member can promise one, and would keep the person from being told and from regrouping.
+    fn weigh_promise(&mut self, now: Time) {
+        let number = self.number();
+        let since =
+            self.left_out.gainsaid.filter(|(view, _)| *view == number).map_or(now, |it| it.1);
+        let since = since.max(self.downloading_at().unwrap_or_default());
+        // On a full radio quorums come and go, and a seat takes long.
+        let is_gainsaid =
+            !self.has_voice() && self.is_said_to_be_frozen() && !self.links.has_filled(now);
+        self.left_out.gainsaid = is_gainsaid.then_some((number, since));
+        self.left_out.has_doubted &= is_gainsaid;
+        // Only once, since a later promise may be the first word of a heal.
+        let is_due = is_gainsaid && now - since > GAINSAID_FOR + 2 * self.trip();
+        if is_due && !std::mem::replace(&mut self.left_out.has_doubted, true) {
+            self.seeker.void_promise(now);
+        }
+    }
+
+    /// Whether it is time to say that nobody can give us a seat, if we `must_wait` for so long.
+    pub(super) fn has_waited_in_vain(&self, now: Time, must_wait: Duration) -> bool {
+        let waited = self.seeker.unhelped_for(now);
+        // A regroup would fill a full radio further.
+        let is_soon_enough = waited > REPEAT_EVERY && !self.links.has_filled(now);
+        waited > must_wait
+            || self.is_overdue(now) && (is_soon_enough || self.seeker.has_void_promise())
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        self.left_out.voiceless_since.is_some_and(|since| now - since >= TELL_BY)
+            && self.is_said_to_be_frozen()
     }
 
     pub(super) fn tell_left_out(&mut self, now: Time) {
+        let since = self.left_out.voiceless_since.or(Some(now));
+        let voiceless_since = since.filter(|_| self.intent.is_in() && !self.has_voice());
+        self.left_out.voiceless_since = voiceless_since;
+        self.weigh_promise(now);
         if self.presence.is_quorate() || !self.intent.is_in() {
-            self.left_out = LeftOut::default();
+            self.left_out = LeftOut { voiceless_since, ..LeftOut::default() };
         } else if !self.is_kept_apart(now) {
             let has_voice = self.has_voice();
             self.refusal.take_if(|refusal| has_voice && *refusal == Refusal::CutOff);
@@ -76,11 +145,10 @@ impl Membership {
                 matches!(self.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall));
             if now < closes_by {
                 self.wake_by(closes_by);
-            } else if untold
-                && self.is_stranded(now)
-                && self.seeker.unsponsored_for(now) >= TELL_AFTER
-            {
+            } else if untold && self.is_stranded(now) && self.has_waited_in_vain(now, TELL_AFTER) {
                 self.refuse(Refusal::CutOff);
+            } else if untold {
+                self.wake_by(now + LOOK_EVERY);
             }
         }
     }
@@ -95,16 +163,27 @@ impl Membership {
         if here > self.left_out.gathered.0 {
             self.left_out.gathered = (here, now);
         }
-        if (here == all || self.has_closed()) && self.whole_since().is_none() {
-            self.left_out.whole = Some((self.number(), now));
-            // Whoever was told while some were missing has no more cause to regroup.
-            let is_closing = self.may_close() && self.offer.is_none();
-            self.refusal.take_if(|refusal| is_closing && *refusal == Refusal::CutOff);
-        }
-        let trip = self.presence.round_trip().max(self.seeker.round_trip()).min(LONGEST_TRIP);
+        let trip = self.trip();
         let (grew_at, gathering) = (self.left_out.gathered.1, GATHERS_ONE * all as u32 + 2 * trip);
-        if let Some(since) = self.whole_since().filter(|_| self.may_close()) {
-            since + 2 * gathering + CLOSING_TAKES
+        // A closing cannot do without one who stays away, but on a full radio some are always late.
+        let slack = match self.is_overdue(now) {
+            _ if self.links.has_filled(now) => 2 * gathering + CLOSING_TAKES,
+            true => trip,
+            false => 2 * gathering,
+        };
+        let (view, lapse) = (self.number(), REPEAT_EVERY + slack);
+        let has_lapsed = |it: &Whole| here < all && now - it.last_at >= lapse;
+        self.left_out.whole.take_if(|it| it.view != view || has_lapsed(it));
+        let signs = self.has_closed() && self.left_out.signed.replace(view) != Some(view);
+        if here == all || signs {
+            // Whoever was told while some were missing has no more cause to regroup.
+            let begins = self.left_out.whole.is_none() && self.may_close() && self.offer.is_none();
+            self.refusal.take_if(|refusal| begins && *refusal == Refusal::CutOff);
+            self.left_out.whole.get_or_insert(Whole { view, since: now, last_at: now }).last_at =
+                now;
+        }
+        if let Some(whole) = self.left_out.whole.filter(|_| self.may_close()) {
+            (whole.since + 2 * gathering + CLOSING_TAKES).min(whole.last_at + lapse)
         } else if all > FEW && 2 * voiced < here {
             grew_at + gathering
         } else {
@@ -112,8 +191,12 @@ impl Membership {
         }
     }
 
-    fn whole_since(&self) -> Option<Time> {
-        self.left_out.whole.filter(|(number, _)| *number == self.number()).map(|(_, since)| since)
+    fn trip(&self) -> Duration {
+        self.presence.round_trip().max(self.seeker.round_trip()).min(LONGEST_TRIP)
+    }
+
+    pub(super) fn others_in_touch(&self) -> impl Iterator<Item = &Reach> {
+        self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0)
     }
 
     fn is_voiced(&self, seat: &Reach) -> bool {

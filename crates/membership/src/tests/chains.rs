@@ -161,7 +161,8 @@ fn a_peer_for_which_nobody_has_a_chain_says_so_and_takes_no_seat_until_its_perso
     room.at(3).rejoin(now, &ticket);
     room.advance(15_000);
     assert_eq!(room.at(3).view().cloned(), view);
-    room.at(3).take_word_of(&ticket);
+    let now = room.now;
+    room.at(3).take_word_of(now, &ticket);
     room.within(200, |room| room.is_call_of(&[3, 10, 11, 12]));
 }
 

@@ -48,6 +48,14 @@ fn that_nobody_answers_is_no_telling_unless_nobody_is_there() {
 }
 
 #[test]
+fn no_further_try_starts_the_time_again() {
+    assert!(restarted_in_a_minority(|story| {
+        story.regroup(4500, 1);
+        refuse(story, 6000, Refusal::CutOff);
+    }));
+}
+
+#[test]
 fn nobody_need_be_told_while_a_closing_gathers_its_signers() {
     assert!(!restarted_in_a_minority(|story| story.restart(5550, 0)));
     assert!(restarted_in_a_minority(|story| story.restart(5000, 0)));
@@ -66,19 +74,22 @@ fn a_closing_that_a_full_disk_holds_up_excuses_only_the_limit_of_progress() {
 
 #[test]
 fn a_real_run_fails_once_its_telling_is_taken_out() {
-    let text = "duration_s = 8\npeers = 5\ncall = [{ name = 'ops', members = '0-4' }]
+    let text = "duration_s = 8\npeers = 6\ncall = [{ name = 'ops', members = '0-4' }]
         step = [
-            { at_s = 0, do = 'split', sides = ['0-1', '2-4'] },
+            { at_s = 0, do = 'split', sides = ['0-1,5', '2-4'] },
             { at_s = 1, do = 'restart', who = 1 },
+            { at_s = 2, do = 'join', who = 5, via = 0 },
             { at_s = 7, do = 'heal' },
         ]";
     let run = Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run();
-    assert!(!is_untold(&run.check(), 1));
+    let report = run.check();
+    assert!(!is_untold(&report, 1) && !is_untold(&report, 5));
     let silenced = run.records.iter().map(|record| {
         let kept = entries(&record.bytes)
             .filter(|it| !matches!(it, RecordEntry::Note(_, Note::Refused(_))));
         let bytes = kept.flat_map(|it| postcard::to_stdvec(&it).unwrap()).collect();
         LifeRecord { bytes, clock_offset_us: record.clock_offset_us }
     });
-    assert!(is_untold(&check(&run.log, &silenced.collect::<Vec<_>>()), 1));
+    let report = check(&run.log, &silenced.collect::<Vec<_>>());
+    assert!(is_untold(&report, 1) && is_untold(&report, 5));
 }
