@@ -68,5 +68,7 @@ bridges. The budget stays, because a radio that never recovered was worse.
 
 **What is left.** Replies, bulletins, pleas for a relay and the first round of each message are not in the budget, nor is a sweep of the neighbours
 unless a queue stands: it keeps its own fixed pace. When five of eleven move on a Wi-Fi with no multicast, voice to their old addresses
-and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`). `radio_unseen_queue_rejoin` went from four seeds of eight to one, and has little margin on the rest. Twenty-one who all talk, half of them
-on one Wi-Fi, overload it for good: those outside see no queue, are never held, and take relays on that very radio.
+and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`). `radio_unseen_queue_rejoin` went from four seeds of eight to one, and has little margin on the rest.
+
+The budget also kept audio on relays, so that [a full radio stayed full](full-radio-looks-empty.md), and [one stall](stall-taken-for-short-air.md) slowed joins on links with room.
+In the one failing seed of `relay_starves_own_voice`, the bridge offers its uplink two to three times its cap for 600 ms before it holds anything back.
