@@ -12,6 +12,6 @@ on an idle virtual machine of 32 AMD EPYC cores. Cells are the median and range.
 | Packets for each frame played | 1.81 (1.80-1.82) | 2.02 (2.01-2.04) |
 | CPU for each frame played, µs | 634 (609-643) | 641 (624-653) |
 
-The gap of 800 ms broke promise 5, for one pair. It is not traced. The release had one of 740 ms in an earlier run, so these six runs do not show whether such gaps are now more common.
+The gap of 800 ms broke promise 5, for one pair. Its records were not traced, but the simulator showed [a likely cause](bugs/gap-of-one-pair-in-a-busy-call.md). The release had one of 740 ms in an earlier run, so these six runs do not show whether such gaps are now more common.
 
-Which fix costs what was not measured. [The budget for tries](bugs/tries-without-a-budget.md) is the likeliest cause of the slower joins, since it paces downloads and shards.
+In the simulator, the slower joins came from [a stall that was taken for short air](bugs/stall-taken-for-short-air.md). That has been mended since these runs.

@@ -31,4 +31,5 @@ found! {
     bridged_after_a_queue;
     offered_dead_relay;
     camp_cut_in_mid_talk;
+    bridged_after_a_stall;
 }
