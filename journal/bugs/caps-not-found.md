@@ -21,7 +21,12 @@ queue, or around 350 bytes: no better.
   takes 200 ms of the air. Two rules in the checker excused the first half second of these and of `deep_queue_40`. A review had them undone: the usual 500 ms
   came on top, and `first_word` shows that a design can comply.
 - `deep_queue_40`, with gaps of 0.8 to 1.8 s. The backlog is counted in full only once a wait has passed 275 ms. By then the talker may have gone on, at the cap's rate, behind the queue.
-- `cap_not_found`, on about one seed in eight since the budget for tries. That was not traced.
-- `backhaul_control` and `backhaul_control_two_camps`. The shards of one view cross at once, 2.9 Mbit/s for a tenth of a second, since they never wait for the
-  backhaul's pace, and nothing is paced to a member in no camp. Making both wait, at 300 kbit/s, took the two from 22 failures in 60 to 12. But of 190 seeds of the search with a backhaul
-  8 then failed, against 7, so it was not kept. Five copies of a voice take over half of that backhaul, and a pace that counts them was not tried.
+- `cap_not_found`, on 3 seeds of 24. Its voice takes up to 85% of the uplink, and the three had three causes: a proposal and its signals on top of that, a listener who was
+  a view behind while it served downloads, and a talker who sent over twice its cap for a second.
+- `backhaul_control` and `backhaul_control_two_camps`, which have [their own file](voice-behind-bulk-on-a-backhaul.md).
+
+A second trace of `deep_queue_40` and `too_many_talkers` found no rule that would reach 500 ms. In `deep_queue_40` the first tenth of a second puts 570 ms into the queue, before any word of the cap
+can return. In `too_many_talkers` the holds come after 0.4 to 0.5 s, and would have to come by 0.2 s, which is too soon to tell a full radio from a stall.
+
+**A further failed try.** A sweep's knocks can take twice a known cap. Making it rest until they had drained changed nothing that could be measured: 33 failures against 36,
+in 68 replays of the search's failing scenarios with a cap.

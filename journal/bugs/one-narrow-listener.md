@@ -16,8 +16,7 @@ press and of ten who all talk. The last counts silence, as the check from outsid
 **Cost.** Up to 60 small packets a second in a large camp, and one report from each listener when one of several talkers dies. The wire has a new
 frame, which earlier releases ignore.
 
-**Left,** with a marked test. In a camp of over 13, a listener who lost multicast in the last 6 s can still miss the start of a press, if that is
-the fifth within about a second, or its talker has only just joined or has met a queue in the last minute. After such a queue, one narrow path is also found as slowly as before.
+Quick presses, newcomers and a press after a queue were [mended later](deaf-listener-in-a-large-camp.md), where what is left is listed.
 
 **Failed tries.**
 

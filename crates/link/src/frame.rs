@@ -76,6 +76,8 @@ pub(crate) enum LinkFrame<'a> {
     },
     /// [`Self::HasMulticast`], with no answer unless it is no.
     LacksMulticast(u64, u32),
+    /// By multicast: this member has said that it does not get the sender's.
+    Deaf(Prefix),
 }
 
 /// The reply to a mark. Times are in microseconds.

@@ -214,18 +214,94 @@ fn ten_who_all_talk_on_slow_paths_are_not_long_silent_when_multicast_stops_for_o
 
 #[test]
 fn a_listener_in_a_large_camp_who_has_just_lost_multicast_misses_little_of_six_quick_presses() {
-    let title = "A large camp is slow to notice a listener without multicast";
-    muster_known::issue(title, "the gap is", || {
-        let gap_of = |last| {
-            let mut call = Call::camped(20);
-            call.network.ports[15].gets_no_multicast = true;
-            for talker in 1..last {
-                call.talk([talker]);
-                call.run(200);
-            }
-            presses(&mut call, [last])[0]
-        };
-        let gap = (2..=6).map(gap_of).max().unwrap();
-        assert!(gap <= 500, "the gap is {gap} ms");
+    let gap_of = |last| {
+        let mut call = Call::camped(20);
+        call.network.ports[15].gets_no_multicast = true;
+        for talker in 1..last {
+            call.talk([talker]);
+            call.run(200);
+        }
+        presses(&mut call, [last])[0]
+    };
+    let gap = (2..=6).map(gap_of).max().unwrap();
+    assert!(gap <= 500, "the gap is {gap} ms");
+}
+
+/// A camp of `members`, which has just had so many presses that it can afford no further roll.
+fn weary(members: usize) -> Call {
+    let mut call = Call::camped(members);
+    for talker in 1..9 {
+        call.talk([talker]);
+        call.run(140);
+    }
+    call
+}
+
+#[test]
+fn a_listener_who_loses_multicast_between_quick_presses_misses_little_of_the_next() {
+    let gaps = [(20, 0), (20, 100), (20, 400), (60, 0), (60, 100)].map(|(members, pause)| {
+        let mut call = weary(members);
+        call.talk([]);
+        call.run(pause);
+        call.network.ports[members - 2].gets_no_multicast = true;
+        presses(&mut call, [10])[0]
     });
+    assert!(gaps.iter().all(|gap| *gap <= 500), "the gaps are {gaps:?} ms");
+}
+
+#[test]
+fn a_listener_who_loses_multicast_in_one_talk_misses_little_of_another_that_joins_it() {
+    let gaps = [(20, 0), (20, 100), (20, 600), (60, 0), (60, 600)].map(|(members, after)| {
+        let mut call = weary(members);
+        call.network.ports[members - 2].gets_no_multicast = true;
+        call.run(after);
+        call.talk([8, 10]);
+        let frames = call.listen(2_000);
+        call.gap_ms(0..members, &frames)
+    });
+    assert!(gaps.iter().all(|gap| *gap <= 500), "the gaps are {gaps:?} ms");
+}
+
+/// A camp of twenty, whose radio had a queue a few seconds ago.
+fn after_a_queue() -> Call {
+    let mut call = Call::camped(20);
+    call.talk([0, 1, 2]);
+    call.run(1_000);
+    let usual = call.network.ports[0].delay_ms;
+    for delay_ms in [usual + 40, usual + 80, usual + 120, usual + 60, usual] {
+        call.network.ports.iter_mut().for_each(|port| port.delay_ms = delay_ms);
+        call.run(200);
+    }
+    call.talk([]);
+    call.run(4_000);
+    assert!(call.peers.iter().all(|peer| peer.links.has_queued(call.now)));
+    call
+}
+
+/// Checks a press by `talkers` together, for each of three listeners who have just lost multicast.
+fn press_after_a_queue(talkers: Range<usize>) {
+    let gaps = [10, 15, 18].map(|deaf| {
+        let mut call = after_a_queue();
+        call.network.ports[deaf].gets_no_multicast = true;
+        call.talk(talkers.clone());
+        let frames = call.listen(3_000);
+        call.gap_ms(0..20, &frames)
+    });
+    assert!(gaps.iter().all(|gap| *gap <= 500), "the gaps are {gaps:?} ms");
+}
+
+#[test]
+fn a_listener_who_loses_multicast_after_a_queue_misses_little_of_a_press() {
+    press_after_a_queue(3..4);
+}
+
+#[test]
+fn a_listener_who_loses_multicast_after_a_queue_misses_little_of_four_who_press_together() {
+    press_after_a_queue(3..7);
+}
+
+#[test]
+fn a_listener_who_loses_multicast_after_a_queue_misses_little_of_six_who_press_together() {
+    let title = "A large camp is slow to notice a listener without multicast";
+    muster_known::issue(title, "the gaps are", || press_after_a_queue(3..9));
 }
