@@ -9,8 +9,10 @@ use muster_link::{Links, Role, Time, ms, wire};
 
 use super::dice;
 use super::room::{Room, address, identity};
+use crate::Refusal;
 use crate::message::{Message, Status};
 use crate::presence::Presence;
+use crate::tuning::SLOWEST_SOURCE;
 
 /// The round trip that `device` reckons with beside a call of 0 and 1, when it is in touch only with
 /// three guests who take 400 ms to answer.
@@ -74,4 +76,54 @@ fn a_laggard_fetches_though_parts_of_broadcasts_keep_coming() {
         room.advance(5);
     }
     assert!(fetched.get(), "no fetch in 250 ms");
+}
+
+const NEWCOMER: usize = 8;
+
+/// A newcomer has the founder's first ticket. The founder, who alone can prove it, is too busy to:
+/// it answers only every other fetch, by sending the newcomer on to the newest member.
+fn sent_on_by_its_issuer() -> Room {
+    let mut room = Room::of(1);
+    let (ticket, issuer, mut is_late) = (room.ticket(0), room.incarnation(0), true);
+    room.meddler = Some(Box::new(move |to, letter| match wire::decode(&letter.1) {
+        Some(Message::Page(last, _)) => vec![(letter.0, wire::encode(&Message::Page(last, None)))],
+        Some(Message::Legs(..)) if to == NEWCOMER && letter.0 == issuer => {
+            is_late = !is_late;
+            let referral = (issuer, wire::encode(&Message::TryAt(address(NEWCOMER - 1))));
+            Vec::from_iter((!is_late).then_some(referral))
+        }
+        _ if to == NEWCOMER && letter.0 == issuer => Vec::new(),
+        _ => vec![letter],
+    }));
+    for peer in 1..NEWCOMER {
+        room.join(peer, 0);
+        room.settle(&Vec::from_iter(0..=peer));
+    }
+    let mut members = Vec::from_iter(0..NEWCOMER);
+    let now = room.now;
+    room.at(members.remove(1)).leave(now);
+    room.settle(&members);
+    room.join_with(NEWCOMER, &ticket);
+    room
+}
+
+fn gives_up(room: &mut Room) -> bool {
+    let now = room.now;
+    room.at(NEWCOMER).status(now).refusal == Some(Refusal::Unproven)
+}
+
+#[test]
+fn a_newcomer_waits_for_a_busy_issuer_though_the_others_have_no_chain() {
+    let mut room = sent_on_by_its_issuer();
+    for _ in 0..1_000 {
+        room.advance(10);
+        assert!(!gives_up(&mut room) && room.at(NEWCOMER).view().is_none());
+    }
+    room.meddler = None;
+    room.settle(&[0, 2, 3, 4, 5, 6, 7, NEWCOMER]);
+}
+
+#[test]
+fn a_source_that_is_always_busy_does_not_hold_a_newcomer_for_ever() {
+    sent_on_by_its_issuer().within(SLOWEST_SOURCE.as_millis() as u64 + 3_000, gives_up);
 }
