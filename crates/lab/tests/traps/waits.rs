@@ -52,3 +52,17 @@ fn talkers_in_a_settled_call_may_always_sleep_until_their_next_frame() {
     }
     call.finish();
 }
+
+/// Few members have the view that the founder's first ticket names.
+#[test]
+fn a_rush_with_an_old_ticket_does_not_queue_for_its_busy_issuer() {
+    for seed in 0..3 {
+        let network = "network = { delay_ms = 10, uplink_kbit = 1000 }";
+        let mut call = Incident::by_hand_with(50, &format!("seed = {seed}\n{network}"));
+        let ticket = call.fall_silent().start(0, false);
+        for peer in 1..50 {
+            call.join(&peer.to_string(), &ticket).advance(if peer < 20 { 300 } else { 20 });
+        }
+        call.within(1_600, |call| call.members(0).len() == 50);
+    }
+}
