@@ -177,3 +177,16 @@ fn a_ticket_from_the_loser_of_a_merge_leads_to_the_winner() {
     site.heal().becomes_call_of("0-4", 10_000).advance(20_000).join("5", &ticket);
     site.becomes_call_of("0-5", 5_000);
 }
+
+#[test]
+fn a_ticket_for_the_successor_leaves_no_frozen_call_beside_it() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(5, seed);
+        gather(&mut site, "0-4");
+        site.make("2-4", "kill").advance(3_000);
+        site.command(0, |peer, now, call| peer.regroup(now, call)).unwrap();
+        let ticket = site.advance(3_000).invite(0);
+        site.join("1", &ticket).within(3_000, |site| site.calls(1) == [ticket.call()]);
+        site.becomes_call_of("0,1", 1_000);
+    });
+}

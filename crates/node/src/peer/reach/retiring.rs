@@ -93,10 +93,8 @@ impl Peer {
     /// Starts to make one call of the live one at `at`, and any relative that the person is in too. A
     /// ticket does not say whose relative its call is, and a restart keeps only one of a family.
     pub(in crate::peer) fn draw_in_relatives(&mut self, now: Time, at: usize) {
-        // The calls of a channel merge by its pass.
         let is_own = |it: &Call| {
-            let is_free = matches!(it.part, Part::Own { .. }) && !it.is_over();
-            is_free && it.membership.is_off_hook() && it.membership.channel().is_none()
+            matches!(it.part, Part::Own { .. }) && !it.is_over() && it.membership.is_off_hook()
         };
         let has_company = |it: &Call| {
             it.membership.has_quorum() && it.membership.view().is_some_and(|it| it.seats.len() > 1)
@@ -105,6 +103,10 @@ impl Peer {
             let Ok([live, other]) = self.calls.get_disjoint_mut([at, other]) else { continue };
             if !(is_own(live) && is_own(other) && has_company(live) && live.root() == other.root())
             {
+                continue;
+            }
+            // The calls of a channel merge by its pass, but that takes a quorum.
+            if other.membership.channel().is_some() && other.membership.has_quorum() {
                 continue;
             }
             if has_company(other) {
