@@ -15,6 +15,7 @@ the others, whose failure started the 2 s after which nothing counts as provable
 | A congested member names only those who have the ticket's view, and the newcomer asks the one named | `a_rush_with_an_old_ticket_does_not_queue_for_its_busy_issuer` |
 
 In the last test's rush, on uplinks of 1 Mbit/s, all are seated 0.8 to 1.2 s after the last knock on eight seeds. With only the first fix it takes 1.5 to 2.6 s.
+Of the 300 seeds of the search from 77100000, 11 fail without the second fix and 12 with it. Ten are the same, and the others are audio gaps that were not traced.
 
 **Cost.** Where there is no chain and a source stalls, a newcomer learns so after 30 s and not 2. The wire is unchanged.
 
