@@ -90,3 +90,14 @@ fn among_urgent_presses_that_do_not_fit_the_earliest_win() {
     assert!(percent[..2].iter().all(|share| *share >= 95), "{percent:?}");
     assert!(percent[6..].iter().all(|share| *share <= 10), "{percent:?}");
 }
+
+#[test]
+fn a_press_and_a_missing_loudspeaker_outlast_a_regroup() {
+    let mut call = crate::call_by_hand(2);
+    call.command(0, |peer, _, id| (peer.set_urgent(id, true), peer.set_listening(id, false)));
+    call.make("1", "kill").advance(3_000).command(0, muster_node::Peer::regroup).unwrap();
+    let (ticket, presser) = (call.advance(3_000).invite(0), call.device(0));
+    let mut events = call.join("2", &ticket).advance(3_000).take_events().into_iter();
+    assert!(events.any(|(peer, event)| peer == 2 && matches!(event, Event::Urgent(..))));
+    assert!(call.command(0, |peer, now, id| peer.not_following(now, id)).contains(&presser));
+}

@@ -22,6 +22,11 @@ impl Peer {
         self.take_over(next, at);
         if let Ok([next, old]) = self.calls.get_disjoint_mut([next, at]) {
             next.membership.take_over_gates(now, &old.membership);
+            next.listening = old.listening;
+            if let Some(press) = old.media.press() {
+                next.media.carry_press(press);
+                next.media.set_urgent(true);
+            }
         }
         self.calls[at].membership.retire();
         let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
