@@ -13,3 +13,14 @@ told `not_possible`, and gets its seat when its disk has room or somebody else h
 
 **Cost.** Until then it is off the air, where it used to talk in a frozen call. Any return to a call of one takes about a round trip longer, or half a second
 with an empty disk. A newcomer writes nothing before its seat, so its full disk can still freeze a call of one, and so can [a follower's](full-disk-cannot-move.md#a-follower-freezes-a-lone-regrouper).
+
+## What that missed
+
+**Found by** the tester who tried to break it.
+
+Of several who returned within milliseconds, the first had yet to find their disks full, and counted as sound for the last. A seat now counts
+for that only once it is taken and, if it is new, saved (`three_that_return_one_after_another_…`).
+
+**Still open.** A call of one that restarts goes on in a successor, which seats the full returner as if it had followed a regroup, and freezes.
+Both are told. `one_that_returns_does_not_freeze_a_call_of_one_that_restarts` is marked. A failed try told the two apart by the closing's trail: the
+test still failed, most likely because a call of one leaves none. The founder could remember that nobody asked for this successor.

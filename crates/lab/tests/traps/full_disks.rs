@@ -179,3 +179,27 @@ fn one_that_returns_to_a_call_of_one_waits_for_room_or_for_a_third() {
         assert_eq!(call.status(1).unwrap().refusal, None);
     }
 }
+
+#[test]
+fn three_that_return_one_after_another_do_not_freeze_a_call_of_three() {
+    for (seed, delay) in (1..=4).flat_map(|seed| [(seed, 1), (seed, 10)]) {
+        let mut call =
+            Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = {delay}"));
+        let ticket = call.start(0, false);
+        call.join("1-5", &ticket).becomes_call_of("0-5", 3_000);
+        call.split(&["0-3", "4,5"]).advance(4_000).split(&["0-2", "3-5"]).advance(4_000);
+        call.step("do = 'disk', who = '3-5', full = true, sync_ms = 30").heal().advance(8_000);
+        assert_eq!(call.phase(0), Some(Phase::Live), "seed {seed}, {delay} ms");
+    }
+}
+
+#[test]
+fn one_that_returns_does_not_freeze_a_call_of_one_that_restarts() {
+    let mut call = call_by_hand(3);
+    call.split(&["0,2", "1"]).advance(4_000).command(2, Peer::leave).unwrap();
+    call.advance(2_000).step("do = 'disk', who = '1', full = true").heal().advance(3_000);
+    call.restart("0", "intact").advance(10_000);
+    muster_known::issue("Calls stay stuck or apart", "it is frozen", || {
+        assert_eq!(call.phase(0), Some(Phase::Live), "it is frozen");
+    });
+}

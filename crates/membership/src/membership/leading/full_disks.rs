@@ -7,6 +7,7 @@ use muster_link::{DeviceId, Incarnation, Time};
 
 use crate::membership::Membership;
 use crate::message::Flag;
+use crate::presence::Reach;
 use crate::tuning::BEAT;
 use crate::{View, ViewNumber};
 
@@ -14,7 +15,7 @@ impl Membership {
     /// Whether `peer` is known to have a full disk, and would freeze the call by its return.
     pub(in crate::membership) fn would_freeze(&self, view: &View, peer: &Incarnation) -> bool {
         self.presence.contact(peer).is_some_and(|contact| {
-            contact.status.is(Flag::Unwritable) && self.must_save(view, &contact.device)
+            contact.status.is(Flag::Unwritable) && self.must_save(view, &contact.device, |_| true)
         })
     }
 
@@ -22,7 +23,13 @@ impl Membership {
     /// write, and is not waited for long.
     pub(super) fn may_freeze(&self, now: Time, view: &View, peer: &Incarnation) -> bool {
         let contact = self.presence.contact(peer);
-        let Some(contact) = contact.filter(|it| self.must_save(view, &it.device)) else {
+        // Whoever has only just returned may be about to find its own disk full.
+        let is_proven = |seat: &Reach| {
+            let is_saving =
+                seat.status.is(Flag::Unsaved) && seat.seated_at.is_some_and(|at| now - at < BEAT);
+            seat.has_taken_seat && !is_saving
+        };
+        let Some(contact) = contact.filter(|it| self.must_save(view, &it.device, is_proven)) else {
             return false;
         };
         let mut claims = self.agenda.applications().map(|it| &it.request.claim);
@@ -35,10 +42,11 @@ impl Membership {
 
     /// Whether `device` was dropped, and a list with it would have no majority of other sound disks.
     /// One who follows a regroup was dropped by none, and has asked for this call whatever comes of it.
-    fn must_save(&self, view: &View, device: &DeviceId) -> bool {
+    fn must_save(&self, view: &View, device: &DeviceId, counts: impl Fn(&Reach) -> bool) -> bool {
         let returns =
             view.absentee(device).is_some_and(|it| it.dropped && it.since > ViewNumber(0));
-        let sound = self.presence.seats().iter().filter(|seat| !seat.status.is(Flag::Unwritable));
+        let sound =
+            self.presence.seats().iter().filter(|it| !it.status.is(Flag::Unwritable) && counts(it));
         returns && 2 * sound.count() <= view.seats.len() + 1
     }
 }
