@@ -6,12 +6,12 @@
 
 | Cause | Fix | Test |
 | --- | --- | --- |
-| Once all had been in touch, a closing got over 3 s, though one of them was dead. This was the real run: a member died 0.4 s before the last came back | That wait ends soon after one goes missing, unless the radio is full | `signer_dies_as_all_gather` |
+| Once all had been in touch, a closing got over 3 s, though one of them was dead. This was the real run: a member died 0.4 s before the last came back | That wait ends soon after one goes missing | `signer_dies_as_all_gather` |
 | Members take up to 2 s to miss their quorum, and promise seats meanwhile. The wait of 1 s began after that | After 2.4 s with no voice, 300 ms will do, if the members say that there is no quorum | `promised_by_a_stale_quorum` |
 | A thief's promise of a seat was believed for 4 to 8 s | It is void once the members have gainsaid it for about 2 s, with no view come of it | `told_late` |
 | Each ticket with another list of addresses began a new search, and a new wait | The wait runs over all searches. Only an address that no ticket has named starts one | `tickets_that_are_given_again_and_again_put_off_no_refusal` |
 
-The rule is stricter again: it covers a ticket's holder, and no act starts its clock anew. Seeds that break it, with up to 12 peers, before the exception for full radios was widened:
+The rule is stricter again: it covers a ticket's holder, and no act starts its clock anew. Seeds that break it, with up to 12 peers, before full radios were spared the wait of 300 ms:
 
 | Seeds | Played | Before | After | Other breaks of `progress`, before and after |
 | --- | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ The rule is stricter again: it covers a ticket's holder, and no act starts its c
 connected to a quorum, on whatever links, and before 1,209 times. Those were in 397 seeds and 395, counting "no call". They were not traced.
 
 **Failed tries.** With the shorter waits on a full radio too, `channel_collapse_halow` broke `progress` on 4 seeds of 24, against 2. Sparing every peer that had
-lately met any queue left people untold on links with room.
+lately met any queue left people untold on links with room. So did giving a closing its whole 3 s after a full queue: `told_late` failed.
 
 ## Still open
 

@@ -166,11 +166,8 @@ impl Membership {
         let trip = self.trip();
         let (grew_at, gathering) = (self.left_out.gathered.1, GATHERS_ONE * all as u32 + 2 * trip);
         // A closing cannot do without one who stays away, but on a full radio some are always late.
-        let slack = match self.is_overdue(now) {
-            _ if self.links.has_filled(now) => 2 * gathering + CLOSING_TAKES,
-            true => trip,
-            false => 2 * gathering,
-        };
+        let hurries = self.is_overdue(now) && !self.links.has_filled(now);
+        let slack = if hurries { trip } else { 2 * gathering };
         let (view, lapse) = (self.number(), REPEAT_EVERY + slack);
         let has_lapsed = |it: &Whole| here < all && now - it.last_at >= lapse;
         self.left_out.whole.take_if(|it| it.view != view || has_lapsed(it));
