@@ -562,18 +562,37 @@ The same model read these, and ran none.
 
 `scenarios/radio/shared_radio.toml` stalled while the search for bridges was being changed, on a seed that no test plays. That is not traced, and bears no mark.
 
-**After that review,** and not yet judged by anybody else: the `found` tests of up to 12 peers play all nine seeds and report the worst. `bar_known_to_one`, `leader_cut_no_multicast`, `first_word` and
+**After that review,** and [judged below](#changes-since-then): the `found` tests of up to 12 peers play all nine seeds and report the worst. `bar_known_to_one`, `leader_cut_no_multicast`, `first_word` and
 `radio/no_multicast` pass, and have no mark. `bridged_returner` (520 ms on one seed, since bridged pairs are held to time) and `relay_starves_own_voice` (740 ms on one) are newly marked.
 
-**Looser, and not yet judged either:** with real processes `small_calls` broke the new rule of 3 s, by half a second, in its first run under that rule. It was
+**Looser, for a while:** with real processes `small_calls` broke the new rule of 3 s, by half a second, in its first run under that rule. It was
 [the late telling](bugs/told-late.md), which shows by chance in real time. For a while `.ci/run` excused a real run whose only violations were such tellings.
 That went with the fix.
 
 ## Changes since then
 
+Model-reviewed, by a model that wrote none of them. It read the two paragraphs above against their commits, and the diff of every test, mark, rule
+and check from `9401114c` to `f0482acd`. It built and ran nothing. In that diff no existing scenario changed, and no test that had passed gained a mark.
+
 | Change | Why | Verdict |
 | --- | --- | --- |
-| `who_needs_a_new_card_is_known_without_the_old_files` expects A1 too | A1 loses a channel in that run, and was [wrongly left out](bugs/enrol-forgot-who-was-owed.md) | |
-| `a_ticket_leaves_the_screen_when_it_is_cancelled` waits 10 s for its key before it types it again, where it waited 0.5 s | It failed once on a loaded machine, and not in 40 more plays. By reading, a second key closed the sheet before the cancel could | |
-| The left out must be told in 3 s: so must a ticket's holder, and no ticket or Regroup starts the time again | Stricter. It was [narrowed](bugs/told-late.md) while the product could not keep it | |
-| `newcomer_promised_by_a_thief` is new, and marked | Only the stricter rule shows it | |
+| `who_needs_a_new_card_is_known_without_the_old_files` expects A1 too | A1 loses a channel in that run, and was [wrongly left out](bugs/enrol-forgot-who-was-owed.md) | **As strict: the test was wrong.** Both figures are still exact |
+| `a_ticket_leaves_the_screen_when_it_is_cancelled` waits 10 s for its key before it types it again, where it waited 0.5 s | It failed once on a loaded machine, and not in 40 more plays. By reading, a second key closed the sheet before the cancel could | **As strict.** Only the set-up waits longer, within the same 45 s. The cause is not proven |
+| The left out must be told in 3 s: so must a ticket's holder, and no ticket or Regroup starts the time again | Stricter. It was [narrowed](bugs/told-late.md) while the product could not keep it | **Stricter.** A holder with no record may still be told only that nobody answers |
+| `newcomer_promised_by_a_thief` is new, and marked | Only the stricter rule shows it | **Nothing is lost.** Its reason would also match a run that breaks `time` or `progress` besides |
+
+| Other change | Verdict |
+| --- | --- |
+| `relay_starves_own_voice` was marked again | **Looser, and not justified.** It had no gap over 480 ms at `74c799a`, so a design can comply. Like `late_view_locks_out`, it is a step back and keeps its mark |
+| `bridged_returner` was marked, and `.ci/run` excused a late telling | **Looser, not justified, and both undone.** Each was a fault of the product. `.ci/run` is byte for byte as it was before |
+| Small `found` tests report the worst of nine seeds; `bar_known_to_one`, `leader_cut_no_multicast`, `first_word` and `radio/no_multicast` lost their marks | **Stricter.** The last lost its test too, so only `.ci/run` plays it, on the same seed |
+| No audio is owed to [somebody who is voted out](bugs/checker-owes-the-voted-out-audio.md), and `lab_voted_out_is_owed_audio` loses its mark by that alone | **Looser, and justified:** they do not stay, and the protocol already forbade sending to them. The majority must be real, and tests fail the nearest wrong cases. The excuse has no limit in time, so a lapse that the speaker never reports would pass |
+| A seconded move may reach its quorum through a restarted member | **Looser, and justified:** a quorum was in reach, so it is no minority. It still fails with no second, or too few in reach. That the others seconded is not checked |
+| The lab's people keep six tickets for each call, prefer a call that is held, take the oldest live call for the original, and wait 3 s after a restart to regroup | **More help, and justified:** no design can use a ticket of a vanished call, or find peers with no address, and a peer must look for its call before it leaves it. A real person does not know which call is held |
+| From outside, [a restart on a full disk](bugs/false-alarms-on-full-cores-and-disks.md) may play with no view of its own reported | **Looser, and justified:** promise 3 forbids that report. The others must prove a newer view, and four forgeries test it |
+| From outside, a backlog may last as long as the listener is behind on its views | **Looser, and justified:** only frames that were spoken under a seat count, with two forgeries. Lost ones count as waiting, so as many leaked ones could pass |
+| From outside, logged talk may span gaps of 250 ms to a second | **Looser, and justified:** the log already ended a stretch only at a second. The 250 was fitted after 500 left alarms, and only gross excess is forged |
+| A story from outside plays with no garbage collector | **As strict.** No judge changed for it |
+| Eight more marks are removed | **Stricter.** The bodies are the same or demand more. The leaver's ticket has 3 s, where it had 10 |
+| `half_on_one_radio`, `too_many_half_on_one_radio`, `narrow_after_a_queue`, `seated_with_no_chain`, `six_regroups_at_once`, six who press after a queue, and a call of one that restarts beside a full disk are marked | **Nothing is lost:** each is new. The three marks for `progress` hide any gap there |
+| The real run with its telling taken out has a newcomer too; HaLow's test of recovery shares a helper; made-up histories can hold a leave; `take_word_of` takes the time | **As strict,** and the first is stricter |
