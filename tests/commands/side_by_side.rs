@@ -129,3 +129,26 @@ fn a_ticket_that_nobody_answers_does_not_keep_a_gateway_s_sound_from_the_next() 
     radio.ask(&["join", "--add", &ticket]);
     anns.hears(&["Radio"]);
 }
+
+#[test]
+fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
+    let devices = ["Ann", "Bob", "Cat", "Di"].map(Device::new);
+    let [mut anns, bobs, cats, dis] = call_of(&devices);
+    drop(dis);
+    anns.view_of(&["Ann", "Bob", "Cat"]);
+    drop((anns, bobs, cats));
+    let mut back = [0, 1, 2].map(|at| devices[at].start(&["join"]));
+    for process in &mut back {
+        process.until("view", |view| view["members"].as_array().unwrap().len() == 3);
+    }
+    let ticket = devices[2].invite(&[]);
+    let [anns, bobs, mut cats] = back;
+    drop((anns, bobs));
+    cats.phase("cut_off");
+    let mut dis = devices[3].start(&["join", &ticket]);
+    dis.next("refused");
+    devices[2].ask(&["regroup"]);
+    dis.next("regroup_offered");
+    devices[3].ask(&["regroup"]);
+    dis.hears(&["Cat"]);
+}
