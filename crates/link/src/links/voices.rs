@@ -44,6 +44,13 @@ impl Links {
         self.table.find(peer).is_some_and(|slot| self.table[slot].is_companion)
     }
 
+    /// Takes every link off the relay `peer`, which will pass on nothing more of ours.
+    pub fn forget_relay(&mut self, peer: &Incarnation) {
+        if let Some(slot) = self.table.find(peer) {
+            self.table.forget_relay(slot);
+        }
+    }
+
     /// Says whether `peer` is in touch, with us or with our hub. A new link's peer is.
     pub fn set_present(&mut self, now: Time, peer: &Incarnation, present: bool) {
         if let Some(slot) = self.table.find(peer) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use muster_link::{Time, wire};
+use muster_link::{Role, Time, wire};
 use muster_membership::KeyEvent;
 
 use crate::call::Call;
@@ -43,6 +43,23 @@ fn a_minority_that_returns_over_several_views_loses_only_the_seated_to_the_unsea
         assert!(hears_all(&call, first, later, seated_at[&later]..together.end));
     }
     assert_eq!(call.gap_ms(0..7, &together), 0);
+}
+
+#[test]
+fn two_who_are_dropped_leave_a_relay_of_the_majority() {
+    let mut call = Call::new(12, 12);
+    call.network.cut = Some([10, 11]);
+    call.run(2_000);
+    let dropped = [10, 11].map(|at| call.peers[at].links.incarnation());
+    assert!(!call.peers[10].links.health(&dropped[1]).unwrap().direct);
+    call.network.cut = None;
+    let view = call.commit([Drop(10), Drop(11)]);
+    for stayer in &mut call.peers[..10] {
+        dropped.iter().for_each(|peer| stayer.links.open(call.now, *peer, Role::Guest, None));
+    }
+    call.install(10..12, &view);
+    let frames = call.listen(1_000);
+    assert_eq!(call.gap_ms(10..12, &frames), 0);
 }
 
 #[test]

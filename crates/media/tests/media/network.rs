@@ -11,6 +11,8 @@ const QUEUE: Duration = ms(200);
 
 pub struct Network {
     pub ports: Vec<Port>,
+    /// Two peers between whom nothing passes.
+    pub cut: Option<[usize; 2]>,
     random: Random,
     in_flight: BTreeMap<(Time, usize), Datagram>,
     pub packets: usize,
@@ -44,7 +46,7 @@ impl Network {
     /// Every path takes 25 to 35 ms.
     pub fn new(peers: usize, random: Random) -> Self {
         let ports = vec![Port { delay_ms: 25, ..Port::default() }; peers];
-        Self { ports, random, in_flight: BTreeMap::new(), packets: 0 }
+        Self { ports, cut: None, random, in_flight: BTreeMap::new(), packets: 0 }
     }
 
     pub fn send(&mut self, now: Time, from: usize, Transmit { to, bytes }: Transmit) {
@@ -71,7 +73,8 @@ impl Network {
         let busy = near.uplink_kbit.map_or(0, |kbit| size as u64 * 8_000 / kbit);
         near.idle_at = near.idle_at.max(now) + Duration::from_micros(busy);
         let lost = self.random.below(100) < near.loss_percent.max(far.loss_percent);
-        if near.side == far.side && !lost {
+        let cut = self.cut.is_some_and(|ends| ends.contains(&from) && ends.contains(&to));
+        if near.side == far.side && !lost && !cut {
             let delay = near.delay_ms.max(far.delay_ms) + self.random.below(10) as u64;
             let order = (near.idle_at + ms(delay), self.packets);
             self.in_flight.insert(order, Datagram { from, to, bytes });
