@@ -38,3 +38,43 @@ pub fn voted_out(case: &Case, speaker: CastIndex, listener: CastIndex) -> Spans 
     let real = known.filter(|(view, span)| was_voted_out(case, view, listener, span.start));
     real.map(|(_, span)| while_remembered(span)).collect()
 }
+
+/// When `speaker` was asking the people again about `subject`, and had yet to see a majority. A real
+/// one had said yes before, and that vote had failed with no no, so the speaker keeps it as a bar.
+pub fn awaits_second_vote(case: &Case, speaker: CastIndex, subject: CastIndex) -> Spans {
+    let (witness, device) = (&case.cast[speaker], case.cast[subject].device);
+    let is_real = |noted: &Noted| {
+        let view = case.chain.last(noted.call, noted.at);
+        view.is_some_and(|view| was_voted_out(case, view, subject, noted.at))
+    };
+    let (mut decided, mut kept, mut asks, mut life) = (false, false, false, 0);
+    let (mut spans, mut since) = (Spans::default(), None);
+    for noted in &witness.notes {
+        let mut waits = since.is_some();
+        let restarts = witness.part.restarts.iter().take(noted.life).skip(life);
+        for (_, disk) in restarts {
+            kept &= *disk == DiskState::Intact;
+            (decided, asks, waits) = (false, false, false);
+        }
+        life = noted.life;
+        match noted.note {
+            Note::Agreed(it) if it == device => asks = true,
+            Note::Condemned(it, stands) if it == device => {
+                decided |= stands && is_real(noted);
+                waits = kept && asks && !stands;
+            }
+            Note::VoteFailed(it, defended) if it == device => {
+                kept = (kept || decided) && !defended;
+                (decided, asks, waits) = (false, false, false);
+            }
+            _ => {}
+        }
+        if waits {
+            since.get_or_insert(noted.at);
+        } else if let Some(since) = since.take() {
+            spans.push(since..noted.at);
+        }
+    }
+    since.into_iter().for_each(|since| spans.push(since..NEVER));
+    spans
+}
