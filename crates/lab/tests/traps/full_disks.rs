@@ -203,3 +203,16 @@ fn one_that_returns_does_not_freeze_a_call_of_one_that_restarts() {
         assert_eq!(call.phase(0), Some(Phase::Live), "it is frozen");
     });
 }
+
+#[test]
+fn returners_who_enter_in_one_view_do_not_freeze_a_call() {
+    let mut call = call_by_hand(6);
+    call.split(&["0-3", "4,5"]).advance(4_000).make("4,5", "kill").heal();
+    call.step("do = 'disk', who = '3-5', full = true");
+    churn_views(&mut call, 0, 1);
+    call.step("do = 'disk', who = '0-2', sync_ms = 100").advance(1_000);
+    call.command(0, Peer::cancel_tickets).unwrap();
+    call.restart("4,5", "intact").advance(8_000);
+    assert_eq!(call.phase(0), Some(Phase::Live), "it is frozen");
+    assert_eq!(call.members(0).len(), 5);
+}

@@ -336,3 +336,19 @@ fn a_regroup_starts_a_call_if_the_one_on_offer_has_expelled_the_person_unseen() 
     call.becomes_call_of("4", 1_000);
     assert!(call.advance(3_000).are_apart("0,1", "4"));
 }
+
+#[test]
+fn a_newcomer_who_is_seated_just_before_a_merge_goes_along() {
+    let is_left_behind = |after: &u64| {
+        let mut call = call_by_hand(3);
+        regroup(call.split(&["0,1", "2,3"]).advance(4_000), &[2]);
+        let ticket = call.advance(1_000).invite(2);
+        call.heal().advance(*after).join("3", &ticket).advance(30);
+        call.split(&["0-2", "3"]).advance(400).heal();
+        !call.advance(8_000).is_call_of("0-3")
+    };
+    let behind = Vec::from_iter((0..600).step_by(100).filter(is_left_behind));
+    muster_known::issue("Calls stay stuck or apart", "left behind", || {
+        assert!(behind.is_empty(), "left behind after {behind:?} ms");
+    });
+}

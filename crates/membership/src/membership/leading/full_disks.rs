@@ -15,7 +15,8 @@ impl Membership {
     /// Whether `peer` is known to have a full disk, and would freeze the call by its return.
     pub(in crate::membership) fn would_freeze(&self, view: &View, peer: &Incarnation) -> bool {
         self.presence.contact(peer).is_some_and(|contact| {
-            contact.status.is(Flag::Unwritable) && self.must_save(view, &contact.device, |_| true)
+            contact.status.is(Flag::Unwritable)
+                && self.must_save(view, &contact.device, 0, |_| true)
         })
     }
 
@@ -29,9 +30,14 @@ impl Membership {
                 seat.status.is(Flag::Unsaved) && seat.seated_at.is_some_and(|at| now - at < BEAT);
             seat.has_taken_seat && !is_saving
         };
-        let Some(contact) = contact.filter(|it| self.must_save(view, &it.device, is_proven)) else {
+        let Some(contact) = contact else { return false };
+        // Those who asked first may enter in the same view.
+        let turn = |device: DeviceId| (self.agenda.applied_at(device), device);
+        let applicants = self.agenda.applications().map(|it| it.request.claim.device);
+        let ahead = applicants.filter(|it| view.dropped(it) && turn(*it) < turn(contact.device));
+        if !self.must_save(view, &contact.device, ahead.count(), is_proven) {
             return false;
-        };
+        }
         let mut claims = self.agenda.applications().map(|it| &it.request.claim);
         let was_behind = claims.any(|it| it.incarnation == *peer && it.basis < view.number);
         let has_saved = contact.status.view >= view.number && !contact.status.is(Flag::Unsaved);
@@ -40,13 +46,20 @@ impl Membership {
         contact.status.is(Flag::Unwritable) || was_behind && !has_saved && is_early
     }
 
-    /// Whether `device` was dropped, and a list with it would have no majority of other sound disks.
+    /// Whether `device` was dropped, and a list with it and so many `ahead` of it would have no
+    /// majority of other sound disks.
     /// One who follows a regroup was dropped by none, and has asked for this call whatever comes of it.
-    fn must_save(&self, view: &View, device: &DeviceId, counts: impl Fn(&Reach) -> bool) -> bool {
+    fn must_save(
+        &self,
+        view: &View,
+        device: &DeviceId,
+        ahead: usize,
+        counts: impl Fn(&Reach) -> bool,
+    ) -> bool {
         let returns =
             view.absentee(device).is_some_and(|it| it.dropped && it.since > ViewNumber(0));
         let sound =
             self.presence.seats().iter().filter(|it| !it.status.is(Flag::Unwritable) && counts(it));
-        returns && 2 * sound.count() <= view.seats.len() + 1
+        returns && 2 * sound.count() <= view.seats.len() + ahead + 1
     }
 }
