@@ -9,6 +9,7 @@ sys.path.append(str(Path(__file__).parents[1] / "outside"))
 
 import crossing
 import finding
+import forgeries
 import hazards
 import judges
 import radio
@@ -60,6 +61,13 @@ PROVEN = set(EVERYWHERE) - {
     judges.only_the_seated_hear,
     judges.the_barred_hear_nothing,
 }
+# Nor does any fill a disk.
+UNMADE = {
+    forgeries.full_and_in_its_old_view,
+    forgeries.full_and_in_its_old_seat,
+    forgeries.full_and_hearing_an_old_view,
+    forgeries.full_and_live_before_its_seat,
+}
 
 
 def main() -> int:
@@ -77,7 +85,7 @@ def main() -> int:
         with ThreadPoolExecutor(at_once) as pool:
             chosen = (story for story in stories if story.__name__ in wanted)
             list(pool.map(lambda story: play_isolated(story, options), chosen))
-    return judge(options.out, set() if options.stories else PROVEN)
+    return judge(options.out, set() if options.stories else PROVEN, UNMADE)
 
 
 if __name__ == "__main__":

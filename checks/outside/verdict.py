@@ -1,11 +1,12 @@
 """Judges the records of a run, and prints the result."""
 
 from collections import Counter
+from collections.abc import Collection
 from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
 from pathlib import Path
 
-from forgeries import FORGERIES, is_caught
+from forgeries import FORGERIES, Forgery, is_caught
 from history import History
 from judges import JUDGES, Judge, gaps
 from logbook import LOG_JUDGES
@@ -20,14 +21,22 @@ Failures = dict[tuple[str, str], list[str]]
 """By topic and rule."""
 
 
-def judge(out: Path, proven: set[Judge]) -> int:
+def judge(out: Path, proven: set[Judge], unmade: Collection[Forgery] = ()) -> int:
     """Returns the exit status: 0 if everything held, else 1."""
     histories = {p.parent.name: History(load(p)) for p in sorted(out.glob("*/record.jsonl"))}
-    return verdict(histories, EVERYWHERE, proven)
+    return verdict(histories, EVERYWHERE, proven, unmade)
 
 
-def verdict(histories: dict[str, History], rules: dict[Judge, str], proven: set[Judge]) -> int:
-    """The judges in `proven` must catch a forgery. Another may find no entry of the kind to alter."""
+def verdict(
+    histories: dict[str, History],
+    rules: dict[Judge, str],
+    proven: set[Judge],
+    unmade: Collection[Forgery] = (),
+) -> int:
+    """The judges in `proven` must catch their forgeries, but for those that no record can be made into.
+
+    Another judge may find no entry of the kind to alter.
+    """
     checked: Counter[str] = Counter()
     broken: Failures = {}
     with ProcessPoolExecutor(4) as pool:
@@ -40,7 +49,7 @@ def verdict(histories: dict[str, History], rules: dict[Judge, str], proven: set[
 
     shortest_first = sorted(histories.values(), key=lambda history: len(history.entries))
     for rule in proven:
-        forgeries = [forgery for of, forgery in FORGERIES if of is rule]
+        forgeries = [forgery for of, forgery in FORGERIES if of is rule and forgery not in unmade]
         assert forgeries, f"{rule.__name__} has no forgery"
         for forgery in forgeries:
             checked["forged records"] += 1
