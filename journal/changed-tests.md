@@ -572,7 +572,7 @@ That went with the fix.
 ## Changes since then
 
 Model-reviewed, by a model that wrote none of them. It read the two paragraphs above against their commits, and the diff of every test, mark, rule
-and check from `9401114c` to `f0482acd`. It built and ran nothing. In that diff no existing scenario changed, and no test that had passed gained a mark.
+and check from `9401114c` to `e02920b8`. It built and ran nothing. In that diff no existing scenario changed, and no test that had passed gained a mark.
 
 | Change | Why | Verdict |
 | --- | --- | --- |
@@ -583,6 +583,7 @@ and check from `9401114c` to `f0482acd`. It built and ran nothing. In that diff 
 
 | Other change | Verdict |
 | --- | --- |
+| `time` leaves out a speaker who [puts a kept verdict to the people again](bugs/lab-second-vote.md). `newcomers_have_no_view` had failed, and passes by that alone | **Looser, and not justified.** It is narrow, tested, and what the protocol says. But two who stay miss 1.3 s beside a quorum, and a design could comply: no view has removed the subject, and the speaker could send to the rest by unicast. It also excuses a speaker that kept no bar. Delete it and mark the test, or keep the microphone open |
 | `relay_starves_own_voice` was marked again | **Looser, and not justified.** It had no gap over 480 ms at `74c799a`, so a design can comply. Like `late_view_locks_out`, it is a step back and keeps its mark |
 | `bridged_returner` was marked, and `.ci/run` excused a late telling | **Looser, not justified, and both undone.** Each was a fault of the product. `.ci/run` is byte for byte as it was before |
 | Small `found` tests report the worst of nine seeds; `bar_known_to_one`, `leader_cut_no_multicast`, `first_word` and `radio/no_multicast` lost their marks | **Stricter.** The last lost its test too, so only `.ci/run` plays it, on the same seed |
@@ -592,7 +593,8 @@ and check from `9401114c` to `f0482acd`. It built and ran nothing. In that diff 
 | From outside, [a restart on a full disk](bugs/false-alarms-on-full-cores-and-disks.md) may play with no view of its own reported | **Looser, and justified:** promise 3 forbids that report. The others must prove a newer view, and four forgeries test it |
 | From outside, a backlog may last as long as the listener is behind on its views | **Looser, and justified:** only frames that were spoken under a seat count, with two forgeries. Lost ones count as waiting, so as many leaked ones could pass |
 | From outside, logged talk may span gaps of 250 ms to a second | **Looser, and justified:** the log already ended a stretch only at a second. The 250 was fitted after 500 left alarms, and only gross excess is forged |
+| `checks/networks` is not asked to catch those forgeries of a full disk | **As strict** as before they were written. None of its stories fills a disk, and `checks/outside` still demands all four |
 | A story from outside plays with no garbage collector | **As strict.** No judge changed for it |
 | Eight more marks are removed | **Stricter.** The bodies are the same or demand more. The leaver's ticket has 3 s, where it had 10 |
-| `half_on_one_radio`, `too_many_half_on_one_radio`, `narrow_after_a_queue`, `seated_with_no_chain`, `six_regroups_at_once`, six who press after a queue, and a call of one that restarts beside a full disk are marked | **Nothing is lost:** each is new. The three marks for `progress` hide any gap there |
-| The real run with its telling taken out has a newcomer too; HaLow's test of recovery shares a helper; made-up histories can hold a leave; `take_word_of` takes the time | **As strict,** and the first is stricter |
+| `half_on_one_radio`, `too_many_half_on_one_radio`, `narrow_after_a_queue`, `seated_with_no_chain`, `six_regroups_at_once`, six who press after a queue, a call of one that restarts beside a full disk, and a newcomer just before a merge are marked | **Nothing is lost:** each is new. The three marks for `progress` hide any gap there |
+| The real run with its telling taken out has a newcomer too; HaLow's test of recovery shares a helper; made-up histories can hold a leave or a tally; the media tests' network can cut one pair; `take_word_of` takes the time | **As strict,** and the first is stricter |
