@@ -583,7 +583,7 @@ and check from `9401114c` to `e02920b8`. It built and ran nothing. In that diff 
 
 | Other change | Verdict |
 | --- | --- |
-| `time` leaves out a speaker who [puts a kept verdict to the people again](bugs/lab-second-vote.md). `newcomers_have_no_view` had failed, and passes by that alone | **Looser, and not justified.** It is narrow, tested, and what the protocol says. But two who stay miss 1.3 s beside a quorum, and a design could comply: no view has removed the subject, and the speaker could send to the rest by unicast. It also excuses a speaker that kept no bar. Delete it and mark the test, or keep the microphone open |
+| `time` leaves out a speaker who [puts a kept verdict to the people again](bugs/lab-second-vote.md). `newcomers_have_no_view` had failed, and passes by that alone | **Looser, and not justified.** It is narrow, tested, and what the protocol says. But two who stay miss 1.3 s beside a quorum, and a design could comply: no view has removed the subject, and the speaker could send to the rest by unicast. It also excuses a speaker that kept no bar. It was then deleted, and the test is marked |
 | `relay_starves_own_voice` was marked again | **Looser, and not justified.** It had no gap over 480 ms at `74c799a`, so a design can comply. Like `late_view_locks_out`, it is a step back and keeps its mark |
 | `bridged_returner` was marked, and `.ci/run` excused a late telling | **Looser, not justified, and both undone.** Each was a fault of the product. `.ci/run` is byte for byte as it was before |
 | Small `found` tests report the worst of nine seeds; `bar_known_to_one`, `leader_cut_no_multicast`, `first_word` and `radio/no_multicast` lost their marks | **Stricter.** The last lost its test too, so only `.ci/run` plays it, on the same seed |

@@ -105,8 +105,6 @@ pub(crate) enum Note {
     Offered,
     /// Whether the peer now shows a majority's yes to expelling this device.
     Condemned(DeviceId, bool),
-    /// The peer shows that a vote to expel this device has failed, and whether anybody said no.
-    VoteFailed(DeviceId, bool),
 }
 
 /// The entries of a record, up to its end or its first damage.

@@ -287,9 +287,6 @@ impl<S: Sink> Recorder<S> {
                 }
                 let stands = poll.outcome.unwrap_or(poll.yes >= poll.needed);
                 self.note(now, slot, Note::Condemned(poll.subject, stands));
-                if poll.outcome == Some(false) {
-                    self.note(now, slot, Note::VoteFailed(poll.subject, poll.no > 0));
-                }
             }
             Event::Phase(phase) => {
                 self.note(now, slot, Note::Live(matches!(phase, Phase::Live | Phase::CutOff)));

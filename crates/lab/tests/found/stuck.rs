@@ -17,7 +17,7 @@ found! {
     thief_keeps_a_seat;
     all_move_twice;
     takeover_that_nobody_joins;
-    newcomers_have_no_view;
+    newcomers_have_no_view: "A second vote can silence a speaker", "breaks time";
     many_newcomers_have_no_view;
     only_an_early_leaver_stays_put;
     rejoins_with_ticket_after_ticket;

@@ -64,13 +64,9 @@ fn a_view_of_a_few_milliseconds_forbids_the_frames_that_were_sealed_in_them() {
 
 /// Shows peer 0 the question whether to expel peer 2, which takes two yeses.
 fn show_poll(story: &mut Story, at: u64, outcome: Option<bool>) {
-    show_tally(story, at, (2, 0), outcome);
-}
-
-fn show_tally(story: &mut Story, at: u64, (yes, no): (usize, usize), outcome: Option<bool>) {
     let (id, subject, name) = (PollId(1), story.log.devices[2], "x".parse().unwrap());
     let (motion, mine) = (Motion::Expel, Some(true));
-    let poll = Poll { id, motion, subject, name, yes, no, needed: 2, mine, outcome };
+    let poll = Poll { id, motion, subject, name, yes: 2, no: 0, needed: 2, mine, outcome };
     story.act(at, 0, Action::Event(CALL, Event::Poll(poll)));
 }
 
@@ -122,36 +118,4 @@ fn audio_is_owed_before_a_vote_to_expel_and_once_it_has_lapsed() {
     let mut overtaken = deaf_after_a_vote(&[0, 1], VOTES, (0, 2));
     overtaken.commit(change(3000, &[1, 2], &[0, 1, 2]));
     assert_breaks(overtaken, Promise::Progress, "missed");
-}
-
-/// The people who `agree` vote to expel peer 2, and that fails with so many `noes`. Peer 0 asks again at 2.5 s.
-fn asked_again(agree: &[usize], noes: usize) -> Story {
-    let mut story = Story::new(3, 16_000);
-    story.expel(1900, 2, agree);
-    show_poll(&mut story, 2000, None);
-    show_tally(&mut story, 2100, (1, noes), Some(false));
-    show_tally(&mut story, 2500, (1, 0), None);
-    story
-}
-
-#[test]
-fn a_microphone_may_be_closed_only_while_a_real_verdict_is_put_to_the_people_again() {
-    let deaf = |mut story: Story, speaker, listener, span| {
-        story.lost.push((speaker, listener, span));
-        story
-    };
-    let waiting = || asked_again(&[0, 1], 0);
-    assert_holds(deaf(waiting(), 0, 1, 2500..4000));
-    assert_breaks(deaf(waiting(), 0, 1, 2500..17_000), Promise::Progress, "missed");
-
-    let [mut carried, mut lost, mut gone] = [waiting(), waiting(), waiting()];
-    show_poll(&mut carried, 2600, None);
-    show_tally(&mut lost, 2600, (1, 1), Some(false));
-    gone.deed(2500, Deed::Leave(2, 0));
-    gone.commit(change(2600, &[0, 1], &[0, 1]));
-    for story in [asked_again(&[0], 0), asked_again(&[0, 1], 1), carried, lost, gone] {
-        assert_breaks(deaf(story, 0, 1, 2500..4000), Promise::Time, "missed");
-    }
-    assert_breaks(deaf(waiting(), 1, 0, 2500..4000), Promise::Time, "missed");
-    assert_breaks(deaf(waiting(), 0, 1, 1100..1800), Promise::Time, "missed");
 }
