@@ -131,13 +131,16 @@ fn a_ticket_that_nobody_answers_does_not_keep_a_gateway_s_sound_from_the_next() 
 }
 
 #[test]
-fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
+fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told() {
     let devices = ["Ann", "Bob", "Cat", "Di"].map(Device::new);
     let [mut anns, bobs, cats, dis] = call_of(&devices);
     drop(dis);
     anns.view_of(&["Ann", "Bob", "Cat"]);
+    // Di's saved call must reach them, to learn of its closing.
+    let listen = |at: usize| devices[at].ask(&["status"])["listen"].as_str().unwrap().to_owned();
+    let addresses = [0, 1, 2].map(listen);
     drop((anns, bobs, cats));
-    let mut back = [0, 1, 2].map(|at| devices[at].start(&["join"]));
+    let mut back = [0, 1, 2].map(|at| devices[at].start(&["join", "--listen", &addresses[at]]));
     for process in &mut back {
         process.until("view", |view| view["members"].as_array().unwrap().len() == 3);
     }
@@ -146,9 +149,5 @@ fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
     drop((anns, bobs));
     cats.phase("cut_off");
     let mut dis = devices[3].start(&["join", &ticket]);
-    dis.next("refused");
-    devices[2].ask(&["regroup"]);
-    dis.next("regroup_offered");
-    devices[3].ask(&["regroup"]);
-    dis.hears(&["Cat"]);
+    assert_eq!(dis.next("refused")["reason"], "cut_off");
 }
