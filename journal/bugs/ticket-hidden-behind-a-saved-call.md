@@ -10,7 +10,7 @@ showed only that one.
 
 **Fix.** The saved call is shown in its place.
 
-**Test.** `a_ticket_for_the_frozen_successor_of_a_saved_call_is_told`, and the tester's script for the regroup. The test's first form also waited for an offer,
-which does not come if the saved call is slower than the ticket: the peer is then led on as a newcomer.
+**Test.** `a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup`. Its first form waited for an offer, which does not come if the saved
+call is slower than the ticket. Its second asked only for the refusal, and passed without the fix.
 
 **Cost.** `Peer::trying` is new. Until the move, events name the saved call.

@@ -131,7 +131,7 @@ fn a_ticket_that_nobody_answers_does_not_keep_a_gateway_s_sound_from_the_next() 
 }
 
 #[test]
-fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told() {
+fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
     let devices = ["Ann", "Bob", "Cat", "Di"].map(Device::new);
     let [mut anns, bobs, cats, dis] = call_of(&devices);
     drop(dis);
@@ -150,4 +150,6 @@ fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told() {
     cats.phase("cut_off");
     let mut dis = devices[3].start(&["join", &ticket]);
     assert_eq!(dis.next("refused")["reason"], "cut_off");
+    // Until the saved call has learnt of its closing, Di is only a newcomer.
+    eventually(|| (devices[3].run(&["regroup"]).exit() == 0).then_some(()));
 }
