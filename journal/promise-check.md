@@ -8,117 +8,120 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 
 ## The latest runs
 
-**Commit checked: `e731f00f`. The promise of time broke in two stories, and six of 31 replays still show their fault. One view, secrecy and the minority held.
-The judge of the disk failed twice, though [the record shows no breach](#alarms-at-e731f00f).**
+**Commit checked: `2921384c`. One view, secrecy, the disk and the minority held. The promise of time broke twice, with gaps of 543 and 501 ms.
+Four of 44 replays still fail, and in one storm an old disk brought back a cancelled ticket.**
 
-One change of the source came afterwards: behind a cap of 2 Mbit/s or more, a device's tries no longer wait for its budget. It was not checked from outside.
-[The two false alarms](bugs/two-false-alarms-from-outside.md) of the check at `bc71fc4` are mended, and neither came back.
-
-The checker was a model that wrote none of the product. Each part ran once, and no check was changed. A release build had eight cores of a shared
-32-core virtual machine, and *load* is that whole machine's. Every peer was its own process. Nothing ran on several machines, or on a radio.
+The checker was a model that wrote none of the product. Each part ran once, and it changed no check. Three judges had been
+[mended since the run before](bugs/false-alarms-on-full-cores-and-disks.md), and none of their false alarms came back. The program ran on ten cores of a shared 32-core virtual machine.
+Other work could use them too, and *load* is that whole machine's. Every peer was its own process. Nothing ran on several machines, or on a radio.
 
 | Part | What ran | Load | Result |
 | --- | --- | --- | --- |
-| Stories | `checks/outside --seed 7401`, all 45 | 6 to 53 | Status 1: 24 of 528,178 checks failed. The check itself never stalled |
-| Replays | 31 runs of 28 scripts for faults that testers had found, seven at once | 9 to 43 | 25 passed. The six that failed were each played once more, without their trigger |
-| Storms | 24 runs of overlapping random faults, in twelve mixes, eight at once. Seeds 740100 to 741200 in steps of 100, and each plus one | 4 to 34 | Alarms in four runs |
+| Stories | `checks/outside --seed 8501`, all 45 | 0 to 38 | Status 1: 2 of 523,991 checks failed. The check itself never stalled |
+| Replays | 44 runs of 33 scripts for faults that testers had found, and that were said to be mended. Seven at once, and the two largest alone | 5 to 35 | 40 passed |
+| Storms | 24 runs of overlapping random faults, and 24 slower histories of votes, cancels and regroups, eight at once. Seeds 850100 to 852400 in steps of 100, and each plus one | 4 to 14 | Alarms in three runs |
 
 | The stories' checks | Verdict |
 | --- | --- |
-| One view | held: 36,048 |
-| Secrecy | held: 220,797 |
-| Disk | **2 of 14,409 failed**, with no breach in the record |
-| Minority | held: 633 |
-| Time | **broken:** 22 of 201,023 |
-| The manual's promises | held: 55,190 |
-| The lab's figures agree, and each judge catches its forgery | held: 78 |
+| One view | held: 35,955 |
+| Secrecy | held: 218,588 |
+| Disk | held: 14,585 |
+| Minority | held: 749 |
+| Time | **broken:** 2 of 198,395 |
+| The manual's promises | held: 55,634 |
+| The lab's figures agree, and each judge catches its forgery | held: 85 |
 
-The storms have 3 to 9 members, delays of 2 to 60 ms and up to 3% loss. Some add failing, full, hung, old or empty disks, jitter, or changes of address. They made 796 kills,
-185 pauses, 1,145 changes of the network and 108 hang-ups, and judged 4,997 reports of views, 367 moves, 26,560 seconds of a pair's hearing and 177 logs. Each of 169 bouts had
-to end in one call: 136 did so unaided, 31 at the next stage, in which whoever has no voice regroups, and two did not. The storms and replays have their own judges, which are not in this repository.
+The storms have 2 to 9 members, delays of up to 60 ms and up to 3% loss. Some add failing, full, slow, old or empty disks, jitter, or changes of address. They made 934 kills,
+156 pauses, 967 changes of the network and 96 hang-ups, and judged 6,161 reports of views, 335 moves, 31,775 seconds of a pair's hearing and 296 logs. Each of 152 bouts had
+to end in one call: 136 did so unaided, and 16 once those without a voice had regrouped. The storms and replays have their own judges, which are not in this repository.
 
-### What broke at `e731f00f`
+Some of the replayed faults were races, so one pass says little of them. A fault of the library, whose script needs a build, was not replayed. Nor were those that are still open:
+[a newcomer left behind by a merge](bugs/newcomer-left-behind-by-a-merge.md), and [two ways in which a bad disk freezes a call](bugs/full-disk-returns-and-freezes.md#what-that-missed).
+
+### What broke at `2921384c`
 
 | Where | Rows | What happened |
 | --- | --- | --- |
-| `split_33_27_on_a_channel` | B11, B15, B17 | 20 gaps of up to 694 ms: five as the last of the 60 joined, and 15 after the heal. The peers used 6.6 of the eight cores then, and the load was near its peak. A lack of CPU may be the cause, but that is not shown. By ticket the longest gap was 361 ms |
-| `multicast_fails` | B11, M45 | Ten talk on links of 90 ms. Two gaps, of 560 and 605 ms, as the paths shrank to 576 bytes. The known issue covers only camps of over 13. Not traced |
-| Replay | M8 | [A cancel by a member who is one cancel behind is lost](bugs/cancel-one-behind.md). It exited with 0, and a guest with the earlier ticket was seated and heard 150 frames in 3 s |
-| Replay | M61 | [A later revocation rewrites the log](bugs/revocation-rewrites-the-log.md). Two people's yeses left `approved_by` |
-| Replay | M18, M27, M63 | [A ticket whose issuer has hung up is swallowed](bugs/ticket-of-a-leaver-swallowed.md). `join --add` exited with 0 three times, and seated nobody. A restart with it worked |
-| Replay | M26 | [The offer of a successor comes and goes](bugs/offer-comes-and-goes.md). The last of 41 got it after 13.6 s, and 10 s later 27 had none |
-| Replay | M63 | After two of three heals among 15 on links of 150 ms, returners were told `no_call` or `cut_off` of a live call. All were back within 3 s |
-| Replay | M70 | A member with a full disk followed a lone regrouper, which froze their call. Two who came back and regrouped were in another. It is the stated cost of [that fix](bugs/full-disk-cannot-move.md) |
-| Storms 740400 and 741100 | M27, M70 | One member regrouped beside a live relative that had cancelled its tickets, was told `cancelled`, and stayed alone. [The manual](../docs/protocol.md#merging) then asks for a new ticket, which a storm does not give. The rows promise more |
+| `channel_rounds` and `ticket_rounds` | B11 | Among seven who talk, one member's packets stopped reaching another. The gaps were 543 ms on links of 40 ms, and 501 ms on links of 18 ms, with under 2% loss. The load was under 1, so it is no lack of CPU. Both stories without multicast held. The nearest known issue, "A bridge is found late", does not name this case. Not traced |
+| Replay | M6 | [A yes given out of range, to a vote that the others had lost](bugs/bar-declined-unasked.md). The voter restarted, and nobody heard her. The question was put again, and the script does not answer it. Then the call froze, she regrouped, and the subject was barred from the successor. Three of five had said yes, but their call never carried it |
+| Replay | M27 | The same voter regrouped at once. The others are now asked about her bar, which is the fix. Nobody answers in the script, and 30 s after the heal she was still alone |
+| Replay | M20, M28 | After a blackout of a call that asks, a new ticket did not admit a newcomer on the second release, who exited with 12. It is the stated cost of [that fix](bugs/upgrade-in-between.md). An old ticket now admits a new program |
+| Storm 851000 | M8 | Two on a channel cancelled its tickets, and both hung up. One came back from an old copy of its disk, the call went on from that, and an earlier ticket seated a guest. That the copy was from before the cancel is inferred. [The threat model](../docs/threat-model.md#what-no-design-can-do) excepts such a rollback, and the row does not |
 
-Without their trigger five of the six replays passed. The false `no_call` also came once in three heals on links of 5 ms, which took 0.1 s, so it does not need slow links.
-
-Two replays that passed ask only that [somebody is told](bugs/relatives-of-strangers.md) of a relative of strangers. They were told, and the calls were still apart after 60 s.
-
-### Alarms at `e731f00f`
+### Alarms at `2921384c`
 
 That these broke no row is the checker's reading of the records.
 
-- **The disk, in `full_disk`.** `never_live_in_the_past` demands that a restarted peer has reported a newer view before it plays audio. A member whose last was 67 restarted on a full disk.
-  The others seated it in view 71 at once, and all six heard each other. It reported 71 three seconds later, when it had room to save it. So it neither fell back nor reported an unsaved view.
-  [It stays on the air on purpose](bugs/full-disk-cannot-move.md), and the judge has no rule for that. Nothing in this rests on chance, so expect the story to fail until one of them changes.
-- **Storm 740500** took a ticket for cancelled, and it admitted a guest. The expulsion that it counted was in another call, of one member, which then merged into the ticket's.
-  The same storm objected to a `leave` that exited with 23 on a failing disk, as the manual says.
-- **Storm 741000** counted 81 frames of one speaker in one report. The report before had none, and the speaker had been seated for 1.9 s. Under its jitter and 3% loss the last of five was seated
-  9.9 s after the heal, just inside M11, and the storm saw all hear each other only after 12 s. One of them was told `no_call` meanwhile, as in the replay above.
+- **The fourth failed replay** demands that `notice` exits with 0 beside a running peer of the second release. It exits with 1, and [now says](bugs/upgrade-in-between.md) that the notices were handed over
+  but are not known to be on disk. The device was voted out.
+- **Storm 850401** counted 91 frames of one speaker in one report. The speaker had been dropped, and that listener had played nothing of it for 1.7 s. It played 92 in the 2 s since the heal,
+  so the count shows late frames and no repeated ones. The call was losing its majority then. Why they were late was not traced.
+- **Storm 851100** objected to a `leave` that exited with 23 on a failing disk, as the manual says.
 
-### Each row at `e731f00f`
+### Each row at `2921384c`
 
-*Held* means that the runs found no breach. *Now* is the runs above. `74c799a` is [another model's check](#the-check-at-74c799a), and was not repeated.
+*Held* means that the runs found no breach. *Now* is the runs above. A commit names an earlier check, which was not repeated.
 A quoted cause is a line of the README's [known issues](../README.md#known-issues). Where the verdict is *held* beside one, these runs did not meet that case, and the row is still owed.
 
 | Rows | Verdict | From |
 | --- | --- | --- |
 | B1, B2, B6, B8, B9, B14 | held | Now |
-| B3, B4, B20 | held, also in three replays of a pipe that catches up. No second MLS implementation was run | Now |
-| B5, B7 | held, with [two alarms](#alarms-at-e731f00f) | Now. Through power loss: `74c799a` |
-| B10, B12, B13, B16 | held. The longest gap among 50 was 218 ms | Now |
-| B11 | **broken** in two stories. Known besides: "Two who move together", "A large camp is slow", "A radio can fill itself", "Thin links have gaps", "A bridge is found late" | Now |
-| B15, B17 | the sides merged unaided, and by ticket both held. **Broken** by the gaps among 60 on a channel | Now |
-| B18, M5, M59 | held, with the replays of their faults at `74c799a` | Now |
+| B3, B4, B20 | held. No second MLS implementation was run | Now |
+| B5, B7 | held, also on a full disk | Now. Through power loss: `9401114c` |
+| B10, B12, B13, B16 | held. The longest gap among 50 was 208 ms by ticket, and 372 ms on a channel | Now |
+| B11 | **broken** in two stories. Known besides: "Two who move together", "A large camp is slow", "A radio can fill itself", "Thin links have gaps", "A bridge is found late", "A second vote can silence a speaker" | Now |
+| B15, B17 | held. The longest gap among 60 was 325 ms by ticket, and 381 ms on a channel. That took 7.4 cores, and earlier runs on six or eight broke it | Now |
+| B18, M5, M10, M59 | held, with the replays of their faults. Known: "Calls stay stuck or apart" | Now |
 | B19 | not checked | |
-| M1, M2, M4, M10 | held | Now |
-| M3, M12, M13 | held: 1.93 to 1.97 s; 0.97 to 1.52 s; 8.1 and 30.0 s | `74c799a` |
-| M6, M7 | held, with the replays of their faults | Now |
-| M8 | **broken** in a replay: "A cancel can be lost". Its three other replays passed | Now |
-| M9, M14 | held | Now |
-| M11 | held, [barely in one storm](#alarms-at-e731f00f). Known: "Calls stay stuck or apart" | Now |
-| M11, when of three one dies and one restarts | **broken**: the two stayed frozen | `74c799a` |
-| M15, M16 | held | `74c799a` |
-| M17 | held, through 1,200 views and turnovers of the list | `74c799a`. Now only short absences |
-| M18 | the person is told. **Broken** by a ticket whose issuer has hung up: "Calls stay stuck or apart" | Now |
+| M1, M2, M4, M14 | held | Now |
+| M3, M12, M13 | held: 1.5 to 1.9 s; 1.05 to 1.49 s; 8.1 and 30.0 s | `9401114c` |
+| M6 | **broken** in a replay. Held in the stories and storms | Now |
+| M7, M9 | held, with the replays of their faults | Now |
+| M8 | **broken** in one storm, by an old disk. The replay of the lost cancel passed | Now |
+| M11 | held, with the replays of returners whose disks are full. Known: "Calls stay stuck or apart" | Now |
+| M15 | 128 were seated, at 20 a second | Now. The refusal of the next: `74c799a` |
+| M16, M17, M55, M58, M62 | held | `9401114c` |
+| M18 | held in the replay of a ticket whose issuer has hung up | Now |
 | M19 | no false alarm. A real fork was not checked | Now |
-| M20, M21, M22, M68, M71 | held | Now |
-| M26 | held in small calls. **Broken** among 42: "Somebody who is left out can be told late" | Now |
-| M27 | **broken** in two storms and two replays, where a merge needs a person's ticket. Held elsewhere | Now |
-| M28 | held by ticket | Now |
-| M28, on a channel | **broken**, and [mended since](bugs/losers-ticket.md). Not replayed | `74c799a` |
-| M69 | held in the stories. Known: "Somebody who is left out can be told late" | Now |
-| M70 | **broken** in two storms, and in the replay with a full disk. The replay of its fault at `74c799a` passed | Now |
+| M20, M28 | held within this release. **Broken** in a replay with a newcomer on the second | Now |
+| M21, M22, M68, M71 | held | Now |
+| M26 | held, also among 42 | Now |
+| M27 | **broken** in a replay, where the merge waits for the people. Held elsewhere. A merge [can also need a ticket](bugs/regrouper-needs-a-ticket.md) | Now |
+| M69, M70 | held. Known: "Somebody who is left out can be told late", "Calls stay stuck or apart" | Now |
 | M23, M24, M25, M31 | withdrawn | |
-| M29, M30 | held, with the replays of their faults | Now |
-| M32 to M38 | held | Now |
+| M29, M30, M32 to M38 | held | Now |
 | M39, M46, M53, M54, M66 | not checked | |
-| M40, M41, M42, M47 | held | Now |
-| M43 | held. Known: "A bridge is found late" | Now |
-| M44 | calls came whole again. Gaps were not judged. Known: "Two who move together" | Now |
-| M45 | **broken** as paths shrank to 576 bytes. It held when multicast stopped, or missed one listener | Now |
-| M48 | held, with [one alarm](#alarms-at-e731f00f) | Now |
-| M49 | held: 576 bytes were enough, after those two gaps | Now |
-| M50, M51, M52, M56 | held | Now |
-| M55, M62 | held | `74c799a` |
-| M57 | held, also through a restart and a closing | Now |
-| M58 | held for 30 damaged files of `calls/` | `74c799a` |
-| M60, M64 | held | Now |
-| M61 | **broken** in a replay: "A later revocation rewrites the log". Held in the stories | Now |
-| M63 | no panic. **Broken** by a `join` that exits with 0 and does nothing, and by false refusals: "Returners can be told that a live call is cut off" | Now |
-| M65 | a channel's homes of 0.1.0 were converted, and its call went on. A crash in the conversion was not checked | Now. Homes of `8284b24`: `74c799a` |
-| M67 | `up` starts muted. The page and a sleep were not checked | Now |
+| M40, M41, M42, M47 | held. Known: "A newcomer can miss a pipe's next message" | Now |
+| M43 | held, after the two gaps of B11 | Now |
+| M44 | calls came whole again in two storms. Gaps were not judged. Known: "Two who move together" | Now |
+| M45, M49 | held, also as paths shrank to 576 bytes. The longest gap was 421 ms. Known: "A large camp is slow" | Now |
+| M48 | held, with [one alarm](#alarms-at-2921384c) | Now |
+| M50, M51, M52, M56, M64 | held | Now |
+| M57, M60, M61 | held, with the replays of their faults | Now |
+| M63 | no panic, and the replays of false statuses passed. [Two alarms](#alarms-at-2921384c) | Now |
+| M65 | a channel's homes of 0.1.0 were converted, and its call went on. A crash in the conversion was not checked | `e731f00f` |
+| M67 | `up` starts muted. In a real browser, a press ended when its page hung. A sleep was not checked | Now |
+
+## The check at `9401114c`
+
+Another model, which also read the code, checked the core's rows on six cores, at a load of up to 72. It ran `checks/outside` with seeds 12031 to 12033, `checks/faults`, about 50 directed histories,
+40 power losses of an ext4 image, and 672 random runs with 6,833 kills and 41,015 reports of views. One view, the disk and the minority held, and so did secrecy in small calls. The large channels raised
+711 alarms of secrecy, and the judge of the disk failed twice: the records [show no breach](bugs/false-alarms-on-full-cores-and-disks.md). Time broke among 60 on a channel, with gaps of 2.5 s, and beside other work
+also among 50 and by ticket. It found seven faults, whose scripts are among the replays above. Six of them now pass, and the late yes to a lost vote does not.
+
+## The check at `e731f00f`
+
+The same three parts ran on eight cores, at a load of 4 to 53: `checks/outside --seed 7401`, 31 replays and 24 storms. One view, secrecy and the minority held, and 24 of the stories' 528,178 checks failed.
+
+- **Time broke in two stories.** Among 60 on a channel there were 20 gaps of up to 694 ms, while the peers used 6.6 of the cores. A lack of CPU may be the cause, but that is not shown.
+  Among ten on links of 90 ms there were gaps of 560 and 605 ms, as the paths shrank to 576 bytes.
+- **The judge of the disk failed twice** in `full_disk`, [falsely](bugs/false-alarms-on-full-cores-and-disks.md#a-restart-on-a-full-disk). It had no rule for a member that stays on the air while it cannot save.
+- **Six replays failed.** Five of them pass now: [a lost cancel](bugs/cancel-one-behind.md), [a rewritten log](bugs/revocation-rewrites-the-log.md), [a swallowed ticket](bugs/ticket-of-a-leaver-swallowed.md),
+  [an offer that came and went](bugs/offer-comes-and-goes.md) and [false refusals after a heal](bugs/returners-told-of-a-frozen-call.md). In the sixth, which was not played again,
+  [a follower's full disk froze a lone regrouper](bugs/full-disk-cannot-move.md#a-follower-freezes-a-lone-regrouper).
+- **Two of 169 bouts did not end in one call.** A regrouper beside a relative that has cancelled its tickets [needs a new one](bugs/regrouper-needs-a-ticket.md), though M27 and M70 promise more.
+  In another, under jitter and 3% loss, the last was seated 9.9 s after the heal, and all heard each other only after 12 s.
+- **A replay can pass and leave the row owed.** Two asked only that [somebody is told](bugs/relatives-of-strangers.md) of a relative of strangers. The calls were still apart after 60 s.
 
 ## The check at `74c799a`
 
@@ -126,7 +129,7 @@ Another model, which also read the code, checked the same list on six cores, at 
 with 11,081 kills and 90,451 reports of views. It added 16 faults meant to last 11 minutes, of which two ended at 150 s, and 40 power losses of an ext4 image.
 
 One view, the disk and the minority held. Secrecy had 135 alarms, all in one overloaded story, and those that it read fell in a stall of the check. Channels of 50 and 60 had gaps of up to 3.5 s.
-It found eight faults, whose scripts are among the replays above. Seven of them now pass, and the lost cancel does not.
+It found eight faults. The scripts of seven passed at `e731f00f`, and that of the lost cancel at `2921384c`.
 
 ## The check at `bc71fc4`
 
