@@ -35,3 +35,9 @@ Places to start:
 | 120003510, 120010558 | A pair that is unheard to the end |
 | 120006283, 120022565 | Somebody is left out after the last regroup |
 | 120023883 | A member in reach is dropped |
+
+## At `2921384c`
+
+`muster lab search --from 181000000 --seeds 30000 --max-peers 12` played 22,091 seeds, and 375 failed: `secrecy` 1 ([open](bugs/retired-call-seats-the-barred.md)), `time` 301, `progress` 95, and 4 ended
+unchecked. None broke `one_view`, `disk`, `minority` or `integrity`. At least 54 of `progress` are late tellings, under a rule that has become stricter. Only the seed of `secrecy` was read.
+Places to start: 181000060, 181000043 and 181000079 for gaps, 181000021 and 181000846 for tellings, 181006231 and 181003988 for waits.

@@ -21,5 +21,6 @@ found! {
     press_opens_a_call;
     bar_while_frames_wait;
     stale_regroup;
+    retired_call_seats_the_barred: "A call that was left can give a barred device its key", "seed 181022904 is unsafe";
     thief_poses_as_a_remote_ancestor;
 }
