@@ -14,4 +14,4 @@ done.
 **Cost.** None.
 
 **What that broke,** as the tester who tried to break it found. `join` of a call that the device was in waited for a `view`, which a full disk never
-gives. It prints the status instead. Only the tester's script shows that, since it needs a disk that fills.
+gives. It prints the status instead. `join_of_a_call_that_the_device_is_in_answers_on_a_full_disk` shows that.

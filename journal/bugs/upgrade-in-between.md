@@ -11,8 +11,8 @@ error of `stat` counted as absence.
 **Fix.** A ticket's issuer is known by either mark, which makes a new ticket no easier to match. `notice` says what is known and
 what to do. `backup` refuses.
 
-**Test.** `a_ticket_of_an_earlier_release_names_its_issuer`. The other two have none: they need the old program, and an injected
-error.
+**Tests.** `a_ticket_of_an_earlier_release_names_its_issuer`, `a_file_that_cannot_be_looked_at_is_not_replaced`, and
+`a_notice_beside_a_peer_of_the_second_release_…`, in which the test answers in the old peer's place.
 
 **Cost.** An old ticket keeps the old weakness until it is cancelled. An old program cannot read the new mark, so its newcomer
 needs a ticket from after the closing.

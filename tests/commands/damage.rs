@@ -6,8 +6,9 @@ use std::process::Command;
 use muster_node::{Home, Register, Store, read_setting};
 use nix::sys::signal::Signal;
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::saved_homes::saved;
-use crate::support::{Device, call_of, enrolled, eventually};
+use crate::support::{Device, Process, call_of, enrolled, eventually};
 
 /// Flips each byte of `file`, and cuts it to each length. `read` must then refuse, or give what
 /// it gave before.
@@ -303,4 +304,26 @@ fn a_home_that_could_not_be_converted_at_the_start_is_converted_while_the_peer_r
     anns.next("unsaved");
     std::fs::remove_dir(&format).unwrap();
     eventually(|| std::fs::read_to_string(&format).ok().filter(|it| *it == today));
+}
+
+#[test]
+fn join_of_a_call_that_the_device_is_in_answers_on_a_full_disk() {
+    let [ann, bob, cat, dan] =
+        ["Ann", "Bob", "Cat", "Dan"].map(|it| Device::enrolled(it, it, "MED"));
+    let disk = BadDisk::at(&ann.home);
+    let mut bobs = bob.start(&["join", "MED", "--open"]);
+    bobs.next("view");
+    let ticket = bob.invite(&[]);
+    let _cats = cat.join(&ticket);
+    let mut anns = Process::spawn(disk.under(ann.peer(&["up"])));
+    anns.next("started");
+    ann.ask(&["join", &ticket]);
+    disk.begin(Fault::Full);
+    let _dans = dan.join(&ticket);
+    let members = |status: serde_json::Value| status["calls"][0]["members"].clone();
+    let all = serde_json::json!(["Bob", "Cat", "Ann", "Dan"]);
+    eventually(|| (members(ann.ask(&["status"])) == all).then_some(()));
+    for call in ["MED", &ticket] {
+        assert_eq!(members(ann.ask(&["join", call])), all);
+    }
 }

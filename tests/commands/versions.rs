@@ -1,10 +1,14 @@
 //! A peer of another version.
 
+use std::io::{BufRead, BufReader, Write};
 use std::net::UdpSocket;
+use std::os::unix::net::UnixListener;
 use std::thread;
 
+use muster_node::Home;
 use serde_json::json;
 
+use crate::organisation::Office;
 use crate::support::{Device, PATIENCE};
 
 /// A later version, as far as this one has laid it down: it turns away our knocks and hails.
@@ -40,4 +44,30 @@ fn a_peer_of_another_version_is_named_and_is_told() {
     let mut reply = [0; 64];
     let length = knocker.recv(&mut reply).unwrap();
     assert_eq!(&reply[..length], b"\0muster\x02");
+}
+
+#[test]
+fn a_notice_beside_a_peer_of_the_second_release_says_that_it_was_handed_over() {
+    let office = Office::new("name,callsign,channels\nAnn,A1,MED\nBob,B1,MED");
+    let (ann, notice) = (office.member("A1"), office.revoke("B1"));
+    let _held = Home::open(&ann.home).unwrap();
+    std::fs::create_dir_all(ann.home.join("run")).unwrap();
+    let socket = UnixListener::bind(ann.home.join("run/control")).unwrap();
+    // That release takes notices, and does not know the request for a sync that follows them.
+    let message = "the running peer is another version of Muster";
+    let refusal = json!({"event": "error", "reason": "other", "message": message});
+    let peer = thread::spawn(move || {
+        ["\n\n".to_owned(), format!("\n{refusal}\n\n")].map(|answer| {
+            let (mut client, _) = socket.accept().unwrap();
+            let request = BufReader::new(&client).lines().next().unwrap().unwrap();
+            client.write_all(answer.as_bytes()).unwrap();
+            request.to_lowercase()
+        })
+    });
+    let said = ann.run(&["notice", &notice]).fails(1, "other");
+    for part in ["were handed over", "not known to be on disk", message, "Restart it"] {
+        assert!(said.contains(part), "{said}");
+    }
+    let [first, second] = peer.join().unwrap();
+    assert!(first.contains("notices") && second.contains("sync"), "{first} {second}");
 }

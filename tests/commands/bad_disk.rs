@@ -1,0 +1,64 @@
+//! A folder whose disk fails on demand. It needs no root: `bad_disk.c` stands before the C library.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+
+pub struct BadDisk {
+    folder: PathBuf,
+    library: TempDir,
+}
+
+#[derive(Clone, Copy)]
+pub enum Fault {
+    /// Writes wait.
+    Stalled,
+    /// `fsync` waits.
+    SlowToSync,
+    /// Writes and new folders fail.
+    Full,
+    /// A look at a name fails.
+    NoStat,
+}
+
+impl BadDisk {
+    pub fn at(folder: &Path) -> Self {
+        fs::create_dir_all(folder).unwrap();
+        let library = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/bad_disk.c");
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", source, "-ldl", "-o", "bad_disk.so"]);
+        assert!(compiler.current_dir(&library).status().unwrap().success());
+        Self { folder: folder.canonicalize().unwrap(), library }
+    }
+
+    pub fn path(&self, name: &str) -> String {
+        self.folder.join(name).display().to_string()
+    }
+
+    /// Only such a command meets the faults.
+    pub fn under(&self, mut command: Command) -> Command {
+        command.env("LD_PRELOAD", self.library.path().join("bad_disk.so"));
+        command.env("BAD_DISK", &self.folder);
+        command
+    }
+
+    pub fn begin(&self, fault: Fault) {
+        fs::write(self.flag(fault), "").unwrap();
+    }
+
+    pub fn end(&self, fault: Fault) {
+        fs::remove_file(self.flag(fault)).unwrap();
+    }
+
+    fn flag(&self, fault: Fault) -> PathBuf {
+        self.folder.join(match fault {
+            Fault::Stalled => "stalled",
+            Fault::SlowToSync => "slow-to-sync",
+            Fault::Full => "full",
+            Fault::NoStat => "no-stat",
+        })
+    }
+}
