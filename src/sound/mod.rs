@@ -122,7 +122,7 @@ impl Sound {
 
     /// Why the recording has ended before the peer, if it has.
     pub fn recording_fault(&self) -> Option<String> {
-        self.options.speaker.as_ref().filter(|path| !options::is_pipe(path))?;
+        self.options.recording()?;
         let fault = self.faults().into_iter().find(|it| it.part == SoundPart::Speaker)?;
         Some(fault.message.trim_end_matches(listening::GOES_ON).to_owned())
     }

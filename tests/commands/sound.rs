@@ -11,6 +11,7 @@ use hound::{SampleFormat, WavReader, WavSpec, WavWriter};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::support::{Device, Process, eventually};
 
 const TUNE: [u32; 4] = [400, 1_000, 600, 1_400];
@@ -381,4 +382,51 @@ fn a_recorder_whose_disk_was_full_does_not_exit_as_if_all_were_well() {
     recorder.until("sound", |it| it["part"] == "speaker" && it["condition"] == "failed");
     recorder.signal(Signal::SIGINT);
     assert!(recorder.fails(1, "other").contains("the recording is not whole"));
+}
+
+/// A recorder that has heard the tune while its disk stalls, has hung up at SIGTERM, and says that it
+/// waits. With it comes the rest of its standard error.
+fn stopped_in_a_stall(log: &Device, disk: &BadDisk) -> (Process, impl Iterator<Item = String>) {
+    let radio = Device::new("Radio");
+    save_tune(&radio.home.with_file_name("in.wav"));
+    let mut command = disk.under(peer(log, &["call", "--speaker", &disk.path("out.wav")]));
+    command.stderr(Stdio::piped());
+    let mut recorder = Process::spawn(command);
+    let ticket = recorder.ticket();
+    eventually(|| std::fs::metadata(disk.path("out.wav")).ok().filter(|it| it.len() > 44));
+    disk.begin(Fault::Stalled);
+    let mut gateway = Process::spawn(peer(&radio, &["join", &ticket, "--mic", "in.wav"]));
+    recorder.hears(&["Radio"]);
+    sound(&mut gateway, "microphone", "ended");
+    recorder.hears(&[]);
+    recorder.signal(Signal::SIGTERM);
+    gateway.view_of(&["Radio"]);
+    let mut said =
+        BufReader::new(recorder.child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let first = said.next().unwrap();
+    assert!(first.contains("waiting for the disk"), "{first}");
+    (recorder, said)
+}
+
+#[test]
+fn a_signal_waits_as_long_as_it_takes_for_a_recording_s_disk() {
+    let log = Device::new("Log");
+    let disk = BadDisk::at(&log.home.with_file_name("stick"));
+    let (mut recorder, _said) = stopped_in_a_stall(&log, &disk);
+    // Longer than it waits for the disk of its home.
+    std::thread::sleep(Duration::from_secs(16));
+    disk.end(Fault::Stalled);
+    assert_eq!(recorder.exit(), 0);
+    let wav = WavReader::open(disk.path("out.wav")).unwrap();
+    assert_eq!(notes(&Vec::from_iter(wav.into_samples().map(Result::unwrap)), 48_000), TUNE);
+}
+
+#[test]
+fn a_second_signal_gives_up_on_a_recording_s_disk_and_says_what_is_lost() {
+    let log = Device::new("Log");
+    let disk = BadDisk::at(&log.home.with_file_name("stick"));
+    let (mut recorder, mut said) = stopped_in_a_stall(&log, &disk);
+    recorder.signal(Signal::SIGTERM);
+    assert_eq!(recorder.exit(), 143);
+    assert!(said.next().unwrap().contains("the recording may lack"));
 }
