@@ -11,7 +11,7 @@ use muster_node::{Card, Credential, Entry, Folder, PaperError, Register};
 use super::handed::Handed;
 use super::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
 use super::office::Office;
-use super::{files, roster, sheet};
+use super::{draft, files, roster, sheet};
 use crate::failure::{Failure, Reason};
 
 const SHEET: &str = "cards.html";
@@ -76,7 +76,8 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     let notices = office.register.notices();
     let is_there = || fs::read(out.join(NOTICES)).is_ok_and(|it| it == notices.text().as_bytes());
     if notices.summary().count > 0 && !is_there() {
-        files::replace(&out.join(NOTICES), notices.text().as_bytes())?;
+        let organisation = office.register.authority().id();
+        draft::replace(organisation, &out.join(NOTICES), notices.text().as_bytes())?;
     }
     // The folder may be a stick that is pulled out next. Syncs that follow all the writes share work.
     in_parallel(&cards, |card| {

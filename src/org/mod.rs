@@ -1,6 +1,7 @@
 //! The commands about an organisation: making cards and notices, and taking them in.
 
 mod device;
+mod draft;
 mod enrol;
 mod files;
 mod handed;

@@ -2,12 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 
 use muster_node::{DeviceId, Entry, Home, Person, Register};
+use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use super::{Office, ROSTER};
-use crate::support::{Device, authority};
+use crate::bad_disk::{BadDisk, Fault};
+use crate::support::{Device, Process, authority, eventually};
 
 fn device(report: &Value) -> &str {
     report["device"].as_str().unwrap()
@@ -241,4 +245,79 @@ fn the_register_in_a_later_version_s_home_is_left_as_it_is() {
     let before = register();
     assert_eq!(office.device.run(&["org", "revoke", "A1"]).exit(), 23);
     assert_eq!(register(), before);
+}
+
+fn drafts(stick: &BadDisk) -> Vec<PathBuf> {
+    let paths = fs::read_dir(stick.path("")).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "new")).collect()
+}
+
+/// A backup that waits for a slow stick, and its draft, which has the key.
+fn backing_up(home: &Device, stick: &BadDisk, name: &str) -> (Process, PathBuf) {
+    let earlier = drafts(stick);
+    stick.begin(Fault::SlowToSync);
+    let backup = Process::spawn(stick.under(home.command(&["org", "backup", &stick.path(name)])));
+    let has_key =
+        |path: &_| fs::read_to_string(path).is_ok_and(|it| it.parse::<Register>().is_ok());
+    let is_new = |path: &PathBuf| !earlier.contains(path) && has_key(path);
+    (backup, eventually(|| drafts(stick).into_iter().find(is_new)))
+}
+
+#[test]
+fn an_interrupted_backup_leaves_no_draft() {
+    let office = Office::new(ROSTER);
+    let stick = BadDisk::at(office.path("stick").as_ref());
+    for signal in [Signal::SIGTERM, Signal::SIGUSR1] {
+        let (mut backup, _) = backing_up(&office.device, &stick, "key");
+        backup.signal(signal);
+        stick.end(Fault::SlowToSync);
+        assert_eq!(backup.child.wait().unwrap().signal(), Some(signal as i32));
+        assert_eq!(drafts(&stick), [""; 0].map(PathBuf::from));
+    }
+}
+
+#[test]
+fn the_next_backup_removes_the_draft_of_a_killed_one_and_nothing_else() {
+    let (office, other, spare) = (Office::new(ROSTER), Office::new(ROSTER), Device::new("spare"));
+    let stick = BadDisk::at(office.path("stick").as_ref());
+    office.device.ask(&["org", "backup", &office.path("key")]);
+    spare.ask(&["org", "restore", &office.path("key")]);
+    let (mut running, in_use) = backing_up(&spare, &stick, "spare");
+    // Dropping a process kills it.
+    let (_, others) = backing_up(&other.device, &stick, "other");
+    let (_, left) = backing_up(&office.device, &stick, "monday");
+    let theirs = [16, 32].map(|digits| stick.path(&format!("muster-{}.new", "a".repeat(digits))));
+    theirs.iter().for_each(|copy| _ = fs::copy(&left, copy).unwrap());
+
+    office.device.ask(&["org", "backup", &stick.path("tuesday")]);
+    assert!(!left.exists());
+    assert!(in_use.exists() && others.exists() && theirs.iter().all(|it| fs::exists(it).unwrap()));
+    stick.end(Fault::SlowToSync);
+    assert_eq!(running.exit(), 0);
+}
+
+#[test]
+fn a_file_that_cannot_be_looked_at_is_not_replaced() {
+    let office = Office::new(ROSTER);
+    let stick = BadDisk::at(office.path("stick").as_ref());
+    let theirs = office.file("stick/theirs", "their own");
+    stick.begin(Fault::NoStat);
+    for command in [&["org", "backup"][..], &["org", "revoke", "A1", "--out"]] {
+        let command = office.device.command(&[command, &[&stick.path("theirs")]].concat());
+        assert!(Process::spawn(stick.under(command)).fails(1, "other").contains("os error 5"));
+        assert_eq!(fs::read_to_string(&theirs).unwrap(), "their own");
+    }
+}
+
+#[test]
+fn a_home_that_has_only_taken_its_card_starts_on_a_full_disk() {
+    let bob = Device::new("Bob");
+    let (_bobs, ticket) = bob.call(&[]);
+    let ann = Office::new(ROSTER).member("A1");
+    let disk = BadDisk::at(&ann.home);
+    disk.begin(Fault::Full);
+    let mut anns = Process::spawn(disk.under(ann.peer(&["join", &ticket])));
+    anns.until("writable", |it| it["writable"] == false);
+    disk.end(Fault::Full);
+    anns.hears(&["Bob"]);
 }

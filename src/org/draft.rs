@@ -1,0 +1,74 @@
+//! How a file is replaced in a folder that is the person's. The draft may hold the organisation's
+//! key, so it must not be left lying there, and no name but a draft's is touched.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use data_encoding::HEXLOWER;
+use muster_node::{Digest, OrgId, fresh_random};
+use nix::sys::signal::{SigSet, SigmaskHow};
+
+use super::files::{create, unwritable};
+use crate::failure::Failure;
+
+const PREFIX: &str = "muster-";
+/// The hexadecimal digits in each half of a draft's name.
+const DIGITS: usize = 16;
+
+/// Replaces a file, or the one that a link leads to, with one that only its owner can read, and
+/// waits for the disk. A crash leaves either, and perhaps a draft, which the organisation's next
+/// replacement in that folder removes.
+pub fn replace(organisation: OrgId, path: &Path, bytes: &[u8]) -> Result<(), Failure> {
+    let write = || {
+        let path = if path.is_symlink() { path.canonicalize() } else { std::path::absolute(path) }?;
+        let folder = path.parent().ok_or(ErrorKind::InvalidFilename)?;
+        sweep(organisation, folder, &path);
+        let nonce = HEXLOWER.encode(&fresh_random().bytes::<{ DIGITS / 2 }>());
+        let draft = folder.join(name(organisation, &nonce));
+        uninterrupted(|| {
+            let mut file = create(&draft)?;
+            // It waits only for a sweep's look. Where there are no locks, nothing is swept.
+            let _ = file.lock();
+            let written = file.write_all(bytes).and_then(|()| file.sync_all());
+            written
+                .and_then(|()| fs::rename(&draft, &path))
+                .inspect_err(|_| _ = fs::remove_file(&draft))?;
+            File::open(folder)?.sync_all()
+        })
+    };
+    write().map_err(|error| unwritable(path, error))
+}
+
+/// The second half checks the first, so no person's file has such a name by chance. Nor has another
+/// organisation's draft, which could be the last copy of its key.
+fn name(organisation: OrgId, nonce: &str) -> String {
+    let check = Digest::of("muster draft", &(organisation, nonce));
+    format!("{PREFIX}{nonce}{}.new", HEXLOWER.encode(&check.0[..DIGITS / 2]))
+}
+
+/// Removes the drafts of commands that have died. A failure here must not prevent a backup.
+fn sweep(organisation: OrgId, folder: &Path, spared: &Path) {
+    let is_draft = |found: &str| {
+        let nonce = found.strip_prefix(PREFIX).and_then(|rest| rest.get(..DIGITS));
+        nonce.is_some_and(|nonce| found == name(organisation, nonce))
+    };
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        // A draft is locked before its first byte, and for as long as its command lives.
+        if entry.file_name().to_str().is_some_and(is_draft)
+            && entry.path() != spared
+            && entry.metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+            && File::open(entry.path()).is_ok_and(|it| it.try_lock_shared().is_ok())
+        {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
+/// Ctrl-C and the like take effect after `work`. These commands have no other thread to take them.
+fn uninterrupted(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
+    let result = work();
+    before.thread_set_mask()?;
+    result
+}
