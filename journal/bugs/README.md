@@ -1,7 +1,24 @@
 # Bugs
 
 One file for each bug, or kind of bug, that has been worked on since the second release, `8284b24`. It says who found it, how it
-showed, its cause, the fix, the test and the cost. [bugs.md](../bugs.md) has the earlier ones, and the README has
-[those that are open](../../README.md#known-issues).
+showed, its cause, the fix, the test and the cost. [bugs.md](../bugs.md) has the earlier ones. To list the titles, run `grep -m1 '' *.md`.
 
 The reviews, trials and testers that these files name were all models. Nothing here was found in the field.
+
+## Still open
+
+These files have the causes and the failed tries for each of the README's [known issues](../../README.md#known-issues).
+
+| Known issue | Files |
+| --- | --- |
+| A call that was left can give a barred device its key | [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
+| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [newcomer-left-behind-by-a-merge](newcomer-left-behind-by-a-merge.md) |
+| Somebody who is left out can be told late | [told-late](told-late.md) |
+| Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md) |
+| A large camp is slow to notice a listener without multicast | [deaf-listener-in-a-large-camp](deaf-listener-in-a-large-camp.md) |
+| A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md) |
+| Thin links have gaps | [caps-not-found](caps-not-found.md), [voice-behind-bulk-on-a-backhaul](voice-behind-bulk-on-a-backhaul.md), [repair-that-nothing-opens](repair-that-nothing-opens.md) |
+| A bridge is found late | [path-that-fails-in-a-silence](path-that-fails-in-a-silence.md), [bridge-hidden-by-its-own-search](bridge-hidden-by-its-own-search.md) |
+| A second vote can silence a speaker | [lab-second-vote](lab-second-vote.md) |
+| A newcomer can miss a pipe's next message | [message-after-a-join](message-after-a-join.md) |
+| With no test | [bar-declined-unasked](bar-declined-unasked.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md) |

@@ -17,7 +17,7 @@ queue, or around 350 bytes: no better.
 
 **Left,** with marked tests.
 
-- `too_many_talkers`, with gaps of 700 to 920 ms, and `first_word`, with up to 560 on about one seed in ten. Thirty are held only after 0.4 s, and their word that they have stopped
+- `too_many_talkers`, with gaps of 700 to 920 ms, and `first_word`, with up to 560 on about one seed in ten, though on none of its own nine. Thirty are held only after 0.4 s, and their word that they have stopped
   takes 200 ms of the air. Two rules in the checker excused the first half second of these and of `deep_queue_40`. A review had them undone: the usual 500 ms
   came on top, and `first_word` shows that a design can comply.
 - `deep_queue_40`, with gaps of 0.8 to 1.8 s. The backlog is counted in full only once a wait has passed 275 ms. By then the talker may have gone on, at the cap's rate, behind the queue.

@@ -10,7 +10,7 @@ then ranked itself next after the hub, and all their turns came together.
 
 **Fix.** Lateness counts only while a quorum is prompt.
 
-**Test.** `leader_cut_no_multicast` in `found`. It failed on four seeds of five, with gaps of up to 1.7 s. It is still marked, for a gap of 600 ms on one seed of nine.
+**Test.** `leader_cut_no_multicast` in `found`. It failed on four seeds of five, with gaps of up to 1.7 s. One seed of nine kept a gap of 600 ms until `7b471f0e`.
 
 **Cost.** If the next in line has died with the leader while most seem late, the takeover waits out its turn.
 

@@ -20,7 +20,7 @@ new call, unless a stall of the peer ended less than a second before.
 across a change, such as part of a lump, goes to the new call.
 
 **Failed try.** Counting a pipe's sound as old for 2.5 s after a change. The backlog of a longer stall reached the new call, and a short message that
-followed `muster talk` was lost whole, which the tester who tried to break the fixes of the session found.
+followed `muster talk` was lost whole, which a tester of the fixes at `df054db` found.
 
 **A message that was written at once,** as the last tester found, still went on into a call that was chosen 2 s into it. Its
 blocks are dated forwards, past the change. What had arrived when a call ceased to be the target now goes to no other

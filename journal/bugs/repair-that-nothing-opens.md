@@ -1,4 +1,4 @@
-# A listener who lacked the key does not ask for it (open)
+# Open: a listener who lacks the key is slow to ask for it
 
 **Found by** `late_view_locks_out`.
 

@@ -1,4 +1,4 @@
-# A change of the list costs audio behind a slow backhaul
+# Open: a change of the list costs audio behind a slow backhaul
 
 **Open,** with the marked tests `backhaul_control` and `backhaul_control_two_camps`. **Found by** the fault search, and the review of its failures on thin links.
 

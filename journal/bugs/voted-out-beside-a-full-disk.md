@@ -17,7 +17,7 @@ and meanwhile the subject can open multicast.
 
 ## Nobody was told why, and the decision lapsed
 
-**Found by** the tester who tried to break the fixes of the session, for the lapse. The silence was left over from the fix above.
+**Found by** a tester of the fixes at `df054db`, for the lapse. The silence was left over from the fix above.
 
 **How it showed.** The expulsion, or a healthy member's leave, waited with no word. After five minutes the vote was reported as lost with
 two yeses of two, and the subject heard again.
