@@ -249,11 +249,29 @@ pub struct PollReport {
     pub call: String,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum MotionReport {
     Admit,
     Expel,
+}
+
+impl MotionReport {
+    pub fn verb(self) -> &'static str {
+        match self {
+            Self::Admit => "admit",
+            Self::Expel => "expel",
+        }
+    }
+}
+
+impl From<Motion> for MotionReport {
+    fn from(motion: Motion) -> Self {
+        match motion {
+            Motion::Admit => Self::Admit,
+            Motion::Expel => Self::Expel,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -417,10 +435,7 @@ impl CallState {
 impl PollReport {
     pub fn new(call: CallId, poll: &Poll, me: DeviceId, subject: String) -> Self {
         Self {
-            motion: match poll.motion {
-                Motion::Admit => MotionReport::Admit,
-                Motion::Expel => MotionReport::Expel,
-            },
+            motion: poll.motion.into(),
             name: poll.name.to_string(),
             device: poll.subject.to_string(),
             subject,

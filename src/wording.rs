@@ -8,8 +8,8 @@ use crate::failure::Reason;
 use crate::names::tag;
 use crate::network;
 use crate::report::{
-    CallState, ChannelPlace, ChannelState, Heard, HowEnded, MotionReport, PhaseReport, PollReport,
-    Report, SpeakerReport, ViewReport,
+    CallState, ChannelPlace, ChannelState, Heard, HowEnded, PhaseReport, PollReport, Report,
+    SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
 
@@ -250,10 +250,7 @@ fn standing(phase: PhaseReport) -> &'static str {
 
 fn question(poll: &PollReport) -> String {
     let subject = &poll.subject;
-    let verb = match poll.motion {
-        MotionReport::Admit => "admit",
-        MotionReport::Expel => "expel",
-    };
+    let verb = poll.motion.verb();
     let tally = format!("Vote to {verb} {subject}: {}", tally(poll));
     match poll.carried {
         Some(true) => format!("The vote to {verb} {subject} is carried."),
@@ -261,7 +258,7 @@ fn question(poll: &PollReport) -> String {
         None if poll.about_me || poll.mine.is_some() => tally,
         // The id, unlike the name, is safe to paste into a shell.
         None => format!(
-            "{tally} To answer: muster vote --call {:.8} yes|no {:.8}",
+            "{tally} To answer: muster vote --call {:.8} --to {verb} yes|no {:.8}",
             poll.call, poll.device
         ),
     }

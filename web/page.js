@@ -176,7 +176,7 @@ function drawStatus(own, calls) {
 function drawQuestions(calls) {
   const all = calls.flatMap((call) => call.questions.map((ask) => ({ ...ask, call: call.id })));
   all.sort((one, other) => Number(other.answerable) - Number(one.answerable));
-  const key = (/** @type {Ask & {call: string}} */ { call, id }) => call + id;
+  const key = (/** @type {Ask & {call: string}} */ { call, id, to }) => call + id + to;
   const ids = all.map(key).join();
   if (ids !== questions.ids) {
     questions = { ids, since: performance.now() };
@@ -229,7 +229,7 @@ function drawCall(section, call, own, several) {
 }
 
 /** @param {HTMLElement} card @param {Ask & {call: string}} ask */
-function drawQuestion(card, { call, id, question, tally, answerable }) {
+function drawQuestion(card, { call, id, to, question, tally, answerable }) {
   card.ariaLabel = question;
   write(find(card, "strong"), question);
   write(find(card, "span"), tally);
@@ -238,7 +238,7 @@ function drawQuestion(card, { call, id, question, tally, answerable }) {
     button.hidden = !answerable;
     button.onclick = () => {
       if (performance.now() - questions.since <= READING_MS) return;
-      send({ order: [call, { vote: { yes, about: id } }] });
+      send({ order: [call, { vote: { yes, about: id, to } }] });
     };
   }
 }

@@ -76,6 +76,7 @@ export interface Person {
 
 export interface Ask {
   id: string;
+  to: "admit" | "expel";
   question: string;
   tally: string;
   answerable: boolean;
@@ -95,7 +96,7 @@ export type Order =
   | "leave"
   | "regroup"
   | { expel: string }
-  | { vote: { yes: boolean; about: string } };
+  | { vote: { yes: boolean; about: string; to: Ask["to"] } };
 
 export type Act =
   | "press"

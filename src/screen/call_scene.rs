@@ -62,8 +62,9 @@ pub struct MemberRow {
 /// An open vote.
 #[derive(Clone, PartialEq, Serialize)]
 pub struct Ask {
-    /// What to give to `Order::Vote`.
+    /// The subject's. With `to`, it is what to give to `Order::Vote`.
     pub id: String,
+    pub to: MotionReport,
     pub question: String,
     pub tally: String,
     pub answerable: bool,
@@ -259,7 +260,13 @@ fn ask(poll: &PollReport, call: &str) -> Ask {
         MotionReport::Expel => format!("Expel {subject} from {call}?"),
     };
     let answerable = poll.mine.is_none() && !poll.about_me;
-    Ask { id: poll.device.clone(), question, tally: wording::tally(poll), answerable }
+    Ask {
+        id: poll.device.clone(),
+        to: poll.motion,
+        question,
+        tally: wording::tally(poll),
+        answerable,
+    }
 }
 
 fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {

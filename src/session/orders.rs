@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, CommandError, Context, Phase, Poll, Refusal};
+use muster_node::{CallId, CallStatus, CommandError, Context, DeviceId, Phase, Poll, Refusal};
 
 use super::audience::Until;
 use super::call::CallStage;
@@ -13,7 +13,7 @@ use super::{CallRequest, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
 use crate::org::Vetting;
-use crate::report::{Report, SoundPart};
+use crate::report::{MotionReport, Report, SoundPart};
 
 /// How long a command waits for a new ticket or for its vote to be counted.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
@@ -55,8 +55,8 @@ impl Session {
             CallRequest::ListPolls => {
                 ControlReply::Now(self.polls(cx, std::slice::from_ref(status)))
             }
-            CallRequest::Vote { yes, about } => {
-                let poll = pick_poll(status, about)?;
+            CallRequest::Vote { yes, about, to } => {
+                let poll = pick_poll(status, about, to)?;
                 if poll.subject == self.device {
                     return Err(Reason::NotPossible
                         .because("the vote is about this device, so it has no say"));
@@ -168,8 +168,10 @@ pub(super) fn ticket(cx: &mut Context, call: CallId) -> Result<Report, CommandEr
 /// Whether the call has asked the person for such an order.
 fn is_awaited(status: &CallStatus, order: &CallRequest) -> bool {
     match order {
-        CallRequest::Vote { about: None, .. } => status.polls.iter().any(|it| it.mine.is_none()),
-        CallRequest::Vote { about, .. } => pick_poll(status, about.clone()).is_ok(),
+        CallRequest::Vote { about: None, to, .. } => {
+            polls_to(status, *to).any(|it| it.mine.is_none())
+        }
+        CallRequest::Vote { about, to, .. } => pick_subject(status, about.clone(), *to).is_ok(),
         CallRequest::Regroup => {
             status.regroup_offer.is_some()
                 || matches!(status.phase, Phase::CutOff | Phase::Returning)
@@ -184,20 +186,44 @@ fn unanswered(poll: &Poll) -> Result<(), Failure> {
     poll.mine.map_or(Ok(()), |_| Err(Reason::NotPossible.because(problem)))
 }
 
-fn pick_poll(status: &CallStatus, about: Option<String>) -> Result<&Poll, Failure> {
-    let mut subjects: Vec<_> = status.polls.iter().map(|p| (p.name.as_str(), p.subject)).collect();
+fn pick_poll(
+    status: &CallStatus,
+    about: Option<String>,
+    to: Option<MotionReport>,
+) -> Result<&Poll, Failure> {
+    let subject = pick_subject(status, about, to)?;
+    let polls = || polls_to(status, to).filter(|poll| poll.subject == subject);
+    let poll = polls().min_by_key(|poll| poll.mine.is_some()).ok_or(CommandError::NoSuchPoll)?;
+    if polls().any(|other| other.motion != poll.motion) {
+        let problem = "two votes are open about that device: add --to admit or --to expel";
+        return Err(Reason::NotPossible.because(problem));
+    }
+    Ok(poll)
+}
+
+fn polls_to(status: &CallStatus, to: Option<MotionReport>) -> impl Iterator<Item = &Poll> {
+    status.polls.iter().filter(move |poll| to.is_none_or(|to| to == poll.motion.into()))
+}
+
+fn pick_subject(
+    status: &CallStatus,
+    about: Option<String>,
+    to: Option<MotionReport>,
+) -> Result<DeviceId, Failure> {
+    let mut subjects: Vec<_> = polls_to(status, to).map(|p| (p.name.as_str(), p.subject)).collect();
     subjects.sort_by_key(|(_, subject)| *subject);
-    let subject = match (about, &subjects[..]) {
-        (_, []) => return Err(Reason::NotPossible.because("no vote is open")),
+    Ok(match (about, &subjects[..]) {
+        (_, []) => {
+            let kind = to.map(|to| format!(" to {}", to.verb())).unwrap_or_default();
+            return Err(Reason::NotPossible.because(format!("no vote{kind} is open")));
+        }
         (Some(name), _) => find("subject of a vote", &name, &subjects)?,
         (None, [(_, only), rest @ ..]) if rest.iter().all(|(_, other)| other == only) => *only,
         (None, _) => {
             let problem = "several votes are open: add whom you mean, as `muster vote` lists them";
             return Err(Reason::NotPossible.because(problem));
         }
-    };
-    let polls = status.polls.iter().filter(|poll| poll.subject == subject);
-    Ok(polls.min_by_key(|poll| poll.mine.is_some()).ok_or(CommandError::NoSuchPoll)?)
+    })
 }
 
 /// Each try of a newcomer opens a vote, and nobody can tell which of them is still waited for.

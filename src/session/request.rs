@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Dial;
 use crate::failure::Failure;
+use crate::report::MotionReport;
 
 #[derive(Serialize, Deserialize)]
 pub enum ControlRequest {
@@ -53,6 +54,8 @@ pub enum CallRequest {
     Vote {
         yes: bool,
         about: Option<String>,
+        /// One device can be knocking while its expulsion is asked for.
+        to: Option<MotionReport>,
     },
     Talk,
     /// Talk, as an urgent press.

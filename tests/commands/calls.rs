@@ -6,7 +6,7 @@ use std::process::Stdio;
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use crate::support::{Device, Process, call_of};
+use crate::support::{Device, Process, call_of, eventually};
 
 #[test]
 fn two_people_talk_and_hang_up() {
@@ -191,4 +191,38 @@ fn a_peer_that_is_hanging_up_takes_no_new_call() {
     bobs.phase("leaving");
     assert_eq!(devices[1].run(&["call", "--add"]).exit(), 22);
     assert_eq!(bobs.exit(), 0);
+}
+
+#[test]
+fn an_answer_is_never_taken_for_the_other_question_about_one_device() {
+    let [ann, bob, cy, max] = ["Ann", "Bob", "Cy", "Max"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&["--ask"]);
+    let is_asked = |device: &Device, count: usize| {
+        eventually(|| (device.ask(&["vote"])["polls"].as_array()?.len() == count).then_some(()));
+    };
+    let mut seated = Vec::new();
+    for (newcomer, voters) in [(&bob, &[&ann][..]), (&cy, &[&ann, &bob]), (&max, &[&ann, &bob])] {
+        let mut process = newcomer.start(&["join", &ticket]);
+        for voter in voters {
+            eventually(|| (voter.run(&["vote", "yes", newcomer.name]).exit() == 0).then_some(()));
+        }
+        process.next("view");
+        seated.push(process);
+    }
+    anns.view_of(&["Ann", "Bob", "Cy", "Max"]);
+    seated[2].signal(Signal::SIGTERM);
+    assert_eq!(seated[2].exit(), 0);
+    anns.view_of(&["Ann", "Bob", "Cy"]);
+    ann.ask(&["expel", "Max"]);
+    let mut maxs = max.start(&["join", &ticket]);
+    is_asked(&bob, 2);
+
+    for words in [&["vote", "yes"][..], &["vote", "yes", "Max"]] {
+        assert!(bob.run(words).fails(3, "not_possible").contains("--to admit or --to expel"));
+    }
+    assert_eq!(bob.ask(&["vote", "no", "Max", "--to", "admit"])["motion"], "admit");
+    let polls = bob.ask(&["vote"])["polls"].as_array().unwrap().clone();
+    assert!(polls.iter().all(|it| it["mine"].is_null() == (it["motion"] == "expel")), "{polls:?}");
+    bob.ask(&["vote", "yes", "Max", "--to", "expel"]);
+    maxs.fails(15, "barred");
 }

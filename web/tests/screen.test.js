@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import jsQR from "jsqr";
 import {
   browse,
@@ -217,4 +218,43 @@ test("whoever is left out of a frozen call is told, regroups and is heard", asyn
     await sees(page, "Heard by 1 of 1");
     await page.mouse.up();
   }
+});
+
+test("an answer counts for its own question, of two about one device", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  /** @param {Peer} peer @returns {{motion: string, mine: boolean | null}[]} */
+  const polls = (peer) => peer.ask("vote").polls;
+  /** @param {string} name @param {Peer[]} voters */
+  const admit = async (name, ...voters) => {
+    const peer = await ana.invite(name);
+    for (const voter of voters) {
+      await eventually("it is asked", () => polls(voter).some((poll) => poll.mine === null));
+      voter.ask("vote", "yes", name);
+    }
+    await eventually("it is seated", () => peer.ask("status").calls[0]?.phase === "live");
+    return peer;
+  };
+  const ben = await admit("Ben", ana);
+  await admit("Cy", ana, ben);
+  const max = await admit("Max", ana, ben);
+  max.ask("leave");
+  await eventually("Max has gone", () => max.child?.exitCode === 0);
+  await eventually("Ana knows", () => ana.ask("status").calls[0].members.length === 3);
+  ana.ask("expel", "Max");
+  await max.start("join", ana.ask("invite").ticket);
+
+  const page = await ben.page();
+  await sees(page, /Let Max#\w{8} into/);
+  await sees(page, /Expel Max#\w{8} from/);
+  const answers = () => Object.fromEntries(polls(ben).map((poll) => [poll.motion, poll.mine]));
+  /** @param {RegExp} hasText @param {string} answer */
+  const tap = async (hasText, answer) => {
+    await sleep(1000);
+    await page.locator("#questions > *", { hasText }).locator(answer).tap();
+  };
+  await tap(/Let Max/, ".yes");
+  await eventually("it is counted", () => answers().admit);
+  assert.deepEqual(answers(), { admit: true, expel: null });
+  await tap(/Expel Max/, ".no");
+  await eventually("it is counted", () => answers().expel === false);
 });

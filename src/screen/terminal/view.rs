@@ -260,8 +260,11 @@ impl TerminalView {
             }
             KeyCode::Char(answer @ ('y' | 'n')) => {
                 if let Some((call, ask)) = self.question().filter(|_| self.is_read(now)) {
-                    let vote =
-                        CallRequest::Vote { yes: answer == 'y', about: Some(ask.id.clone()) };
+                    let vote = CallRequest::Vote {
+                        yes: answer == 'y',
+                        about: Some(ask.id.clone()),
+                        to: Some(ask.to),
+                    };
                     self.act(Gesture::Order(call.id.clone(), vote));
                 }
             }
