@@ -171,3 +171,18 @@ fn a_ticket_leaves_the_screen_when_it_is_cancelled() {
     let command = format!("muster join {}", window.devices[1].invite(&["--cancel"]));
     command.as_bytes().chunks(100).for_each(|row| window.shows(str::from_utf8(row).unwrap()));
 }
+
+#[test]
+fn a_key_acts_on_what_the_one_before_it_has_done_though_they_come_together() {
+    let mut window = Window::open("");
+    window.open_microphone();
+    window.types("o");
+    window.anns.hears(&[]);
+    // The last key shows when the others have been taken.
+    window.types("oos");
+    window.shows("Safety code");
+    window.types("s");
+    // It would mute, had the second key opened the microphone again.
+    window.open_microphone();
+    (0..3).for_each(|_| window.anns.hears(&["Bob"]));
+}

@@ -1,0 +1,14 @@
+# Keys that came together acted on the screen from before them
+
+**Found by** the last tester of the screens.
+
+**How it showed.** After a stall of 1 s, `Tab h y` left the wrong channel, `Tab u y` made the urgent press there, and `o o` left the
+microphone open. A slow link bunches keys in the same way.
+
+**Cause.** The terminal looked at the peer once for each burst.
+
+**Fix.** It looks after each key, but for the space bar and the letters of a name.
+
+**Test.** `a_key_acts_on_what_the_one_before_it_has_done_though_they_come_together`.
+
+**Cost.** None.
