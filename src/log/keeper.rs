@@ -78,6 +78,11 @@ impl LogKeeper {
         })
     }
 
+    /// Takes the views of the saved calls, before any event.
+    pub fn resume(&mut self, saved: impl Iterator<Item = Arc<View>>) {
+        saved.for_each(|view| _ = self.send(ToWriter::Saved(view)));
+    }
+
     pub fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event) {
         match event {
             Event::Phase(Phase::Live) => _ = self.live.insert(call),

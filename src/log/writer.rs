@@ -45,6 +45,8 @@ pub enum ToWriter {
     Note(Box<LogNote>),
     /// All the talk that has not ended, as far as it has got.
     Talking(Vec<(Timestamp, CallId, LogEntry)>),
+    /// The view that a call was saved with, in an earlier life.
+    Saved(Arc<View>),
 }
 
 pub struct LogWriter {
@@ -62,6 +64,8 @@ pub struct LogWriter {
     talking: Option<String>,
     /// The last view of each call that goes on.
     views: BTreeMap<CallId, Arc<View>>,
+    /// That of each saved call of which this life has written nothing.
+    saved: BTreeMap<CallId, Arc<View>>,
     papers: BTreeMap<(CallId, DeviceId, Paper), LogEntry>,
     /// Why the last try to save failed.
     trouble: Arc<Mutex<Option<String>>>,
@@ -78,6 +82,7 @@ impl LogWriter {
             sync_failed: false,
             talking: None,
             views: BTreeMap::new(),
+            saved: BTreeMap::new(),
             papers: BTreeMap::new(),
             trouble,
         }
@@ -113,10 +118,12 @@ impl LogWriter {
                 let talk = talk.into_iter().filter(|(_, call, _)| self.views.contains_key(call));
                 self.talking = Some(talk.map(|(time, call, it)| line(time, call, it)).collect());
             }
+            ToWriter::Saved(view) => _ = self.saved.insert(view.call(), view),
             ToWriter::Note(note) => {
                 self.make_room(note.0);
                 let LogNote(time, call, news) = *note;
-                for entry in self.entries(call, news) {
+                let base = self.resume(call, &news);
+                for entry in base.into_iter().chain(self.entries(call, news)) {
                     self.unwritten += &line(time, call, entry);
                 }
                 // What fails stays in `unwritten`, for `save` to try again and to report.
@@ -140,6 +147,16 @@ impl LogWriter {
             self.unwritten = papers.chain(bases).map(|(of, it)| line(time, of, it)).collect();
             (self.repeated, self.spared) = (self.unwritten.len(), 0);
         }
+    }
+
+    /// A saved call may move or end with no further view. The log may lack the one that it has.
+    fn resume(&mut self, call: CallId, news: &LogNews) -> Option<LogEntry> {
+        if matches!(news, LogNews::Paper(..)) {
+            return None;
+        }
+        let view = self.saved.remove(&call).filter(|_| matches!(news, LogNews::Entry(_)))?;
+        self.views.insert(call, view.clone());
+        Some(link(&ChainLink::base(view), None, true))
     }
 
     fn entries(&mut self, call: CallId, news: LogNews) -> Vec<LogEntry> {

@@ -453,3 +453,23 @@ fn a_notice_that_comes_just_after_the_view_that_upheld_it_is_still_the_cause() {
     let row = audit.iter().find(|row| row["event"] == "expelled").unwrap();
     assert_eq!(json!([row["mark"], row["callsign"]]), json!(["revoked", "L1"]));
 }
+
+#[test]
+fn a_call_that_moves_on_after_a_blackout_says_so() {
+    let (many, one) = (["Ann", "Bob", "Cy"].map(Device::new), [Device::new("Di")]);
+    let processes = (call_of(&many), call_of(&one));
+    // All at once, so that nobody is dropped.
+    processes.0.iter().for_each(|process| process.signal(Signal::SIGSTOP));
+    drop(processes);
+    let devices = Vec::from_iter(many.iter().chain(&one));
+    let mut again = Vec::from_iter(devices.iter().map(|device| device.start(&["join"])));
+    for (device, process) in devices.iter().zip(&mut again) {
+        let moved = process.next("moved");
+        let is_told = |row: &Value| {
+            ["event", "call", "successor"].iter().all(|field| row[field] == moved[field])
+                && row["call_name"] != ""
+        };
+        eventually(|| rows(device, &[]).into_iter().find(is_told));
+        assert_eq!(device.run(&["log", "--verify"]).exit(), 0);
+    }
+}

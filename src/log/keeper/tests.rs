@@ -184,6 +184,15 @@ fn a_disk_that_fails_for_a_while_is_reported_and_loses_nothing() {
 }
 
 #[test]
+fn a_folder_that_is_moved_away_during_talk_takes_no_later_line_with_it() {
+    let mut desk = Desk::new();
+    eventually(|| !entries(desk.home.path()).is_empty());
+    fs::rename(desk.home.path().join("log"), desk.home.path().join("trash")).unwrap();
+    desk.hear(0..500);
+    assert_eq!(talk(desk.stop().path()), [500]);
+}
+
+#[test]
 fn a_folder_that_is_deleted_during_talk_leaves_no_lost_file() {
     let mut desk = Desk::new();
     eventually(|| !entries(desk.home.path()).is_empty());
