@@ -12,10 +12,13 @@ use unicode_normalization::UnicodeNormalization;
 use self::channels::Known;
 pub use self::channels::{NearMiss, strays};
 use self::columns::Columns;
+use crate::names::as_seen;
 
 /// What people write for nothing, in letters alone.
 const PLACEHOLDERS: [&str; 9] =
     ["", "na", "none", "nil", "null", "tba", "tbc", "tbd", "unassigned"];
+/// A spreadsheet's plain "CSV" has a question mark for each letter outside its code page.
+const LOST_LETTERS: &str = "??";
 const MAX_PEOPLE: usize = 100_000;
 const SAVE_AS: &str = "save the roster as \"CSV UTF-8\" or \"Unicode text\"";
 
@@ -65,9 +68,27 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
         let problem = "it stands above the header, where nobody gets a card".to_owned();
         problems.entry(problem).or_default().push(row.number);
     }
+    // A callsign may well be a channel's name, but hardly when another cell looks like the callsign.
+    let callsigns = rows.iter().map(|row| tidy(header.callsign(row)));
+    let sure = callsigns.filter(|it| it.contains(char::is_numeric) && !known.has(it));
+    let usual = HashSet::<_>::from_iter(sure.map(|it| shape(&it)));
+    let is_misplaced = |row: &Row, person: &Person| {
+        let callsign = person.callsign.as_str();
+        known.has(callsign)
+            && !usual.contains(&shape(callsign))
+            && !person.channels.iter().any(|it| it.name().folded() == person.callsign.folded())
+            && row.cells.iter().any(|cell| usual.contains(&shape(cell)))
+    };
     for (row, cells) in rows.iter().map(|row| (row.number, row)) {
         let person = header.person(cells, &known).and_then(|person| {
-            match *first_use.entry(person.callsign.folded()).or_insert(row) {
+            if is_misplaced(cells, &person) {
+                return Err(format!(
+                    "\"{}\" is a channel, and another cell looks like the callsign: check their order",
+                    person.callsign
+                ));
+            }
+            let seen = Vec::from_iter(person.callsign.folded().split(' ').map(as_seen));
+            match *first_use.entry(seen).or_insert(row) {
                 first if first == row => Ok(person),
                 first => Err(format!("row {first} has the callsign \"{}\" too", person.callsign)),
             }
@@ -110,7 +131,10 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         let has_open_quote = cells.iter().any(|cell| cell.contains('\n') && !is_quoted(cell));
         Some(Row { number, cells, has_open_quote })
     });
-    rows.filter(|row| row.cells.as_slice().contains(is_text))
+    rows.filter(|row| {
+        let text = row.cells.as_slice();
+        text.contains(is_text) || text.contains(LOST_LETTERS)
+    })
 }
 
 /// What callsigns of one scheme have in common: MED-12 and L-3 are both "A-0".

@@ -3,7 +3,7 @@
 use muster_node::{Name, Person};
 
 use super::channels::Known;
-use super::{Row, SAVE_AS, is_placeholder, is_text, letters, rows, tidy};
+use super::{LOST_LETTERS, Row, SAVE_AS, is_placeholder, is_text, letters, rows, tidy};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const COLUMNS: [&str; 3] = ["name", "callsign", "channels"];
@@ -144,6 +144,9 @@ impl Columns {
         if ours().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
             return Err(format!("a letter is in an older encoding: {SAVE_AS}"));
         }
+        if ours().any(|cell| cell.contains(LOST_LETTERS)) {
+            return Err(lost_letter());
+        }
         if self.half.is_some_and(|at| !includes(name, row.cell(at))) {
             let fix = "call the two \"First name\" and \"Surname\"";
             return Err(format!(
@@ -167,11 +170,12 @@ impl Columns {
         if callsign.contains(is_text) && is_placeholder(callsign) {
             return Err(format!("{:?} is no callsign: give each person one", tidy(callsign)));
         }
-        Ok(Person {
+        let person = Person {
             name: parse_name("name", name)?,
             callsign: parse_name("callsign", callsign)?,
             channels: known.parse(channels)?,
-        })
+        };
+        if ours().any(|cell| cell.contains('?')) { Err(lost_letter()) } else { Ok(person) }
     }
 
     /// Refuses a row whose cells may not stand under their own titles, or of which some would be lost.
@@ -180,6 +184,11 @@ impl Columns {
         let is_filled = |at: &usize| !tidy(row.cell(*at)).is_empty();
         // An open quote swallows the rows below it, in whichever column it is, up to the next quote.
         let is_a_row = |line: &str| line.matches(delimiter).count() + 1 >= width;
+        // Two ditto marks, one under the other, quote all that lies between them.
+        let swallows = |cell: &str| {
+            cell.lines().skip(1).any(is_a_row)
+                || cell.contains('\n') && cell.trim_start_matches(' ').starts_with(delimiter)
+        };
         // Before our columns, cells under no title only number the rows.
         let first = self.columns.iter().map(|at| at[0]).min().unwrap_or_default();
         let mut untitled = (first..width).filter(|at| !self.titled[*at]);
@@ -201,7 +210,7 @@ impl Columns {
             *mark != self.delimiter
                 && rest.filter(|it| *mark != b',' || !it.starts_with(' ')).count() > 1
         };
-        Err(if row.has_open_quote || row.cells.iter().any(|it| it.lines().skip(1).any(is_a_row)) {
+        Err(if row.has_open_quote || row.cells.iter().any(swallows) {
             OPEN_QUOTE.into()
         } else if name.min(callsign) == 0 && DELIMITERS.iter().any(is_joined_by) {
             format!("its cells are parted by another mark than the header's {delimiter:?}")
@@ -225,6 +234,10 @@ fn includes(name: &str, half: &str) -> bool {
     let is_run_in =
         |word: &String| !word.contains(char::is_lowercase) && letters(name).contains(word);
     is_placeholder(half) || words(half).iter().all(|it| words(name).contains(it) || is_run_in(it))
+}
+
+fn lost_letter() -> String {
+    format!("\"?\" may stand for a letter that was lost: take it away, or {SAVE_AS}")
 }
 
 fn parse_name(column: &str, cell: &str) -> Result<Name, String> {

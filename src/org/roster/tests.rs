@@ -72,6 +72,12 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Bo,B1,\u{200e}LOG", "unseen or wide"),
         ("Bo,B1,MED;ＬＯＧ", "unseen or wide"),
         ("Bo,LOG", "a cell seems to be missing"),
+        ("Bo,LOG,B1", "check their order"),
+        ("Bo,A1\u{200e},LOG", "row 4 has the callsign"),
+        ("?ukasz,B1,LOG", "a letter that was lost"),
+        ("Bo,?1,LOG", "a letter that was lost"),
+        ("Bo,B1,???-1", "a letter that was lost"),
+        ("?????,????,????", "a letter that was lost"),
         ("Bo,TBD,LOG", "is no callsign"),
         ("B\u{fffd},B1,LOG", "older encoding"),
         ("B\x1b[2J,B1,LOG", "the name cannot contain the control character"),
@@ -105,6 +111,8 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
             "a quote is opened",
         ),
         ("Title\nname,callsign,channels,\"notes\nAnn,A1,\"MED\"\nBo,B1,MED", "a quote is opened"),
+        ("name,callsign,notes,channels\nBo,B1,\",MED-1\nCy,C1,\",CMD-1", "a quote is opened"),
+        ("name,channels,callsign,notes\nAnn,MED-1,LOG-2,A1\nBo,LOG-2,B1", "check their order"),
         ("Title\nAnn,A1,\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,A1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,Medic 1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
@@ -179,5 +187,16 @@ fn what_is_no_roster_says_why() {
         ("PK\x03\x04\0\0", "not a CSV file"),
     ] {
         assert!(parse(text).unwrap_err().contains(cause), "{text:?}");
+    }
+}
+
+#[test]
+fn a_callsign_may_be_the_name_of_a_channel() {
+    for rows in [
+        "Ann,MED-1,MED-1\nBo,MED-2,MED-1\nCy,MED-3,MED-2",
+        "Ann,A1,CMD\nBo,B1,CH1\nCy,CMD,CMD;CH1,B2",
+        "Ann,A1,CMD\nBo,B1,OPS\nCy,CMD,OPS",
+    ] {
+        assert_eq!(parse(&format!("name,callsign,channels,room\n{rows}")).unwrap().len(), 3);
     }
 }

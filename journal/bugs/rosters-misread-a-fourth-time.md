@@ -1,0 +1,17 @@
+# Seven more rosters gave wrong cards
+
+**Found by** the last tester of the operator's tools. Each is now refused by its row.
+
+| Roster | What it gave | What tells it |
+| --- | --- | --- |
+| Ditto marks in two following rows | One person got the next one's channel, who got no card | A cell of several lines that starts with the delimiter |
+| A plain "CSV" with `?` for each letter outside its code page, in three forms | Two teams on `???-1`, a verified `?ukasz`, a row skipped | A `?` in a name, callsign or channel |
+| Channel and callsign changed places, in two forms | A channel as a callsign | The callsign is a channel that the row lacks, is unlike the other callsigns, and another cell is like them |
+| `B1`, and `B1` with an unseen mark | Two cards that print alike | Callsigns are compared as they are seen |
+
+**Tests.** New rows in `src/org/roster/tests.rs`, and `a_callsign_may_be_the_name_of_a_channel`.
+
+**Cost.** A name that really has a `?` must lose it, which gives that person a new key.
+
+**Turned down.** To refuse every callsign that is a channel's name. MED-2 may well work on MED-1, beside a channel MED-2. So in such a
+scheme a swap still goes unseen.
