@@ -1,6 +1,6 @@
 # A signal during a stall lost the end of a recording
 
-**Found by** a model that read two earlier fixes side by side, and confirmed by the tests below.
+**Found** during the earlier fixes and left open. Who first saw it is not recorded. It is confirmed by the tests below.
 
 **How it showed.** A recorder's disk stalled, and SIGTERM came. After 15 s the peer exited with 23, and spoke only of a hang-up that a
 restart might undo. Up to a minute of sound was lost.

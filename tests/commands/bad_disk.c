@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #define REAL(function) ((__typeof__(&function))dlsym(RTLD_NEXT, #function))
@@ -53,4 +54,19 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
     /* The C library declares that it is never null, and Rust probes with null. */
     const char *volatile asked = path;
     return has("no-stat", asked) ? fail(EIO) : REAL(statx)(folder, path, flags, mask, found);
+}
+
+/* <sys/socket.h> is left out: its `bind` has a type of its own in each C library. */
+enum { UNIX_FAMILY = 1 };
+static _Atomic int freed_inodes;
+
+int unlink(const char *path) {
+    int failed = REAL(unlink)(path);
+    if (!failed && has("no-inodes", path)) freed_inodes++;
+    return failed;
+}
+
+int bind(int socket, const struct sockaddr_un *named, unsigned length) {
+    int lacks = named->sun_family == UNIX_FAMILY && has("no-inodes", named->sun_path) && !freed_inodes;
+    return lacks ? fail(ENOSPC) : REAL(bind)(socket, named, length);
 }

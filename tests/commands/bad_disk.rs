@@ -21,6 +21,8 @@ pub enum Fault {
     Full,
     /// A look at a name fails.
     NoStat,
+    /// A socket can be made only once a file has been removed.
+    NoInodes,
 }
 
 impl BadDisk {
@@ -59,6 +61,7 @@ impl BadDisk {
             Fault::SlowToSync => "slow-to-sync",
             Fault::Full => "full",
             Fault::NoStat => "no-stat",
+            Fault::NoInodes => "no-inodes",
         })
     }
 }

@@ -327,3 +327,16 @@ fn join_of_a_call_that_the_device_is_in_answers_on_a_full_disk() {
         assert_eq!(members(ann.ask(&["join", call])), all);
     }
 }
+
+#[test]
+fn a_peer_starts_again_on_a_disk_that_has_run_out_of_inodes() {
+    let [ann] = enrolled([("Ann", "A1", "MED")]);
+    let (mut anns, _) = ann.up(&[]);
+    anns.signal(Signal::SIGTERM);
+    assert_eq!(anns.exit(), 0);
+    let disk = BadDisk::at(&ann.home.join("run"));
+    disk.begin(Fault::NoInodes);
+    let mut again = Process::spawn(disk.under(ann.peer(&["up"])));
+    again.next("started");
+    ann.ask(&["status"]);
+}
