@@ -193,3 +193,24 @@ fn a_gateway_that_goes_back_into_two_calls_sends_to_neither_until_one_is_chosen(
     calls[0].next("hearing");
     assert_eq!(speakers(&ann)[0]["frames"], before);
 }
+
+#[test]
+fn talk_on_a_saved_call_that_was_not_asked_for_reaches_that_call_alone() {
+    let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(Device::new);
+    let (mut bobs, ticket) = bob.call(&[]);
+    drop(ann.call(&["--call", "Private"]));
+    let mut join = ann.command(&["join", &ticket, "--listen", "127.0.0.1:0"]);
+    join.env("ALSA_CONFIG_PATH", ann.null_sound_card());
+    let mut anns = Process::spawn(join);
+    anns.view_of(&["Bob", "Ann"]);
+    // It has that name once its view is saved.
+    eventually(|| (ann.run(&["status", "Private"]).exit() == 0).then_some(()));
+
+    let mut talk = ann.run(&["talk", "Private"]);
+    assert_eq!(talk.next("microphone")["open"], true);
+    let mut cats = cat.join(&ann.invite(&["Private"]));
+    cats.hears(&["Ann"]);
+    bobs.next("hearing");
+    let speakers = bob.ask(&["status"])["calls"][0]["speakers"].clone();
+    assert!(speakers.as_array().unwrap().iter().all(|it| it["frames"] == 0), "{speakers}");
+}
