@@ -24,5 +24,23 @@ Naming the right member did not end that while the newcomer still preferred its 
 
 **Wrong guess.** That the chain from view 1 was slow to download. The members who were asked did not have it.
 
-**What remains.** A returning member is still told after 2 s, though a keeper may only be busy. It goes on asking. A newcomer that gets no view
+**What remains.** A newcomer that gets no view
 for over 5 s, because all who could give one are busy, is told that the call is cut off, and gives up after 30 s.
+
+## A returner beside a busy keeper
+
+**Found by** reading, with the fix above.
+
+**How it showed.** In a test in which the only keeper answers each fetch by naming another member, a returner was told after 2.3 s that nobody
+can prove the call. That word comes with an offer to take a stranger's word at the next press.
+
+**Cause.** Only a newcomer waited for a source that had yet to answer.
+
+**Fix.** A returner waits in the same way, but only for a source that has said that it is busy. Each referral from such a source also keeps its link open.
+
+**Tests.** `a_returner_waits_for_a_busy_keeper_though_the_others_have_no_chain` and `a_keeper_that_is_always_busy_does_not_keep_a_returner_untold_for_ever`.
+Both play the busy keeper by altering its messages. No run had a keeper that was really congested.
+
+**Cost.** Where there is no chain, somebody who claims to be busy can put off the telling from 2 s to 30. A keeper that is not asked within the first 2 s is not waited for.
+
+**Failed try.** The wait alone ended after 8.6 s, when the link to the keeper was closed as an idle guest's.

@@ -147,6 +147,11 @@ impl Presence {
         true
     }
 
+    /// Notes that the link to `peer` is still of use, so that it is not closed as an idle guest's.
+    pub fn keep(&mut self, now: Time, peer: &Incarnation) {
+        self.contacts.entry(*peer).and_modify(|contact| contact.used_at = now);
+    }
+
     /// Takes `peer` from another device that has only claimed it, for one that has a right to a seat.
     /// Nothing in a request proves its incarnation, and former members can read everybody's knocks.
     pub fn reclaim(&mut self, now: Time, (device, peer): Holder) {

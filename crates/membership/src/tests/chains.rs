@@ -32,7 +32,7 @@ fn cancel_tickets(room: &mut Room, member: usize, views: usize) {
 }
 
 /// Replaces each of `members` by a newcomer, numbered from `first`, and gives those.
-fn turn_over(room: &mut Room, members: &[usize], first: usize) -> Vec<usize> {
+pub(super) fn turn_over(room: &mut Room, members: &[usize], first: usize) -> Vec<usize> {
     let mut now_in = members.to_vec();
     for (old, new) in members.iter().zip(first..) {
         room.join(new, *old);

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use muster_link::{Links, Role, Time, ms, wire};
 
+use super::chains::turn_over;
 use super::dice;
-use super::room::{Room, address, identity};
+use super::room::{Letter, Room, address, identity};
 use crate::Refusal;
 use crate::message::{Message, Status};
 use crate::presence::Presence;
@@ -107,9 +108,13 @@ fn sent_on_by_its_issuer() -> Room {
     room
 }
 
-fn gives_up(room: &mut Room) -> bool {
+fn is_told_unproven(room: &mut Room, peer: usize) -> bool {
     let now = room.now;
-    room.at(NEWCOMER).status(now).refusal == Some(Refusal::Unproven)
+    room.at(peer).status(now).refusal == Some(Refusal::Unproven)
+}
+
+fn gives_up(room: &mut Room) -> bool {
+    is_told_unproven(room, NEWCOMER)
 }
 
 #[test]
@@ -126,4 +131,53 @@ fn a_newcomer_waits_for_a_busy_issuer_though_the_others_have_no_chain() {
 #[test]
 fn a_source_that_is_always_busy_does_not_hold_a_newcomer_for_ever() {
     sent_on_by_its_issuer().within(SLOWEST_SOURCE.as_millis() as u64 + 3_000, gives_up);
+}
+
+const RETURNER: usize = 3;
+const KEEPER: usize = 10;
+
+/// All whom a returner knew have been replaced, and it has asked the others in vain. One alone keeps
+/// the chain, and is too busy to serve it: it answers each fetch by naming another member.
+fn sent_on_by_the_only_keeper() -> Room {
+    let mut room = Room::of(4);
+    let disk = room.peers.remove(&RETURNER).unwrap().disk;
+    room.settle(&[0, 1, 2]);
+    let keeps_nothing = |to, letter: Letter| match wire::decode(&letter.1) {
+        Some(Message::Page(last, _)) if to != KEEPER => {
+            vec![(letter.0, wire::encode(&Message::Page(last, None)))]
+        }
+        _ => vec![letter],
+    };
+    room.meddler = Some(Box::new(keeps_nothing));
+    turn_over(&mut room, &[0, 1, 2], KEEPER);
+    room.advance(1_000);
+    let keeper = room.incarnation(KEEPER);
+    room.meddler = Some(Box::new(move |to, letter| match wire::decode(&letter.1) {
+        Some(Message::Legs(..)) if to == RETURNER && letter.0 == keeper => {
+            vec![(keeper, wire::encode(&Message::TryAt(address(KEEPER + 1))))]
+        }
+        _ if to == RETURNER && letter.0 == keeper => Vec::new(),
+        _ => keeps_nothing(to, letter),
+    }));
+    room.restart(RETURNER, &disk);
+    room
+}
+
+#[test]
+fn a_returner_waits_for_a_busy_keeper_though_the_others_have_no_chain() {
+    let mut room = sent_on_by_the_only_keeper();
+    let view = room.at(RETURNER).view().cloned();
+    for tick in 0..2_500 {
+        room.advance(10);
+        assert!(!is_told_unproven(&mut room, RETURNER), "it is told after {tick}0 ms");
+        assert_eq!(room.at(RETURNER).view().cloned(), view);
+    }
+    room.meddler = None;
+    room.settle(&[RETURNER, 10, 11, 12]);
+}
+
+#[test]
+fn a_keeper_that_is_always_busy_does_not_keep_a_returner_untold_for_ever() {
+    let limit = SLOWEST_SOURCE.as_millis() as u64 + 3_000;
+    sent_on_by_the_only_keeper().within(limit, |room| is_told_unproven(room, RETURNER));
 }
