@@ -22,6 +22,11 @@ Of several who returned within milliseconds, the first had yet to find their dis
 for that only once it is taken and, if it is new, saved (`three_that_return_one_after_another_…`).
 Two who entered in one view were each reckoned as the only one, so those who asked first now count too (`returners_who_enter_in_one_view_…`).
 
-**Still open.** A disk that hangs, and reports no failure, wedges the call in the same way, with no refusal. That has no test. A call of one that restarts goes on in a successor, which seats the full returner as if it had followed a regroup, and freezes.
+**Still open.** A call of one that restarts goes on in a successor, which seats the full returner as if it had followed a regroup, and freezes.
 Both are told. `one_that_returns_does_not_freeze_a_call_of_one_that_restarts` is marked. A failed try told the two apart by the closing's trail: the
 test still failed, most likely because a call of one leaves none. The founder could remember that nobody asked for this successor.
+
+A disk that hangs, and reports no failure, stalls a small call with no refusal. The call says that it is live, and seats no newcomer.
+`one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one` is marked. The leader waits 500 ms and four round trips for the returner's save, and then seats it, since
+one with an empty disk has nothing to save and looks the same. The returner first calls its disk troubled after 600 ms. A fix would wait past that and heed the flag.
+It was not tried, since it slows every return to a small call with an empty or slow disk.

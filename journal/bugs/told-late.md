@@ -29,7 +29,10 @@ lately met any queue left people untold on links with room. So did giving a clos
 - A newcomer who has no view cannot hear what the members say, and believes a thief for 4 s. It is told after about 5 s: `newcomer_promised_by_a_thief`, marked.
   To go by the answers to its knocks was not tried, since a busy member of a live call looks the same.
 - In seed 160002544 two who have both moved never find each other, and are told that nobody answers. The three fresh seeds were not traced.
-- By reading, the program holds back `cut_off` for one more second from a newcomer to a channel, which the checker does not see.
+- The program holds back `cut_off` for one more second from a newcomer to a channel, which the checker does not see. That breaks the 3 s only if the call freezes just as the newcomer comes,
+  on slow links. In the simulator the peer knows after at most 1.8 s on links of 1 and 10 ms, and after up to 2.4 s on links of 60 ms, so the person is told after 3.4 s.
+  `whoever_comes_onto_a_channel_as_its_call_freezes_is_told_within_3_s` adds the two, and is marked. A shorter hold was not tried: it keeps people from being advised
+  to open a second call while the first seats its second member, which also takes longer on slow links.
 
 ## What the rule leaves out
 

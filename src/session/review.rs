@@ -194,3 +194,27 @@ impl Session {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use muster_lab::sim::Incident;
+    use muster_node::Opening::WithCompany;
+
+    use super::*;
+
+    /// The simulator has the peer alone, whose word a session then holds back.
+    #[test]
+    fn whoever_comes_onto_a_channel_as_its_call_freezes_is_told_within_3_s() {
+        let waits = [1, 2, 3, 4].map(|seed| {
+            let settings = format!("seed = {seed}\nnetwork.delay_ms = 60");
+            let mut site = Incident::by_hand_with(5, &settings);
+            site.issue_cards("0-4", &["OPS"]).show_lan("0-4", 0);
+            site.join_channel("0-3", "OPS", WithCompany).becomes_call_of("0-3", 8_000);
+            site.advance(2_000).make("0,1", "kill").join_channel("4", "OPS", WithCompany);
+            site.within(3_000, |site| site.is_told(4)) + SETTLING
+        });
+        muster_known::issue("Somebody who is left out can be told late", "is told after", || {
+            assert!(waits.iter().all(|wait| *wait <= 3 * SECOND), "it is told after {waits:?}");
+        });
+    }
+}

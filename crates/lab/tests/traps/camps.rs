@@ -72,6 +72,48 @@ fn a_pair_that_lost_its_path_in_a_silence_misses_little_of_the_next_press() {
     assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
 }
 
+/// Seven who all talk by multicast, on these links.
+fn seven_who_talk(seed: u64, network: &str) -> Incident {
+    let radio =
+        "{ name = 'r', members = '0-6', kbit = 1000000, multicast_kbit = 1000000, packet_us = 1 }";
+    let settings = format!("seed = {seed}\nnetwork = {{ {network} }}\nradio = [{radio}]");
+    let mut call = Incident::by_hand_with(7, &settings);
+    let ticket = call.start(0, false);
+    call.join("1-6", &ticket).becomes_call_of("0-6", 5_000).advance(1_000);
+    call
+}
+
+/// For how many ms `listener` waits for a frame, once nothing passes to it from `talker`.
+fn gap_at_a_cut(call: &mut Incident, talker: usize, listener: usize) -> u128 {
+    let cut = format!("do = 'split', sides = ['{talker}', '{listener}'], one_way = true");
+    let gap = call.listen().step(&cut).advance(3_000).gap(listener, talker);
+    assert!(call.is_call_of("0-6"), "no bridge is found at all");
+    gap
+}
+
+#[test]
+fn a_one_way_cut_among_seven_who_talk_on_links_of_40_ms_is_bridged_in_time() {
+    let gaps = Vec::from_iter((1..=12).map(|seed| {
+        let mut call = seven_who_talk(seed, "delay_ms = 40, loss_percent = 1.5");
+        gap_at_a_cut(call.advance(2_000 + 7 * seed), 1, 2 + seed as usize % 5)
+    }));
+    muster_known::issue("A bridge is found late", "the gaps are", || {
+        assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
+    });
+}
+
+#[test]
+fn a_one_way_cut_to_a_listener_that_has_lately_stalled_is_bridged_in_time() {
+    let gaps = [0, 1, 3, 4, 5, 6].map(|talker| {
+        let mut call = seven_who_talk(talker as u64 + 1, "delay_ms = 18, loss_percent = 1.5");
+        call.make("2", "pause").advance(1_000).make("2", "resume").advance(2_000);
+        gap_at_a_cut(&mut call, talker, 2)
+    });
+    muster_known::issue("A bridge is found late", "the gaps are", || {
+        assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
+    });
+}
+
 #[test]
 fn a_listener_whose_path_narrows_keeps_hearing_a_camp_that_all_talk() {
     for (members, seed) in [12, 20].into_iter().flat_map(|members| [(members, 1), (members, 5)]) {

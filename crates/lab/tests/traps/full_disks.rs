@@ -216,3 +216,16 @@ fn returners_who_enter_in_one_view_do_not_freeze_a_call() {
     assert_eq!(call.phase(0), Some(Phase::Live), "it is frozen");
     assert_eq!(call.members(0).len(), 5);
 }
+
+/// Its writes neither fail nor end.
+#[test]
+fn one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one() {
+    let mut call = call_by_hand(3);
+    call.split(&["0,2", "1"]).advance(4_000).command(2, Peer::leave).unwrap();
+    call.advance(2_000).step("do = 'disk', who = '1', sync_ms = 600000").heal().advance(3_000);
+    let ticket = call.invite(0);
+    call.join("3", &ticket).advance(10_000);
+    muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
+        assert!(call.members(0).contains(&3), "the newcomer has no seat");
+    });
+}
