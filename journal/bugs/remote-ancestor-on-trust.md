@@ -8,9 +8,11 @@
 earlier one passed for any other relative, where [a mover believes whoever of its own list leads it there](../../docs/threat-model.md). The thief had
 the disk of a member who was listed as dropped, and not barred.
 
-**Fix.** A peer remembers the partings that fall off its charter, up to 64, and demands the same proof for them.
+**Fix.** A peer keeps the partings that fall off its charter, up to 64, in the call's record, and demands the same proof for them. The first fix held them only in memory,
+so a restart undid it.
 
-**Test.** `thief_poses_as_a_remote_ancestor` in `found`.
+**Test.** `thief_poses_as_a_remote_ancestor` in `found`, and `the_parting_from_an_ancestor_that_fell_off_the_charter_outlasts_restarts` in `traps`. The second looks at the disk,
+since the lab's thief lies to a restarted peer only about calls that its charter lists.
 
-**Cost.** They are not saved. After a restart, and for whoever joined later, such a call is a relative like any other, and its first view is the word
-of whoever shows the way. That gives a thief nothing that it would not get by naming a call of its own, and the lab's thief does not try it.
+**Cost.** One more kind of item in a record, of 30 bytes for each such call. For whoever joined later, such a call is a relative like any other, and its first view is the word
+of whoever shows the way: that device has nothing else to check it by.

@@ -1,13 +1,22 @@
-# Open: a call that its members have left seats somebody whom they bar
+# A call that its members had left seated somebody whom they barred, and they talked on there
 
-**Found by** the search, at seed 181022904: the one break of `secrecy` in 22,091 seeds at `2921384c`. At `9401114c` that seed takes another course, and holds.
+**Found by** the search, at seed 181022904: the one break of `secrecy` in 22,091 seeds at `2921384c`.
 
-**How it shows.** A vote to expel peer 4 is held up by full disks. Peer 1 regroups at 8.45 s, which bars it, and three follow. The disks are freed, and at 9.97 s
-the old call, led by peer 1, gives peer 4 a new seat in view 27. Peers 1, 2 and 3 have moved, and talk under that view's key as well. The checker does not say that peer 4 played any of it.
+**How it showed.** A vote to expel peer 4 was held up by full disks. Peer 1 regrouped, which barred it, and three followed. The disks were freed, the movers
+tried the old call again, and that gave peer 4 a new seat before it expelled it. For a third of a second peers 1, 2 and 3 talked under a key that it held.
+They sent it no frame, and it played none.
 
-**Cause.** From the timeline only: a call that was left still votes, and still carries its movers' sound to those who have not followed. Neither heeds the successor's bars
-in the choice of a key.
+**Cause.** A barred device with a seat closes the microphone, but not while the vote that bars it is still under way in that call: a frozen call must be able
+to talk on. That exception outlived its reason. It still held when a successor's view had made the bar final, and the device had a key that it did not have before.
 
-**Fix.** None tried yet. A mover could stop talking in the old call once its view seats somebody whom it shuts out anew, or refuse to propose that seat.
+**Fix.** When a view of the family confirms such a bar, each call notes its own view. The exception lasts only while both devices keep the seats that they had then.
 
-**Test.** `retired_call_seats_the_barred` in `found`, marked.
+**Test.** `nobody_talks_in_a_call_that_seats_anew_whom_its_successor_bars` in `found`.
+
+**Cost.** Whoever has stayed behind misses the movers until the old call has expelled the device.
+
+**Failed try.** Ending the exception at any new seat after the vote, confirmed or not. Two who had been seated again since their yes then missed 880 ms of each other on
+the same seed. The first guess at the cause, that a retired call heeds no bars at all, was wrong.
+
+**Still open.** On seed 5 of that scenario, two hang up on full disks and rejoin at once. Both leaves are carried out all the same, and until they have new seats they miss up to 620 ms
+of each other. It was so before this fix, and comes before any vote. `retired_call_seats_the_barred` is marked for it.

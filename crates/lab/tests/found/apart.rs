@@ -1,5 +1,8 @@
 //! Relatives that do not come together.
 
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Options, Sim};
+
 found! {
     closed_for_good;
     no_chain_in_a_frozen_call;
@@ -21,6 +24,16 @@ found! {
     press_opens_a_call;
     bar_while_frames_wait;
     stale_regroup;
-    retired_call_seats_the_barred: "A call that was left can give a barred device its key", "seed 181022904 is unsafe";
+    retired_call_seats_the_barred: "Two who move together lose each other", "seed 5 breaks time";
     thief_poses_as_a_remote_ancestor;
+}
+
+/// The mark above is for a gap on another seed, which has nothing to do with the bar.
+#[test]
+fn nobody_talks_in_a_call_that_seats_anew_whom_its_successor_bars() {
+    let file =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/retired_call_seats_the_barred.toml");
+    let scenario = Scenario::load(file.as_ref(), None).unwrap();
+    let report = Sim::new(scenario, Options::default()).run().check();
+    assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");
 }

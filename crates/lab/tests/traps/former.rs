@@ -104,3 +104,29 @@ fn a_former_member_who_regroups_beside_a_call_that_has_cancelled_needs_one_new_t
     let ticket = call.invite(0);
     call.join("2", &ticket).becomes_call_of("0-2", 3_000);
 }
+
+/// A charter lists the original and the last three calls. Only the view at which we parted from an
+/// earlier one tells its members from a thief, so each successor takes that on, and keeps it.
+#[test]
+fn the_parting_from_an_ancestor_that_fell_off_the_charter_outlasts_restarts() {
+    let mut call = call_by_hand(2);
+    call.make("1", "kill");
+    let mut partings = Vec::new();
+    for _ in 0..7 {
+        call.advance(4_000).command(0, Peer::regroup).unwrap();
+        call.advance(500).restart("1", "intact").advance(4_000);
+        _ = call.command(1, Peer::regroup);
+        call.becomes_call_of("0,1", 5_000);
+        let view = call.advance(4_000).status(0).unwrap().view.unwrap();
+        assert!(view.charter.ancestors.len() <= 4);
+        partings.push(view.charter.ancestors[0].1);
+        call.make("1", "kill").restart("0", "intact");
+    }
+    call.advance(1_000);
+    for (at, parting) in partings.iter().enumerate() {
+        assert!(
+            call.has_on_disk(0, &postcard::to_stdvec(parting).unwrap()),
+            "parting {at} is lost"
+        );
+    }
+}

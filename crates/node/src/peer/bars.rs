@@ -51,6 +51,9 @@ impl Peer {
         for at in 0..self.calls.len() {
             if let Some(barred) = self.calls[at].new_bars.take() {
                 self.keep_bars(self.calls[at].id(), &barred, false);
+                let family = self.calls[at].membership.family();
+                let relatives = self.calls.iter_mut().filter(|it| it.membership.family() == family);
+                relatives.for_each(|it| it.membership.confirm_bars(&barred));
             }
             while let Some((subject, stands)) = self.calls[at].membership.poll_verdict() {
                 self.keep_bars(self.calls[at].id(), &[subject], !stands);

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use muster_link::{CallId, DeviceId, Time};
 
 use super::Membership;
-use crate::View;
 use crate::tuning::MOVE_AGAIN;
+use crate::{View, ViewNumber};
 
 /// Whom each channel has barred, oldest first, by its gate or its oldest call.
 pub type ChannelBars = Arc<BTreeMap<CallId, Vec<DeviceId>>>;
@@ -21,8 +21,9 @@ pub(in crate::membership) struct Barring {
     all: ChannelBars,
     /// Whom the people of this call have been asked about.
     asked: BTreeSet<DeviceId>,
-    /// The bars that we have only from their vote.
-    voted_here: BTreeSet<DeviceId>,
+    /// The bars that we have from their vote. One that a relative's view has since confirmed comes with
+    /// the view that we had here then.
+    voted_here: BTreeMap<DeviceId, Option<ViewNumber>>,
 }
 
 impl Membership {
@@ -51,18 +52,29 @@ impl Membership {
             let (device, stands) = self.polls.poll_verdict()?;
             let is_ours = match stands {
                 true => !self.lasting_bars().contains(&device),
-                false => self.barring.voted_here.remove(&device),
+                false => self.barring.voted_here.remove(&device).is_some(),
             };
             if is_ours {
-                self.barring.voted_here.extend(stands.then_some(device));
+                self.barring.voted_here.extend(stands.then_some((device, None)));
                 return Some((device, stands));
             }
         }
     }
 
-    /// Whether the bar on `device` is only that of a question that is still open here.
+    /// Notes that a view of this call's family bars `devices`.
+    pub fn confirm_bars(&mut self, devices: &[DeviceId]) {
+        let Some(number) = self.view().map(|view| view.number) else { return };
+        let voted = self.barring.voted_here.iter_mut().filter(|(it, _)| devices.contains(it));
+        voted.for_each(|(_, confirmed_in)| _ = confirmed_in.get_or_insert(number));
+    }
+
+    /// Whether the bar on `device` is that of a question that is still open here. Once a relative has
+    /// confirmed it, we talk on only while both of us have the seats that we had then.
     fn is_under_way(&self, device: &DeviceId) -> bool {
-        self.barring.voted_here.contains(device) && self.is_voted_out(device)
+        let Some(confirmed_in) = self.barring.voted_here.get(device) else { return false };
+        let mut seats = [device, &self.me.0].into_iter().filter_map(|it| self.view()?.seat(it));
+        self.is_voted_out(device)
+            && confirmed_in.is_none_or(|number| seats.all(|seat| seat.since <= number))
     }
 
     fn is_voted_out(&self, device: &DeviceId) -> bool {
