@@ -255,3 +255,38 @@ fn a_leader_who_dies_as_it_announces_on_a_quiet_radio_holds_up_no_join_for_long(
         call.finish();
     }
 }
+
+/// A call of 30 that has formed on links of this delay.
+fn quiet_thirty(delay_ms: u32) -> Incident {
+    Incident::from_scenario(&format!(
+        "peers = 30\nnetwork.delay_ms = {delay_ms}\n{TAKING_TURNS}\n\
+         call = [{{ name = 'call', members = '0-29' }}]"
+    ))
+}
+
+/// Six hang up each second, and each is off the list in two. The program waits only 2.7 s for that, and
+/// were most to go unrecorded, the rest would be frozen.
+fn hang_up_in_turn(call: &mut Incident, order: &[usize], stays: usize) {
+    for turn in 0..order.len() + 12 {
+        order.get(turn).inspect(|it| _ = call.make(&it.to_string(), "leave"));
+        let members = call.advance(166).members(stays);
+        let due = &order[..turn.saturating_sub(11)];
+        assert!(due.iter().all(|it| !members.contains(it)), "a leave is overdue in {members:?}");
+    }
+}
+
+#[test]
+fn a_shift_that_hangs_up_in_order_has_each_leave_recorded_in_time() {
+    hang_up_in_turn(quiet_thirty(100).advance(2_000), &Vec::from_iter(0..24), 29);
+    let newest_first = Vec::from_iter([0].into_iter().chain((7..30).rev()));
+    hang_up_in_turn(quiet_thirty(100).advance(2_000), &newest_first, 1);
+}
+
+#[test]
+fn so_has_one_whose_links_have_just_become_slow() {
+    muster_known::issue("Calls stay stuck or apart", "a leave is overdue", || {
+        let mut call = quiet_thirty(10);
+        call.step("do = 'network', delay_ms = 100").advance(5_000);
+        hang_up_in_turn(&mut call, &Vec::from_iter(0..24), 29);
+    });
+}

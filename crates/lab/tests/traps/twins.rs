@@ -61,3 +61,23 @@ fn nobody_gives_way_to_a_twin_that_has_gone() {
     call.make(&SECOND.to_string(), "kill").advance(10_000);
     assert!(call.calls(FIRST).len() == 1 && call.hears(FIRST, 1));
 }
+
+/// Each half has two seats of four, and a spare tablet with a card of the other half.
+#[test]
+fn spare_tablets_on_both_sides_of_an_even_split_make_no_two_lists_of_one_number() {
+    let mut call = Incident::by_hand_with(6, "");
+    for (name, tablets) in [("Bee", ["1", "5"]), ("Dee", ["3", "4"])] {
+        let name = || name.parse().unwrap();
+        let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+        let card = call.authority().card(&person, 0);
+        tablets.iter().for_each(|it| _ = call.enrol(it.parse().unwrap(), &card));
+    }
+    let ticket = call.start(0, false);
+    for peer in ["1", "2", "3"] {
+        call.join(peer, &ticket).advance(1_000);
+    }
+    let tickets = [call.invite(0), call.invite(2)];
+    let before = call.split(&["0,1,4", "2,3,5"]).advance(4_000).view_number(0);
+    call.join("4", &tickets[0]).join("5", &tickets[1]).advance(10_000);
+    assert_eq!([call.view_number(0), call.view_number(2)], [before; 2]);
+}
