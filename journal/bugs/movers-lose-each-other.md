@@ -31,3 +31,5 @@ That lets a guest's word steer a member, and takes six trips, which is too many 
 In the marked test the third has no link to anybody yet, and counting the trips gives about 470 ms even at 25 ms.
 
 A restarted third knocks only once at each new address. In one generated move of 150 a mover was met late, most likely because that knock was lost, and the gap was 1 s.
+
+**A third who is lost just then.** If the one who stayed put is cut off within about two round trips of the move, the gap lasts over a second (`co_movers_lose_their_third`, marked, from seed 191514334). It was not traced further.

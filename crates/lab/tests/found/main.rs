@@ -28,6 +28,7 @@ mod radios;
 mod stuck;
 mod thin;
 mod told;
+mod waiting;
 
 fn holds_on_nine_seeds(name: &str) {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/found/{name}.toml"));

@@ -102,6 +102,7 @@ impl Membership {
         self.notices.clear();
         self.agenda.withdraw_leave(self.me.0);
         self.set_intent(Intent::In);
+        self.post.iter_mut().for_each(|post| post.is_asked_back = true);
         // No new view will say that we are back.
         if let Some(view) = self.seated_view() {
             self.emit(Event::Committed(Passage::new(view.clone(), None)));
@@ -122,7 +123,9 @@ impl Membership {
                 let gone = view.is_some_and(|view| {
                     view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
                 });
-                let asked = self.seeker.ticket().is_some() || self.awaits_channel();
+                let asked = self.seeker.ticket().is_some()
+                    || self.awaits_channel()
+                    || self.post.as_ref().is_some_and(|post| post.is_asked_back);
                 if gone && !asked && self.tickets.newest().is_none() {
                     self.leave(now);
                 }
