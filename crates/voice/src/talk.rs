@@ -1,5 +1,6 @@
 //! Which call, if any, hears the microphone. Whenever it is in doubt, none does.
 
+use std::iter;
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
@@ -20,8 +21,8 @@ pub struct Talk {
     calls: Vec<CallId>,
     /// One of `calls`, unless there is none, or a file's has ended.
     selected: Option<CallId>,
-    /// The one that was selected before it.
-    previous: Option<CallId>,
+    /// Those that were selected before it, the latest last.
+    previous: Vec<CallId>,
     microphone: Microphone,
     ticked_at: Time,
     /// The target at the last tick.
@@ -94,13 +95,14 @@ impl Talk {
     /// Chooses the call to talk on, and mutes if that is a change.
     pub fn select(&mut self, call: CallId) {
         if self.calls.contains(&call) && self.selected != Some(call) {
-            self.previous = self.selected.replace(call);
+            self.previous.retain(|it| *it != call && self.calls.contains(it));
+            self.previous.extend(self.selected.replace(call));
             self.mute();
         }
     }
 
     /// Takes the calls that the person is in. A new one mutes, and so does the end of the chosen
-    /// one, whose place goes to the one chosen before it, or else the oldest. A file cannot be muted,
+    /// one, whose place goes to the last one chosen before it, or else the oldest. A file cannot be muted,
     /// so its place goes to no call that was there already.
     pub fn set_calls(&mut self, calls: &[CallId]) {
         self.calls.retain(|call| calls.contains(call));
@@ -114,7 +116,7 @@ impl Talk {
         }
         if self.selected.is_none_or(|call| !calls.contains(&call)) {
             let heirs = &self.calls[passed_over..];
-            let previous = self.previous.take().filter(|call| heirs.contains(call));
+            let previous = iter::from_fn(|| self.previous.pop()).find(|call| heirs.contains(call));
             self.selected = previous.or(heirs.first().copied());
             self.mute();
         }

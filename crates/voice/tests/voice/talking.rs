@@ -120,6 +120,18 @@ fn holding_the_button_talks_even_if_the_microphone_was_open() {
 }
 
 #[test]
+fn the_button_goes_back_through_all_the_calls_that_were_chosen() {
+    let [first, second] = [8, 9].map(|id| CallId([id; 16]));
+    let mut talk = Talk::default();
+    talk.set_calls(&[OPS, MEDICS, first, second]);
+    [MEDICS, first, second].into_iter().for_each(|call| talk.select(call));
+    talk.set_calls(&[OPS, MEDICS, first]);
+    assert_eq!(talk.selected(), Some(first));
+    talk.set_calls(&[OPS, MEDICS]);
+    assert_eq!(talk.selected(), Some(MEDICS));
+}
+
+#[test]
 fn a_sentence_goes_on_through_a_regroup() {
     let mut talk = Talk::default();
     talk.set_calls(&[OPS]);
