@@ -62,6 +62,14 @@ impl Membership {
         self.view().is_some_and(|view| view.seat_of(self.me).is_some()) && self.has_key()
     }
 
+    /// Whether this peer and another that is in touch are both there to talk: each is seated in its
+    /// present life, and the other has not hung up. Either may be borrowing the key.
+    pub fn has_company(&self) -> bool {
+        let is_seated = |holder| self.view().is_some_and(|view| view.seat_of(holder).is_some());
+        let stays = |it: &Reach| is_seated((it.device, it.voice)) && !it.status.is(Flag::Leaving);
+        is_seated(self.me) && self.others_in_touch().any(stays)
+    }
+
     /// Notes that somebody whom the call would admit is in reach.
     pub(super) fn meet_outsider(&mut self, now: Time) {
         self.left_out.met_at = Some(now);

@@ -30,7 +30,7 @@ const OUT_OF_TOUCH: Duration = ms(60_000);
 pub(super) struct Ringing {
     /// Only with a card.
     phone: Option<Box<Phone>>,
-    /// The rung calls in which nobody else is in touch, and when each is to be hung up.
+    /// The rung calls in which there is nobody to talk with, and when each is to be hung up.
     deserted: BTreeMap<CallId, Time>,
 }
 
@@ -111,23 +111,29 @@ impl Peer {
             let alone = status.view.is_some_and(|view| view.seats.len() == 1);
             let due = now + if alone { PARTING } else { OUT_OF_TOUCH };
             let due = self.ringing.deserted.get(&status.call).map_or(due, |old| due.min(*old));
-            (status.in_touch.len() <= 1 && Some(status.call) != connecting)
-                .then_some((status.call, due))
+            (Some(status.call) != connecting).then_some((status.call, due))
         };
-        self.ringing.deserted = self.rung_calls(now).filter_map(ends_at).collect();
+        let deserted = self.rung_calls().filter(|call| !call.has_company());
+        self.ringing.deserted = deserted.map(|call| call.status(now)).filter_map(ends_at).collect();
         let over: Vec<_> = self.ringing.deserted.extract_if(.., |_, due| *due <= now).collect();
         over.iter().for_each(|(call, _)| _ = self.leave(now, *call));
         !over.is_empty()
     }
 
-    fn rung_calls(&self, now: Time) -> impl Iterator<Item = CallStatus> {
+    fn rung_calls(&self) -> impl Iterator<Item = &Membership> {
         let rung = |call: &&Membership| is_rung(call) && call.is_off_hook();
         let calls = self.calls.iter().filter(|call| call.is_shown()).map(|call| &call.membership);
-        calls.filter(rung).map(move |call| call.status(now))
+        calls.filter(rung)
     }
 
-    fn is_in_rung_call(&self, now: Time) -> bool {
-        self.rung_calls(now).any(|status| status.in_touch.len() > 1)
+    fn is_in_rung_call(&self) -> bool {
+        self.rung_calls().any(Membership::has_company)
+    }
+
+    /// Whether somebody who is verified in any call has this callsign.
+    fn knows_callsign(&self, callsign: &Name) -> bool {
+        let mut people = self.calls.iter().flat_map(|call| call.membership.verified());
+        people.any(|who| who.callsign.folded() == callsign.folded())
     }
 
     fn start_rung_call(&mut self, now: Time, name: Name) -> CallId {

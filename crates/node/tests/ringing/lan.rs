@@ -31,6 +31,8 @@ pub struct Device {
     pub rings: Vec<Ring>,
     pub frames: usize,
     pub saves: usize,
+    pub is_disk_full: bool,
+    records: BTreeMap<CallId, Vec<Vec<u8>>>,
     stirred: bool,
 }
 
@@ -88,7 +90,22 @@ impl Lan {
     /// A device that knows no address.
     pub fn add_stranger(&mut self, card: Card) -> usize {
         let index = self.devices.len();
-        let peer = Peer::new(Config {
+        let peer = self.start(index, &card);
+        self.devices.push(Device {
+            peer,
+            card,
+            rings: Vec::new(),
+            frames: 0,
+            saves: 0,
+            is_disk_full: false,
+            records: BTreeMap::new(),
+            stirred: true,
+        });
+        index
+    }
+
+    fn start(&mut self, index: usize, card: &Card) -> Peer {
+        Peer::new(Config {
             identity: card.identity().clone(),
             name: card.credential().name.clone(),
             card: Some(card.clone()),
@@ -96,16 +113,16 @@ impl Lan {
             random: self.random.fork(),
             addresses: vec![address(index)],
             probe: Probe::default(),
-        });
-        self.devices.push(Device {
-            peer,
-            card,
-            rings: Vec::new(),
-            frames: 0,
-            saves: 0,
-            stirred: true,
-        });
-        index
+        })
+    }
+
+    pub fn restart(&mut self, who: usize) {
+        let mut peer = self.start(who, &self.devices[who].card.clone());
+        peer.set_nearby((0..self.devices.len()).map(address).collect());
+        for (call, entries) in &self.devices[who].records {
+            peer.restore(self.now, *call, entries).unwrap();
+        }
+        self.act(who, |old, _| *old = peer);
     }
 
     pub fn act<R>(&mut self, who: usize, act: impl FnOnce(&mut Peer, Time) -> R) -> R {
@@ -216,10 +233,16 @@ impl Lan {
             let device = &mut self.devices[who];
             match action {
                 Action::Send(Transmit { to, bytes }) => self.send(who, index(to), bytes),
-                Action::Save(call, _) => {
+                Action::Save(call, write) => {
                     device.saves += 1;
-                    device.peer.handle_saved(self.now, call, true);
+                    match write {
+                        _ if device.is_disk_full => {}
+                        Write::Append(entry) => device.records.entry(call).or_default().push(entry),
+                        Write::Replace(entry) => _ = device.records.insert(call, vec![entry]),
+                    }
+                    device.peer.handle_saved(self.now, call, !device.is_disk_full);
                 }
+                Action::Forget(call) => _ = device.records.remove(&call),
                 Action::Play(..) => device.frames += 1,
                 Action::Ring(ring) => device.rings.push(*ring),
                 _ => {}

@@ -20,6 +20,8 @@ const CONNECT_FOR: Duration = ms(10_000);
 /// One device can cause this many unanswered rings in this time.
 const MAX_RINGS: usize = 3;
 const RINGS_RECALLED: Duration = ms(60_000);
+/// More than the screens list as missed.
+const CALLSIGNS_RECALLED: usize = 16;
 
 pub struct Phone {
     card: Card,
@@ -30,6 +32,8 @@ pub struct Phone {
     current: Option<Current>,
     /// Who has rung lately, oldest first.
     callers: VecDeque<(DeviceId, Time)>,
+    /// Those of the last who have rung, and may be rung back. The latest is first.
+    callsigns: VecDeque<Name>,
     rings: u32,
 }
 
@@ -49,8 +53,8 @@ enum With {
 impl Phone {
     pub fn new(card: Card, mut random: Random) -> Self {
         let doorbell = doorbell(&card, &mut random);
-        let (placed, current, callers, rings) = Default::default();
-        Self { card, random, doorbell, placed, current, callers, rings }
+        let (placed, current, callers, callsigns, rings) = Default::default();
+        Self { card, random, doorbell, placed, current, callers, callsigns, rings }
     }
 
     pub fn ring(&self) -> Option<&Ring> {
@@ -156,6 +160,13 @@ impl Phone {
         let mut found: Vec<_> = lines.proven().filter(|(_, who)| who.device != me).collect();
         let best = found.iter().filter_map(|(_, who)| fit(who, &ring.name)).max();
         found.retain(|(_, who)| best.is_some() && fit(who, &ring.name) == best);
+        // Whoever is known by this callsign is meant, though it is somebody else's name too.
+        let has_rung = || self.callsigns.iter().any(|it| it.folded() == ring.name.folded());
+        if best.is_some_and(|fit| fit < Fit::Callsign)
+            && (has_rung() || peer.knows_callsign(&ring.name))
+        {
+            found.clear();
+        }
         let settled = search.is_thorough(now, &addresses)
             && lines.lines.iter().all(|line| line.who.is_some());
         if best != Some(Fit::Callsign) && now < *until && (found.is_empty() || !settled) {
@@ -242,7 +253,10 @@ impl Phone {
             return open.end(now, refusal);
         }
         peer.remember(who.device, open.address);
-        let busy = self.current.is_some() || peer.is_in_rung_call(now);
+        self.callsigns.retain(|callsign| *callsign != who.callsign);
+        self.callsigns.push_front(who.callsign.clone());
+        self.callsigns.truncate(CALLSIGNS_RECALLED);
+        let busy = self.current.is_some() || peer.is_in_rung_call();
         let state = if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing };
         let ring = self.new_ring(Incoming, who.name.clone(), Some(who), RingState::Ringing);
         // A ring that finds us busy is current only for as long as it takes to end it.

@@ -1,0 +1,13 @@
+# A callsign rang somebody who had it for a name
+
+**Found by** a tester of the clients.
+
+**How it showed.** Di Cole was CHARLIE, and had no direct path. `ring CHARLIE` rang Charlie Fox. A tap on Di's name sends the same callsign, and so does Ring back.
+
+**Cause.** Where no callsign answers, a ring takes any name that fits.
+
+**Fix.** It does not if the text is the callsign of a verified member of any call, or of one of the last 16 who rang. Those are all that the screens offer.
+
+**Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`.
+
+**Cost.** Charlie Fox must then be rung by more of his name. A callsign that the device has never seen can still be taken for a name.
