@@ -24,6 +24,7 @@ found! {
     relay_starves_own_voice: "Thin links have gaps", "breaks time";
     leader_cut_no_multicast;
     large_no_multicast;
+    quiet_81_no_multicast: "A radio can fill itself", "breaks time";
 }
 
 #[test]
