@@ -20,8 +20,8 @@ Of 240 starts of a tone at 8 kHz, over three levels of noise, so many had a hole
 
 **Fix.** Complexity 3. At 8 and 10 a concealed frame had a hole instead, in `a_bundle_that_is_repeated_with_the_next_is_played_and_leaves_no_delay`.
 
-**Tests.** `a_sudden_low_tone_from_a_radio_is_heard_with_no_hole`. It stands in CI for `mic_pipe_squelch` of `checks/faults`, which
-runs in real time and still had one hole of 30 ms on a busy machine, where it had six or more in twelve tries.
+**Tests.** `a_sudden_low_tone_from_a_radio_is_heard_with_no_hole`. `mic_pipe_squelch` of `checks/faults`, which
+runs in real time, still had one hole of 30 ms on a busy machine, where it had six or more in twelve tries. [Later holes](pure-tone-has-holes.md) are another bug.
 
 **Cost.** A frame takes about 230 µs to encode, instead of 95.
 

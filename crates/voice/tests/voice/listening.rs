@@ -1,6 +1,9 @@
 use muster_link::DeviceId;
 use muster_media::Frame;
-use muster_voice::{BLOCK, Block, Ears, EchoCanceller, FRAME, Mouth, Reception, Resampler, Tone};
+use muster_voice::file::Reader;
+use muster_voice::{
+    BLOCK, Block, Ears, EchoCanceller, FRAME, Intake, Mouth, Reception, Resampler, Tone,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -75,6 +78,53 @@ fn a_sudden_low_tone_from_a_radio_is_heard_with_no_hole() {
 #[test]
 fn a_sudden_high_tone_from_a_radio_is_heard_with_no_hole() {
     [700.0, 1_000.0, 1_500.0, 1_750.0].into_iter().for_each(sudden_tone_is_whole);
+}
+
+/// A receiver writes 3 s of silence at 8 kHz, nothing for 2 s, a tone of 6 s that is `late` by so many
+/// samples, and silence. A filter passes that on in lumps of 4,096. Marks each 10 ms that is heard loud.
+fn heard_through_a_squelch(hertz: f64, late: usize) -> String {
+    let wave = |n: usize| 13_106.0 * (std::f64::consts::TAU * hertz * n as f64 / 8_000.0).sin();
+    let tone = 24_000 + late..72_000 + late;
+    let sample = |n| if tone.contains(&n) { wave(n - tone.start) as i16 } else { 0 };
+    let pcm = Vec::from_iter((0..100_000).map(sample).flat_map(i16::to_le_bytes));
+    let mut reader = Reader::pipe(std::io::Cursor::new(pcm), 8_000).unwrap();
+    let (mut intake, mut mouth, mut ears) = (Intake::new(at(0)), Mouth::default(), Ears::default());
+    let (mut read, mut marks) = (0, String::new());
+    for now in (0..14_000_usize).step_by(10) {
+        let written = 8 * (now.min(3_000) + now.saturating_sub(5_000));
+        while (read + 1) * 80 <= written / 4_096 * 4_096 {
+            intake.push(at(now), reader.read().unwrap().unwrap());
+            read += 1;
+        }
+        if let Some((span, block)) = intake.pop() {
+            let spoken = mouth.capture(at(now), span.start, &block, Some(OPS));
+            spoken.into_iter().for_each(|it| ears.handle_frame(ANN, it.frame));
+        }
+        marks.push(if level(&ears.play()) > 0.05 { '#' } else { ' ' });
+    }
+    marks
+}
+
+/// Requires that of that tone, wherever in a frame it begins.
+fn is_whole_through_a_squelch(hertz: f64) {
+    for late in (0..160).step_by(14) {
+        let marks = heard_through_a_squelch(hertz, late);
+        let tone = marks.trim();
+        assert!(tone.len() > 585, "only {}0 ms are heard", tone.len());
+        assert!(!tone.contains(' '), "a hole in the tone from {late}: {tone}");
+    }
+}
+
+#[test]
+fn a_tone_that_comes_through_a_pipe_in_lumps_after_a_pause_is_heard_whole() {
+    is_whole_through_a_squelch(440.0);
+}
+
+#[test]
+fn so_is_one_of_500_hz_which_repeats_itself_exactly_in_each_frame() {
+    muster_known::issue("A pure tone can have holes", "a hole in the tone", || {
+        is_whole_through_a_squelch(500.0)
+    });
 }
 
 #[test]
