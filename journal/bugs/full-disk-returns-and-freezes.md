@@ -26,7 +26,7 @@ Two who entered in one view were each reckoned as the only one, so those who ask
 Both are told. `one_that_returns_does_not_freeze_a_call_of_one_that_restarts` is marked. A failed try told the two apart by the closing's trail: the
 test still failed, most likely because a call of one leaves none. The founder could remember that nobody asked for this successor.
 
-A disk that hangs, and reports no failure, stalls a small call with no refusal. The call says that it is live, and seats no newcomer.
+A disk that hangs, and reports no failure, stalls a small call too. It says that it is live and seats no newcomer, until [the hang is noticed](disk-that-hangs.md) and its people are told.
 `one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one` is marked. The leader waits 500 ms and four round trips for the returner's save, and then seats it, since
 one with an empty disk has nothing to save and looks the same. The returner first calls its disk troubled after 600 ms. A fix would wait past that and heed the flag.
 It was not tried, since it slows every return to a small call with an empty or slow disk.

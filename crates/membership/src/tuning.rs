@@ -48,6 +48,8 @@ pub const KEYING_LIFE: Duration = ms(5_000);
 pub const SLOW_WRITE: Duration = ms(600);
 /// What slow disks may add to one phase of a ballot.
 pub const SLOWEST_BALLOT: Duration = ms(10_000);
+/// A write that has taken this long counts as failed, until it ends.
+pub const HUNG_WRITE: Duration = ms(15_000);
 /// A disk whose writes take this long is worth sparing one.
 pub const SLOW_SYNC: Duration = ms(25);
 /// The longest that a write then waits for more.

@@ -3,7 +3,7 @@
 use muster_lab::sim::Incident;
 use muster_node::{Event, Peer, Phase, Refusal, Trace};
 
-use crate::{PROMISED_GAP, call_by_hand, churn_views};
+use crate::{PROMISED_GAP, call_by_hand, churn_views, move_to_expel};
 
 /// Fills the disk of peer 1, and makes it notice.
 fn fill(call: &mut Incident) -> &mut Incident {
@@ -225,6 +225,80 @@ fn one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one() {
     call.advance(2_000).step("do = 'disk', who = '1', sync_ms = 600000").heal().advance(3_000);
     let ticket = call.invite(0);
     call.join("3", &ticket).advance(10_000);
+    muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
+        assert!(call.members(0).contains(&3), "the newcomer has no seat");
+    });
+}
+
+/// A call in which the disk of peer 2 has just begun a write that neither fails nor ends.
+fn beside_a_disk_that_hangs(members: usize) -> Incident {
+    let mut call = call_by_hand(members);
+    churn_views(call.step("do = 'disk', who = '2', sync_ms = 600000"), 0, 1);
+    call.take_events();
+    call
+}
+
+fn says_writable(call: &mut Incident) -> Vec<(usize, bool)> {
+    let said = |(peer, event)| match event {
+        Event::Writable(writable) => Some((peer, writable)),
+        _ => None,
+    };
+    call.take_events().into_iter().filter_map(said).collect()
+}
+
+#[test]
+fn a_disk_that_hangs_counts_as_failed_after_15_s_and_until_its_write_ends() {
+    let mut call = beside_a_disk_that_hangs(3);
+    assert_eq!(says_writable(call.listen().advance(14_000)), []);
+    assert_eq!(says_writable(call.advance(6_000)), [(2, false)]);
+    assert!(call.is_call_of("0-2") && call.longest_gap("0-2") <= PROMISED_GAP);
+    // The simulated write ends one slow sync later at most.
+    call.step("do = 'disk', who = '2', sync_ms = 0").advance(600_000);
+    assert_eq!(says_writable(&mut call), [(2, true)]);
+    churn_views(call.make("1", "kill"), 0, 1);
+}
+
+#[test]
+fn a_sleep_in_the_middle_of_a_write_is_not_taken_for_a_disk_that_hangs() {
+    let mut call = beside_a_disk_that_hangs(3);
+    call.fall_silent().make("2", "pause").advance(20_000).make("2", "resume");
+    assert_eq!(says_writable(call.advance(3_000)), []);
+}
+
+#[test]
+fn two_who_restart_beside_a_disk_that_hangs_are_told_and_can_regroup() {
+    let mut call = beside_a_disk_that_hangs(5);
+    call.restart("3,4", "intact").within(21_000, |call| call.is_told(3) && call.is_told(4));
+    call.talk_by_regrouping("0,1,3,4", 5_000);
+}
+
+#[test]
+fn they_are_told_within_3_s_though_it_has_only_just_begun_to_hang() {
+    let mut call = beside_a_disk_that_hangs(5);
+    call.restart("3,4", "intact").advance(3_000);
+    muster_known::issue("Somebody who is left out can be told late", "nobody is told", || {
+        assert!(call.is_told(3) && call.is_told(4), "nobody is told");
+    });
+}
+
+/// Peers 0 and 2 say yes to expelling peer 1, once that disk has hung for so long. Then peer 3 asks to join.
+fn expulsion_that_needs_that_disk(hung_for: u64) -> Incident {
+    let mut call = beside_a_disk_that_hangs(3);
+    move_to_expel(call.advance(hung_for), 0, 1);
+    let ticket = call.vote("2", true).advance(4_000).invite(0);
+    call.join("3", &ticket).advance(20_000);
+    call
+}
+
+#[test]
+fn an_expulsion_waits_for_a_disk_that_has_hung_and_a_newcomer_gets_in() {
+    assert!(expulsion_that_needs_that_disk(16_000).members(0).contains(&3));
+}
+
+#[test]
+fn one_that_comes_before_the_hang_is_noticed_does_not_freeze_the_call() {
+    let mut call = expulsion_that_needs_that_disk(4_000);
+    assert!(call.members(0).contains(&3) || call.is_told(0) && call.is_told(3));
     muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
         assert!(call.members(0).contains(&3), "the newcomer has no seat");
     });

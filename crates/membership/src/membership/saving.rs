@@ -50,6 +50,10 @@ impl Membership {
             self.save(RecordItem::Cancelled(self.notes.cancelled.clone()), None);
         }
         self.save_expulsions();
+        if self.record.as_mut().is_some_and(|record| record.watch(now)) {
+            self.emit(Event::Writable(false));
+            self.stirred = true;
+        }
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
             record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));
