@@ -76,10 +76,11 @@ fn a_pair_that_lost_its_path_in_a_silence_misses_little_of_the_next_press() {
 fn seven_who_talk(seed: u64, network: &str) -> Incident {
     let radio =
         "{ name = 'r', members = '0-6', kbit = 1000000, multicast_kbit = 1000000, packet_us = 1 }";
-    let settings = format!("seed = {seed}\nnetwork = {{ {network} }}\nradio = [{radio}]");
-    let mut call = Incident::by_hand_with(7, &settings);
-    let ticket = call.start(0, false);
-    call.join("1-6", &ticket).becomes_call_of("0-6", 5_000).advance(1_000);
+    let mut call = Incident::from_scenario(&format!(
+        "seed = {seed}\npeers = 7\nnetwork = {{ {network} }}\nradio = [{radio}]\n\
+         call = [{{ name = 'c', members = '0-6' }}]"
+    ));
+    call.advance(1_000);
     call
 }
 
@@ -103,11 +104,11 @@ fn a_one_way_cut_among_seven_who_talk_on_links_of_40_ms_is_bridged_in_time() {
 }
 
 #[test]
-fn a_one_way_cut_to_a_listener_that_has_lately_stalled_is_bridged_in_time() {
-    let gaps = [0, 1, 3, 4, 5, 6].map(|talker| {
-        let mut call = seven_who_talk(talker as u64 + 1, "delay_ms = 18, loss_percent = 1.5");
-        call.make("2", "pause").advance(1_000).make("2", "resume").advance(2_000);
-        gap_at_a_cut(&mut call, talker, 2)
+fn so_is_one_on_links_of_18_ms_soon_after_a_member_has_stalled() {
+    let gaps = [(5, 5, 6), (29, 1, 6), (39, 4, 3), (40, 5, 4)].map(|(seed, talker, listener)| {
+        let mut call = seven_who_talk(seed, "delay_ms = 18, loss_percent = 1.5");
+        call.make("2", "pause").advance(1_000).make("2", "resume").advance(2_000 + 7 * seed % 100);
+        gap_at_a_cut(&mut call, talker, listener)
     });
     muster_known::issue("A bridge is found late", "the gaps are", || {
         assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");

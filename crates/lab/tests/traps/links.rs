@@ -139,3 +139,24 @@ fn the_lead_is_not_passed_round_members_who_have_yet_to_meet_the_same_cap() {
     assert_eq!(call.members(0).len(), 24);
     call.finish();
 }
+
+/// Peers 3 and 4 have no direct path. Any of the other three may be their relay.
+#[test]
+fn a_pair_on_links_of_100_ms_keeps_hearing_when_its_relay_dies_or_hangs_up() {
+    let gaps = ["kill", "leave"].map(|deed| {
+        let gaps = (0..24).map(|seed| {
+            let mut call = Incident::from_scenario(&format!(
+                "seed = {seed}\npeers = 5\nnetwork = {{ delay_ms = 95, jitter_ms = 5 }}\n\
+                 call = [{{ name = 'c', members = '0-4' }}]"
+            ));
+            call.split(&["3", "4"]).advance(4_000 + 7 * seed).listen();
+            call.make(&(seed % 3).to_string(), deed).advance(4_000);
+            assert!(call.all_hear("3,4"), "no other relay is found");
+            call.longest_gap("3,4")
+        });
+        Vec::from_iter(gaps.filter(|gap| *gap > PROMISED_GAP))
+    });
+    muster_known::issue("A bridge is found late", "the gaps are", || {
+        assert!(gaps.iter().all(Vec::is_empty), "the gaps are {gaps:?} ms");
+    });
+}
