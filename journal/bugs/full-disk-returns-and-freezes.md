@@ -30,3 +30,17 @@ A disk that hangs, and reports no failure, stalls a small call too. It says that
 `one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one` is marked. The leader waits 500 ms and four round trips for the returner's save, and then seats it, since
 one with an empty disk has nothing to save and looks the same. The returner first calls its disk troubled after 600 ms. A fix would wait past that and heed the flag.
 It was not tried, since it slows every return to a small call with an empty or slow disk.
+
+## Newcomers do it too (open)
+
+**Found by** the last tester of the core, with real processes. The second release wedges too, and says nothing.
+
+**How it shows.** Two with sound disks seat a newcomer whose disk is full, and then another. The call is cut off until people regroup. Three do it to a call of three.
+Such a newcomer is also heard while its own peer says `joining`, and shows no members.
+
+**Cause.** Only the dropped must show that they can save, and whoever has hung up is a newcomer. A full disk [counts for a newcomer's seat](full-disk-keeps-newcomers-out.md) on purpose.
+A speaker does not wait for its disk, but a newcomer's status does.
+
+**Tests.** `two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two` and `a_newcomer_whose_disk_is_full_is_not_heard_while_it_is_shown_as_joining`. Both are marked.
+
+**Next idea.** A newcomer could try a small write before it knocks, and be held back like a returner. That was not tried.

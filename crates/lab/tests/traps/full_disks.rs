@@ -1,7 +1,7 @@
 //! A member whose disk is full goes wherever its call goes, and reports no view as saved meanwhile.
 
 use muster_lab::sim::Incident;
-use muster_node::{Event, Peer, Phase, Refusal, Trace};
+use muster_node::{Event, Peer, Phase, Refusal, Ticket, Trace};
 
 use crate::{PROMISED_GAP, call_by_hand, churn_views, move_to_expel};
 
@@ -301,5 +301,31 @@ fn one_that_comes_before_the_hang_is_noticed_does_not_freeze_the_call() {
     assert!(call.members(0).contains(&3) || call.is_told(0) && call.is_told(3));
     muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
         assert!(call.members(0).contains(&3), "the newcomer has no seat");
+    });
+}
+
+/// A call of two, and peer 2, who has come to it with a full disk.
+fn with_a_newcomer_whose_disk_is_full() -> (Incident, Ticket) {
+    let mut call = call_by_hand(2);
+    let ticket = call.invite(0);
+    call.step("do = 'disk', who = '2,3', full = true").join("2", &ticket).advance(5_000);
+    (call, ticket)
+}
+
+#[test]
+fn two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two() {
+    let (mut call, ticket) = with_a_newcomer_whose_disk_is_full();
+    call.join("3", &ticket).advance(4_000).join("4", &ticket).advance(12_000);
+    muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
+        assert!(call.members(0).contains(&4), "the newcomer has no seat");
+    });
+}
+
+#[test]
+fn a_newcomer_whose_disk_is_full_is_not_heard_while_it_is_shown_as_joining() {
+    let (mut call, _) = with_a_newcomer_whose_disk_is_full();
+    let is_joining = call.phase(2) == Some(Phase::Joining);
+    muster_known::issue("Calls stay stuck or apart", "it is heard", || {
+        assert!(!(is_joining && call.hears(0, 2)), "it is heard");
     });
 }
