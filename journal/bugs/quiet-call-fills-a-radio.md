@@ -2,8 +2,8 @@
 
 **Found by** measuring the figures again, in the simulator.
 
-**How it shows.** Two take turns on one Wi-Fi that carries no multicast, and nothing goes wrong. Of three seeds one held, one had a gap of 620 ms, and one of 7.9 s, with the air 95% full.
-Calls of 60 and 72 held on all three.
+**How it shows.** Two take turns on one Wi-Fi that carries no multicast, and nothing goes wrong. Of twelve seeds three had gaps: of 620 ms, of 7.9 s with the air 95% full,
+and of 11.7 s, until the run ended. Some other seeds break with 80 members (up to 1.8 s), and one with 72 (740 ms).
 
 **Cause.** Not traced.
 
