@@ -104,7 +104,9 @@ fn a_member_whose_disk_was_lost_thaws_a_call_of_two() {
     let call = site.calls(0);
     site.restart("1", "empty").advance(3_000).show_lan("1", 0);
     site.join_channel("1", MED, WithCompany).becomes_call_of("0,1", 2_000);
-    assert_eq!(site.calls(1), call);
+    // It could be a twin, so it breaks no tie, and the two close the call.
+    let successor = site.status(1).unwrap().view.unwrap();
+    assert_eq!([successor.charter.ancestors[0].0], call[..]);
 }
 
 #[test]

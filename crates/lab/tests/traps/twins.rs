@@ -81,3 +81,22 @@ fn spare_tablets_on_both_sides_of_an_even_split_make_no_two_lists_of_one_number(
     call.join("4", &tickets[0]).join("5", &tickets[1]).advance(10_000);
     assert_eq!([call.view_number(0), call.view_number(2)], [before; 2]);
 }
+
+/// The first tablet has saved a view with the spare's seat, which is no proof that the spare is off.
+#[test]
+fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_restarts() {
+    let mut call = Incident::by_hand_with(5, "");
+    let name = || "Dee".parse().unwrap();
+    let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+    let card = call.authority().card(&person, 0);
+    let ticket = call.enrol(FIRST, &card).enrol(SECOND, &card).start(0, false);
+    for peer in ["1", "2", "3"] {
+        call.join(peer, &ticket).advance(1_000);
+    }
+    call.make("3", "kill").join("4", &ticket).becomes_call_of("0-2,4", 2_000);
+    let before = call.split(&["0,1,3", "2,4"]).advance(4_000).view_number(0);
+    for _ in 0..2 {
+        call.restart("3", "intact").advance(5_000);
+        assert_eq!([call.view_number(0), call.view_number(FIRST)], [before; 2]);
+    }
+}

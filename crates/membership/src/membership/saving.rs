@@ -54,6 +54,12 @@ impl Membership {
             self.emit(Event::Writable(false));
             self.stirred = true;
         }
+        // In one write with the view, whose seat a restart would otherwise take for its own.
+        if let Some(twin) = self.possible_twin()
+            && self.notes.possible_twin.replace(twin) != Some(twin)
+        {
+            self.save(RecordItem::PossibleTwin(twin), None);
+        }
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
             record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));
