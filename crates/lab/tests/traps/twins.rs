@@ -93,10 +93,12 @@ fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_rest
     for peer in ["1", "2", "3"] {
         call.join(peer, &ticket).advance(1_000);
     }
-    call.make("3", "kill").join("4", &ticket).becomes_call_of("0-2,4", 2_000);
+    call.make("3", "kill").join("4", &ticket).advance(2_000);
+    assert!(call.hears(SECOND, 0));
     let before = call.split(&["0,1,3", "2,4"]).advance(4_000).view_number(0);
     for _ in 0..2 {
         call.restart("3", "intact").advance(5_000);
-        assert_eq!([call.view_number(0), call.view_number(FIRST)], [before; 2]);
+        let saved = call.operate(FIRST, |it, now| it.status(now)[0].saved_view().cloned());
+        assert_eq!([call.view_number(0), saved.unwrap().number.0], [before; 2]);
     }
 }

@@ -1,6 +1,7 @@
 //! Whole peers live through eventful days, while all that they take in from behind the links' seals
 //! is mangled, replayed in anybody's name, and joined by messages that no real member would send.
 
+mod copies;
 mod guests;
 mod lures;
 #[path = "../../../membership/src/tests/mangle.rs"]
