@@ -98,7 +98,7 @@ fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_rest
     let before = call.split(&["0,1,3", "2,4"]).advance(4_000).view_number(0);
     for _ in 0..2 {
         call.restart("3", "intact").advance(5_000);
-        let saved = call.operate(FIRST, |it, now| it.status(now)[0].saved_view().cloned());
-        assert_eq!([call.view_number(0), saved.unwrap().number.0], [before; 2]);
+        let newest = call.operate(FIRST, |it, now| it.status(now)[0].view.clone());
+        assert_eq!([call.view_number(0), newest.unwrap().number.0], [before; 2]);
     }
 }
