@@ -1,7 +1,7 @@
 //! One card on two tablets.
 
 use muster_lab::sim::Incident;
-use muster_node::{Ending, Event, Person, Refusal};
+use muster_node::{Ending, Event, Person, Refusal, Trace};
 
 use crate::UNNOTICED;
 
@@ -96,9 +96,9 @@ fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_rest
     call.make("3", "kill").join("4", &ticket).advance(2_000);
     assert!(call.hears(SECOND, 0));
     let before = call.split(&["0,1,3", "2,4"]).advance(4_000).view_number(0);
-    for _ in 0..2 {
-        call.restart("3", "intact").advance(5_000);
-        let newest = call.operate(FIRST, |it, now| it.status(now)[0].view.clone());
-        assert_eq!([call.view_number(0), newest.unwrap().number.0], [before; 2]);
-    }
+    call.restart("3", "intact").advance(5_000).take_traces();
+    let traces = call.restart("3", "intact").advance(5_000).take_traces();
+    let has_it = |it: &(usize, Trace)| matches!(it, (FIRST, Trace::Restored(view)) if view.number.0 == before);
+    assert!(traces.iter().any(has_it));
+    assert_eq!(call.view_number(0), before);
 }
