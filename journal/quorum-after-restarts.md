@@ -133,3 +133,4 @@ would have to be younger than the other.
   makes the same comparison at smaller bounds.
 - The proof was first drafted by cases, for odd and even n. Ordering the ballots by creation rather
   than by number made it one paragraph, and showed that the first kind is safe against any majority.
+- The argument takes one life of a device to end before the next begins. [Twins do not](bugs/twins-break-ties.md).

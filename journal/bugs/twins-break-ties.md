@@ -1,0 +1,28 @@
+# One card on two tablets forked an evenly split call
+
+**Found by** the fourth tester of the core, with real processes.
+
+**How it showed.** A channel of four split in half. A spare tablet with a card of the far half came on, passed for that member
+restarted, and broke the tie. A second spare, or one empty disk, did the same in the other half. Both committed the same view
+numbers with different lists, and never merged. In one form nobody was warned. The second release does the same.
+
+**Cause.** [The argument for the quorum rule](../quorum-after-restarts.md#why-it-holds) takes a later life as proof that the
+seated one has ended. A twin's has not. The model and the search have one life for each device at a time, so neither could see it.
+
+**Fix.** A restarted member breaks a tie only if it was restored from the record of the life in its seat, since a home runs one
+peer at a time. Any other says, with the flag that a signer of a closing uses, that it casts no vote. So a second release's peer
+understands it. A record notes a seat that was not its own, or one more restart would make it so.
+
+**Test.** `spare_tablets_on_both_sides_of_an_even_split_make_no_two_lists_of_one_number` and
+`a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_restarts` in `traps`.
+
+**Cost.** A member with an empty disk, or one from before its seat, no longer thaws an exact tie. A call of two then closes
+unasked, and so changes its id. A larger one with somebody missing is frozen until that member returns or its people regroup. The
+lab's checker still counts such a member toward a quorum, and so reports that wait. A record has one more kind of item.
+
+**Options that lost.** To let only the half with the first seat break ties is complete, but freezes or closes half of all plain restarts at a tie. A new flag did the same as
+the fix, but an older peer would have waited for a vote that never came.
+
+**Still open.** A copy of a running member's home holds that record too. Only giving up ties altogether would cover it, and then every restart in a call of two would be a closing,
+and one restart beside one death would freeze a call of four. `a_copied_home_and_an_old_disk_make_no_two_lists_of_one_number` in `muster-node` is marked for it.
+A twin that runs the second release breaks ties as before.
