@@ -20,6 +20,10 @@ understands it. A record notes a seat that was not its own, or one more restart 
 unasked, and so changes its id. A larger one with somebody missing is frozen until that member returns or its people regroup. The
 lab's checker still counts such a member toward a quorum, and so reports that wait. A record has one more kind of item.
 
+**What it broke.** A tester of the fix brought a spare to a healthy call of two. The other member took the spare's word that it had no vote for the seat's, and closed the call,
+up to six times, and the wrong tablet often stayed. Now a call of two counts on the seated life for as long as that is heard, and a new seat voids such a word.
+`in_a_call_of_two_the_later_tablet_stays_and_the_call_keeps_its_id` shows it. A member that is back within a second, with an empty disk, waits out that second.
+
 **Options that lost.** To let only the half with the first seat break ties is complete, but freezes or closes half of all plain restarts at a tie. A new flag did the same as
 the fix, but an older peer would have waited for a vote that never came.
 

@@ -102,3 +102,21 @@ fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_rest
     assert!(traces.iter().any(has_it));
     assert_eq!(call.view_number(0), before);
 }
+
+#[test]
+fn in_a_call_of_two_the_later_tablet_stays_and_the_call_keeps_its_id() {
+    for seed in 0..12 {
+        let network = format!("network = {{ delay_ms = {}, jitter_ms = 3 }}", 1 + seed % 3 * 30);
+        let mut call = Incident::by_hand_with(5, &format!("seed = {seed}\n{network}"));
+        let name = || "Dee".parse().unwrap();
+        let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+        let card = call.authority().card(&person, 0);
+        let [founder, other] = [[0, FIRST], [FIRST, 0]][seed % 2];
+        let ticket = call.enrol(FIRST, &card).enrol(SECOND, &card).start(founder, false);
+        let id = call.join(&other.to_string(), &ticket).advance(2_000 + 97 * seed as u64).calls(0);
+        let ticket = call.invite(0);
+        call.join(&SECOND.to_string(), &ticket).advance(15_000);
+        assert!(call.calls(FIRST).is_empty() && call.hears(SECOND, 0), "seed {seed}");
+        assert_eq!(call.calls(0), id, "seed {seed}");
+    }
+}
