@@ -1,43 +1,74 @@
 # The fault search after the fixes
 
-## At `d9e90357`
+## At `82d97c1e`
 
-`muster lab search --from 160000000 --seeds 11000 --max-peers 12` played 8,103 fresh seeds: 116,400 views in 41 simulated hours. None broke `one_view`, `secrecy`, `disk`, `minority` or `integrity`,
-ended unchecked or hung. 112 broke `time` and 27 `progress`, 133 in all. The checker now also holds bridged pairs to time (23 seeds) and demands that the left out are told within 3 s (17), so this is
-not like for like with the run below. None of the failures was traced. Places to start: 160000546 (a gap of 1.9 s), 160003924 (a late key), 160000518 and 160003469 (slow heals), 160000127 (told late).
+```sh
+muster lab search --from 191000000 --seeds 5000                    # 45 minutes on five threads
+muster lab search --from 191500000 --seeds 36000 --max-peers 12    # the same
+```
 
-## At `c6e5d78`
+These played 31,446 fresh seeds: 463,228 views in 162 simulated hours. None broke `one_view`, `secrecy`, `disk`, `minority` or `integrity`, panicked or ended unchecked.
+582 failed: 465 broke `time` and 151 `progress`. One of them, with 60 peers, passed the limit of 120 s of CPU (191000618). Given 185 s it ends, and breaks both.
 
-`muster lab search --from 120000000 --seeds 27500 --max-peers 12` at `c6e5d78`, which played 20,228 fresh seeds: 290,471 views in 103 simulated hours.
-It draws old disks, former members, radios and caps. The one later change of the source takes back
-[the saving of answers](bugs/expulsions-forgotten.md).
+Each cell has the seeds that failed, of those played, and in brackets those that broke `progress`.
 
-| Promise | Seeds that broke it |
-| --- | --- |
-| `one_view`, `secrecy`, `disk`, `integrity` | 0 |
-| `minority` | 1, [which reads as a false alarm](bugs/checker-and-an-unsaved-successor.md) |
-| `time` | 321 |
-| `progress` | 71 |
-| Ended unchecked | 4 |
-| Hung or crashed | 0 |
-| Any | 365, or 1.8% |
+| Links | Up to 12 peers | 13 to 30 | Over 30 |
+| --- | --- | --- | --- |
+| No radio or cap | 139 of 19,411 (47) | 8 of 565 (2) | 15 of 253 (3) |
+| Capped uplinks, at least for a time | 50 of 3,279 (8) | 8 of 77 (5) | 9 of 48 (4) |
+| One Wi-Fi | 108 of 4,904 (23) | 18 of 174 (3) | 28 of 61 (13) |
+| Wi-Fi with a thin backhaul | 89 of 2,245 (12) | 31 of 76 (10) | 15 of 23 (8) |
+| HaLow | 64 of 329 (13) | 0 of 1 | |
+| All | 450 of 30,168 (103): 1.5% | 65 of 893 (20): 7% | 67 of 385 (28): 17% |
 
-At `b31411b`, 2.7% of such seeds failed. The two are not like for like: the checker is now stricter, and the search also draws lasting faults.
-No seed with more than 12 peers was played, and of these failures only the one of `minority` was read.
+**Large calls on radios fail often.** Over 30 peers, half of the seeds with a radio failed. The same faults hit more members there, and few of those runs were read.
 
-Places to start:
+### By kind
+
+A script sorted these by the first thing that each seed broke, its links and its faults. Few were traced.
+
+| `progress` | Seeds | Places to start |
+| --- | --- | --- |
+| [Told late](bugs/told-late.md), with a thief in the scenario | 49 | 191500610 |
+| Told late with none. All but one were told within 4 s | 21 | 191000290; 191519667, after 27 s |
+| Any other, over 12 peers, with a radio or cap. They wait 10 to 23 s for a seat or to be heard | 39 | 191004275, 191000269, 191000652 |
+| The same with neither | 3 | 191001477, 191004384 |
+| Any other, up to 12 peers, with a radio or cap | 24 | 191500949, 191500857 |
+| The same with neither | 15 | 191509703, which [never merges](bugs/only-the-barred-is-found.md); 191526716 and 191516160, after 30 s; 191514824 |
+
+In 191531384 a signer who had hung up and asked again was led to the successor 1 ms before the closing's end reached it. So it came without the seat that the closing gave it, and one death then froze the call.
+
+| `time` | Seeds | Places to start |
+| --- | --- | --- |
+| A gap behind a cap or a backhaul, or on HaLow | 168 | 191502878, 191506485 |
+| A gap between two whom a member could relay | 115 | 191507125, 191001791 |
+| Any other gap, just after addresses changed | 54 | 191511225; 191514334, [marked](bugs/movers-lose-each-other.md) |
+| Any other gap on Wi-Fi | 40 | 191503687, 191000410 |
+| Any other gap, with no radio or cap | 29 | 191504333; 191001040, of 55 peers; 191533661, of 8.3 s |
+| A late key | 23 | 191507321 |
+| A member in reach is dropped | 2 | 191509317 |
+
+The first gap of the median seed is 720 ms.
+
+## Earlier searches
+
+All had `--max-peers 12`. They are not like for like, since the checker grew stricter between them. None broke `one_view`, `disk` or `integrity`, or hung.
+
+| Source | `--from`, `--seeds` | Played | Failed | `time` | `progress` | Unchecked | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `c6e5d78` | 120000000, 27500 | 20,228 | 365 | 321 | 71 | 4 | `minority` 1, [which reads as a false alarm](bugs/checker-and-an-unsaved-successor.md) |
+| `d9e90357` | 160000000, 11000 | 8,103 | 133 | 112 | 27 | 0 | |
+| `2921384c` | 181000000, 30000 | 22,091 | 375 | 301 | 95 | 4 | [`secrecy`](bugs/retired-call-seats-the-barred.md) 1 |
+
+The last has the same protocol as `82d97c1e`. Its longest waits were read:
 
 | Seed | What happened |
 | --- | --- |
-| 120000001, 120000300 | A gap in audio. 272 seeds are like one of these |
-| 120003387, 120000546 | A late key |
-| 120001326, 120003038, 120004354 | A wait of 15 to 22 s for a seat, beside a quorum |
-| 120003510, 120010558 | A pair that is unheard to the end |
-| 120006283, 120022565 | Somebody is left out after the last regroup |
-| 120023883 | A member in reach is dropped |
-
-## At `2921384c`
-
-`muster lab search --from 181000000 --seeds 30000 --max-peers 12` played 22,091 seeds, and 375 failed: `secrecy` 1 ([open](bugs/retired-call-seats-the-barred.md)), `time` 301, `progress` 95, and 4 ended
-unchecked. None broke `one_view`, `disk`, `minority` or `integrity`. At least 54 of `progress` are late tellings, under a rule that has become stricter. Only the seed of `secrecy` was read.
-Places to start: 181000060, 181000043 and 181000079 for gaps, 181000021 and 181000846 for tellings, 181006231 and 181003988 for waits.
+| 181026960 | [A device hung up by itself](bugs/hung-up-after-asking-back.md). Fixed since |
+| 181008631 | [A queue that had gone](bugs/queue-that-has-gone.md) held up joins for 64 s |
+| 181008278 | [A returner who could not hear the leader](bugs/returner-deaf-to-the-leader.md) waited 17 s |
+| 181005192 | [Only a dropped member answered](bugs/only-the-dropped-answers.md), and a ticket's holder was not told for 104 s |
+| 181003905, 181018848, 181024525 | Waits of 46, 41 and 21 s. No cause was found |
+| 181021263 | Unchecked: the lab ended the run 0.5 s after a death, in the middle of a merge |
+| 181002579, 181004669 | Unchecked: the lab's time ran out within a second of a regroup or a closing, while people still waited for seats |
+| 181006231 | Unchecked, and breaks `progress` on a full HaLow radio |
