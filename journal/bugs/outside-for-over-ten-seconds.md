@@ -41,3 +41,6 @@
 | With most of the next fixes, from 171100000. All eight fail on `9401114c` too | Up to 12 | 6,700 | 8 | 13 |
 
 So those fixes have not lowered the share by a measurable amount: about one seed in 850 fails, and few for the same cause.
+
+`seated_with_no_chain` holds on its nine seeds since [the fix for twins](twins-break-ties.md), and has lost its mark. That fix does not touch its cause, so the runs have probably
+only taken another course.

@@ -28,6 +28,14 @@ pub fn check(case: &Case, findings: &mut Findings) {
         // A request may outlive its sender's wish. And no call of only the barred counts as healthy.
         let owes =
             |who: CastIndex| chain.barred.get(&cast[who].device).is_none_or(|at| *at > commit.at);
+        // A seat that only gives its holder a new key was judged when it was first given.
+        let before = chain.get(commit.call, commit.id.number - 1);
+        let is_rekeyed = |who: CastIndex| {
+            let holder = |it: &Commit| it.view.seat(&cast[who].device).map(|seat| seat.incarnation);
+            let was_judged = |it: &&Commit| it.seats.get(&who).is_some_and(|seat| seat.claimed);
+            before.filter(was_judged).is_some_and(|before| holder(before) == holder(commit))
+        };
+        let new = new.filter(|(who, _)| !is_rekeyed(**who));
         for (&who, seat) in new.filter(|(who, seat)| seat.claimed && owes(**who)) {
             let notes = cast[who].notes_until(commit.at).iter().filter(|it| it.life == seat.life);
             let notes: Vec<_> = notes.copied().collect();

@@ -24,7 +24,7 @@ found! {
     invited_back;
     regrouper_and_all_move;
     expulsion_waits_for_the_dead;
-    seated_with_no_chain: "Calls stay stuck or apart", "breaks progress";
+    seated_with_no_chain;
     six_regroups_at_once: "Calls stay stuck or apart", "breaks progress";
     blank_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
     no_chain_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
