@@ -44,7 +44,7 @@ In 191531384 a signer who had hung up and asked again was led to the successor 1
 | A gap between two whom a member could relay | 115 | 191507125, 191001791 |
 | Any other gap, just after addresses changed | 54 | 191511225; 191514334, [marked](bugs/movers-lose-each-other.md) |
 | Any other gap on Wi-Fi | 40 | 191503687, 191000410 |
-| Any other gap, with no radio or cap | 29 | 191504333; 191001040, of 55 peers; 191533661, of 8.3 s |
+| Any other gap, with no radio or cap | 29 | 191504333; 191000785, of 55 peers; 191533661, of 8.3 s |
 | A late key | 23 | 191507321 |
 | A member in reach is dropped | 2 | 191509317 |
 
