@@ -186,3 +186,27 @@ fn a_key_acts_on_what_the_one_before_it_has_done_though_they_come_together() {
     window.open_microphone();
     (0..3).for_each(|_| window.anns.hears(&["Bob"]));
 }
+
+#[test]
+fn an_urgent_press_gets_through_a_sheet_and_no_key_answers_the_vote_behind_it() {
+    for keys in ["uy", "hy"] {
+        let mut window = Window::open("");
+        let cat = Device::new("Cat");
+        let _cats = cat.join(&window.devices[0].invite(&[]));
+        window.shows("3 in the call");
+        window.types("s");
+        window.shows("Safety code");
+        window.devices[0].ask(&["expel", "Cat"]);
+        let bobs_vote = |bob: &Device| bob.ask(&["vote"])["polls"][0].get("mine").cloned();
+        eventually(|| bobs_vote(&window.devices[1]));
+        // That is longer than a question takes to read.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+
+        window.types(keys);
+        window.shows("Expel Cat");
+        assert_eq!(bobs_vote(&window.devices[1]), Some(serde_json::Value::Null));
+        if keys == "uy" {
+            assert_eq!(window.anns.next("urgent")["name"], "Bob");
+        }
+    }
+}

@@ -39,9 +39,13 @@ pub struct TerminalView {
     held_until: Option<Instant>,
     /// When an urgent press was made, or its keys last typed in a run since.
     panicked_at: Option<Instant>,
-    /// The ring or else the question that waits for an answer, and since when.
-    asked: Option<(String, Instant)>,
+    rung: Prompt,
+    asked: Prompt,
 }
+
+/// The ring or the question that is in sight, and since when.
+#[derive(Default)]
+struct Prompt(Option<(String, Instant)>);
 
 /// What covers the calls.
 pub enum Sheet {
@@ -67,7 +71,8 @@ impl TerminalView {
             first_invitation: None,
             held_until: None,
             panicked_at: None,
-            asked: None,
+            rung: Prompt::default(),
+            asked: Prompt::default(),
         }
     }
 
@@ -87,14 +92,12 @@ impl TerminalView {
         if let Sheet::Channel(name, _) = &self.sheet
             && tiles.any(|tile| tile.name == *name && tile.place == ChannelPlace::In)
         {
-            // Its keys must not fall through to a vote.
-            (self.sheet, self.asked) = (Sheet::None, None);
+            self.sheet = Sheet::None;
         }
-        let ring = self.ring().map(|ring| format!("{:?}", ring.id));
-        let question = ring.or(self.question().map(|(_, ask)| ask.question.clone()));
-        if question.as_ref() != self.asked.as_ref().map(|asked| &asked.0) {
-            self.asked = question.map(|question| (question, now));
-        }
+        self.rung.show(now, self.ring().map(|ring| format!("{:?}", ring.id)));
+        // Keys that were meant for a sheet must not fall through to a vote.
+        let question = self.question().filter(|_| matches!(self.sheet, Sheet::None));
+        self.asked.show(now, question.map(|(_, ask)| ask.question.clone()));
         let lonely = self.call().filter(|call| call.wants_company).map(|call| call.id.clone());
         self.first_invitation.take_if(|(call, _)| Some(&*call) != lonely.as_ref());
         if let Some(call) = lonely.filter(|_| self.first_invitation.is_none()) {
@@ -134,6 +137,8 @@ impl TerminalView {
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {
             Sheet::None => self.handle_desk_key(now, key),
+            // Somebody in danger does not look at the screen first.
+            _ if key == KeyCode::Char('u') => self.handle_command(now, key),
             Sheet::Channel(name, call) => match key {
                 KeyCode::Char('y') => self.act(Gesture::OpenChannel(name)),
                 KeyCode::Char('h') => self.act(Gesture::Order(call, CallRequest::Leave)),
@@ -196,16 +201,12 @@ impl TerminalView {
         self.scene.as_ref()?.ring.as_ref()
     }
 
-    fn is_read(&self, now: Instant) -> bool {
-        self.asked.as_ref().is_some_and(|(_, since)| now >= *since + READING)
-    }
-
     /// The keys that need no call.
     fn handle_desk_key(&mut self, now: Instant, key: KeyCode) {
         let desk = self.scene.as_ref().and_then(|scene| scene.desk.as_ref());
         let ring = self.ring().map(|ring| ring.id);
         match (key, desk) {
-            (KeyCode::Char('a' | 'd'), _) if ring.is_some() && !self.is_read(now) => {}
+            (KeyCode::Char('a' | 'd'), _) if ring.is_some() && !self.rung.is_read(now) => {}
             (KeyCode::Char('a'), _) if ring.is_some() => {
                 self.act(Gesture::Dial(Dial::Answer(ring)))
             }
@@ -259,7 +260,7 @@ impl TerminalView {
                 self.picked = call.people.get(next).map(|person| person.id.clone());
             }
             KeyCode::Char(answer @ ('y' | 'n')) => {
-                if let Some((call, ask)) = self.question().filter(|_| self.is_read(now)) {
+                if let Some((call, ask)) = self.question().filter(|_| self.asked.is_read(now)) {
                     let vote = CallRequest::Vote {
                         yes: answer == 'y',
                         about: Some(ask.id.clone()),
@@ -305,5 +306,17 @@ impl TerminalView {
             Ok(Some(invitation)) => self.sheet = Sheet::Invitation(invitation),
             Err(failure) => self.message = sentence(&failure.message),
         }
+    }
+}
+
+impl Prompt {
+    fn show(&mut self, now: Instant, text: Option<String>) {
+        if text.as_ref() != self.0.as_ref().map(|(shown, _)| shown) {
+            self.0 = text.map(|text| (text, now));
+        }
+    }
+
+    fn is_read(&self, now: Instant) -> bool {
+        self.0.as_ref().is_some_and(|(_, since)| now >= *since + READING)
     }
 }
