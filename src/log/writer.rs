@@ -58,8 +58,6 @@ pub struct LogWriter {
     repeated: usize,
     /// Nor do its spare views.
     spared: usize,
-    /// Whether the last sync failed.
-    sync_failed: bool,
     /// The talk that has not ended, if the disk has yet to take it.
     talking: Option<String>,
     /// The last view of each call that goes on.
@@ -79,7 +77,6 @@ impl LogWriter {
             unwritten: String::new(),
             repeated: 0,
             spared: 0,
-            sync_failed: false,
             talking: None,
             views: BTreeMap::new(),
             saved: BTreeMap::new(),
@@ -134,14 +131,20 @@ impl LogWriter {
 
     /// Starts a new file if one is needed, with all that it takes to read it by itself.
     fn make_room(&mut self, time: Timestamp) {
-        if self.unwritten.len() > self.repeated + MAX_UNWRITTEN {
+        let in_doubt = self.tail.as_ref().map_or(0, OpenLog::in_doubt);
+        if self.unwritten.len() + in_doubt > self.repeated + MAX_UNWRITTEN {
             (self.tail, self.unwritten) = (None, String::new());
         }
         let is_spent = |tail: &OpenLog| tail.is_spent(self.repeated + self.spared.min(MAX_SPARED));
-        if self.unwritten.is_empty() && self.tail.as_ref().is_none_or(is_spent) {
-            if let Some(Err(error)) = self.tail.take().as_ref().map(OpenLog::sync) {
+        let is_due = |tail: &OpenLog| is_spent(tail) && tail.in_doubt() == 0;
+        if self.unwritten.is_empty() && self.tail.as_ref().is_none_or(is_due) {
+            if let Some(Err(error)) = self.tail.as_mut().map(OpenLog::sync) {
                 *lock(&self.trouble) = Some(error.to_string());
             }
+            if self.tail.as_ref().is_some_and(|tail| tail.in_doubt() > 0) {
+                return;
+            }
+            self.tail = None;
             let bases = self.views.iter().map(|(of, it)| (*of, whole(it)));
             let papers = self.papers.iter().map(|((of, ..), paper)| (*of, paper.clone()));
             self.unwritten = papers.chain(bases).map(|(of, it)| line(time, of, it)).collect();
@@ -206,14 +209,7 @@ impl LogWriter {
 
     fn sync(&mut self) -> io::Result<()> {
         self.write()?;
-        if let Some(synced) = self.tail.as_ref().map(OpenLog::sync) {
-            // Any line before a failed sync may be lost, so later ones must not build on them. But to
-            // start afresh after each of many failures would fill the log with repeats.
-            if std::mem::replace(&mut self.sync_failed, synced.is_err()) != synced.is_err() {
-                self.tail = None;
-            }
-            synced?;
-        }
+        self.tail.iter_mut().try_for_each(OpenLog::sync)?;
         // Only now, since talk that has ended must be in one file or the other.
         if let Some(talking) = &self.talking {
             files::save_unfinished_talk(&self.home, talking)?;
@@ -256,6 +252,6 @@ mod tests {
             assert!(!writer.save());
             writer.tail.is_none()
         };
-        assert_eq!(Vec::from_iter((0..10).filter(starts_afresh)), [0]);
+        assert_eq!(Vec::from_iter((0..10).filter(starts_afresh)), [0; 0]);
     }
 }

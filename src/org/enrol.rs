@@ -80,12 +80,9 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         draft::replace(organisation, &out.join(NOTICES), notices.text().as_bytes())?;
     }
     // The folder may be a stick that is pulled out next. Syncs that follow all the writes share work.
-    in_parallel(&cards, |card| {
-        ["card", "png"]
-            .iter()
-            .try_for_each(|kind| files::sync(&out.join(sheet::file_name(card, kind))))
-    })?;
-    files::sync(&out.join(SHEET))?;
+    let names = cards.iter().flat_map(|card| ["card", "png"].map(|it| sheet::file_name(card, it)));
+    let written = Vec::from_iter(names.map(|name| out.join(name)).chain([out.join(SHEET)]));
+    in_parallel(&written, |path| files::sync_or_remove(path))?;
     files::sync(out)?;
     handed.give(&cards).map_err(|error| office.unusable(error))?;
     let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();

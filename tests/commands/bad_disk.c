@@ -38,6 +38,7 @@ ssize_t write(int file, const void *bytes, size_t length) {
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t at) {
+    if (has_at("loses-writes", file)) return ftruncate(file, at + length) ? -1 : (ssize_t)length;
     return has_at("full", file) ? fail(ENOSPC) : REAL(pwrite64)(file, bytes, length, at);
 }
 
@@ -47,7 +48,11 @@ int mkdir(const char *path, mode_t mode) {
 
 int fsync(int file) {
     while (has_at("slow-to-sync", file)) usleep(10000);
-    return REAL(fsync)(file);
+    return has_at("no-sync", file) ? fail(EIO) : REAL(fsync)(file);
+}
+
+int fdatasync(int file) {
+    return has_at("loses-writes", file) ? fail(EIO) : REAL(fdatasync)(file);
 }
 
 int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {

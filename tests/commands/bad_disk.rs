@@ -21,6 +21,10 @@ pub enum Fault {
     Full,
     /// A look at a name fails.
     NoStat,
+    /// `fsync` fails.
+    NoSync,
+    /// The log's writes seem to work and leave zeros, and only its syncs fail.
+    LosesWrites,
     /// A socket can be made only once a file has been removed.
     NoInodes,
 }
@@ -61,6 +65,8 @@ impl BadDisk {
             Fault::SlowToSync => "slow-to-sync",
             Fault::Full => "full",
             Fault::NoStat => "no-stat",
+            Fault::NoSync => "no-sync",
+            Fault::LosesWrites => "loses-writes",
             Fault::NoInodes => "no-inodes",
         })
     }

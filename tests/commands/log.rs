@@ -6,8 +6,9 @@ use muster_node::{Authority, Home, Person};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::page::{Page, scene};
-use crate::support::{Device, authority, call_of, enrolled, eventually};
+use crate::support::{Device, Process, authority, call_of, enrolled, eventually};
 
 fn rows(device: &Device, options: &[&str]) -> Vec<Value> {
     let text = device.words(&[&["log", "--json"], options].concat());
@@ -472,4 +473,19 @@ fn a_call_that_moves_on_after_a_blackout_says_so() {
         eventually(|| rows(device, &[]).into_iter().find(is_told));
         assert_eq!(device.run(&["log", "--verify"]).exit(), 0);
     }
+}
+
+#[test]
+fn lines_whose_sync_has_failed_are_written_again() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let disk = BadDisk::at(&ann.home.join("log"));
+    let mut anns = Process::spawn(disk.under(ann.peer(&["call"])));
+    let ticket = anns.ticket();
+    eventually(|| rows(&ann, &[]).pop());
+    disk.begin(Fault::LosesWrites);
+    let _bobs = bob.join(&ticket);
+    anns.until("log", |it| it["trouble"].is_string());
+    disk.end(Fault::LosesWrites);
+    anns.until("log", |it| it["trouble"].is_null());
+    assert_eq!(told(&rows(&ann, &["--verify"])), ["- started", "Bob joined", "- verified"]);
 }

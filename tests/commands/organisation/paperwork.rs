@@ -321,3 +321,17 @@ fn a_home_that_has_only_taken_its_card_starts_on_a_full_disk() {
     disk.end(Fault::Full);
     anns.hears(&["Bob"]);
 }
+
+/// They would read as sound from memory, and so never be written again.
+#[test]
+fn cards_whose_sync_has_failed_are_not_there_for_a_rerun_to_trust() {
+    let office = Office::empty();
+    office.device.ask(&["org", "create", "Relief"]);
+    let (stick, roster) = (BadDisk::at(&office.out), office.file("roster.csv", ROSTER));
+    stick.begin(Fault::NoSync);
+    let enrol = ["org", "enrol", "--roster", &roster, "--out", &stick.path("")];
+    Process::spawn(stick.under(office.device.command(&enrol))).fails(1, "other");
+    stick.end(Fault::NoSync);
+    assert_eq!(Vec::from_iter(office.files().into_keys()), [""; 0]);
+    assert_eq!(office.device.ask(&enrol)["new"], 4);
+}
