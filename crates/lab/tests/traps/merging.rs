@@ -352,3 +352,17 @@ fn a_newcomer_who_is_seated_just_before_a_merge_goes_along() {
         assert!(behind.is_empty(), "left behind after {behind:?} ms");
     });
 }
+
+#[test]
+fn whoever_regroups_just_before_a_heal_is_told_of_the_views_that_it_missed() {
+    let mut call = call_by_hand(4);
+    call.split(&["0-2,4", "3"]).becomes_call_of("0-2", 10_000);
+    let ticket = call.invite(0);
+    call.join("4", &ticket).becomes_call_of("0-2,4", 2_000);
+    regroup(&mut call, &[3]);
+    call.becomes_call_of("3", 1_000).take_events();
+    call.heal().becomes_call_of("0-4", 5_000).advance(1_000);
+    let newest = call.status(3).unwrap().view.unwrap().hash();
+    let is_told = |it: &(usize, Event)| matches!(it, (3, Event::Committed(passage)) if passage.view.hash() == newest);
+    assert!(call.take_events().iter().any(is_told));
+}
