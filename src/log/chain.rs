@@ -24,6 +24,8 @@ pub struct LinkFacts {
     pub hash: Digest,
     pub seats: Vec<(DeviceId, Name)>,
     pub absent: Vec<(DeviceId, Name)>,
+    /// Not known for the first version.
+    pub barred: Vec<DeviceId>,
     /// The calls that it regroups. A channel's calls all have its gate among them.
     pub ancestors: Vec<CallId>,
     /// Those of `fates` whom the view before lists, as members or as absent.
@@ -51,6 +53,7 @@ impl Auditor {
         let listed = listed.copied().collect();
         let (name, number, hash) = (view.charter.name.clone(), view.number, view.hash());
         Ok(LinkFacts {
+            barred: view.barred.iter().copied().collect(),
             absent: view.absent.iter().map(|it| (it.device, it.name.clone())).collect(),
             ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
             call: self.last.insert(view).call(),
@@ -91,6 +94,7 @@ impl Auditor {
             number: ViewNumber(view.number),
             hash: view.hash(),
             seats: view.members().map(|(device, name)| (device, name.clone())).collect(),
+            barred: Vec::new(),
             absent: view.absentees().map(|(device, name)| (device, name.clone())).collect(),
             ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
             listed: fates.iter().map(|(who, ..)| *who).collect(),

@@ -1,10 +1,11 @@
 //! `muster log`. It reads files only, so it works with or without a running peer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
 use clap::Args;
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde_json::json;
 
@@ -131,18 +132,26 @@ fn tell(lines: &[LogLine], verify: bool) -> BTreeMap<String, Story> {
     let together = lines.chunk_by(|one, next| one.time == next.time).enumerate();
     let placed = together.flat_map(|(place, lines)| lines.iter().map(move |line| (place, line)));
     let (papers, others): (Vec<_>, Vec<_>) = placed.partition(|(_, line)| line.entry.is_paper());
-    let mut expelled = BTreeSet::new();
+    // For each call and device, the time from which devices may remember its expulsion.
+    let mut expelled = BTreeMap::new();
     for (place, line) in papers.into_iter().chain(others) {
-        let story = stories.entry(line.call.clone()).or_default();
+        let mut story = stories.remove(&line.call).unwrap_or_default();
         let told = story.rows.len();
-        story.read(place, line, verify);
+        story.read(place, line, verify, &stories);
         for row in story.rows[told..].iter_mut().filter(|row| row.event == Happening::Expelled) {
-            // Devices that remember the earlier expulsion say yes by themselves.
-            let new = story.family.iter().filter(|it| expelled.insert((**it, row.device.clone())));
-            if new.count() < story.family.len() {
+            // Devices that remember the earlier expulsion say yes by themselves, and an earlier
+            // release does not mark that. But the vote that they uphold may be written after theirs.
+            let keys = Vec::from_iter(story.family.iter().map(|it| (*it, row.device.clone())));
+            if keys.iter().filter_map(|key| expelled.get(key)).any(|from| *from <= row.time) {
                 row.upheld_by.append(&mut row.approved_by);
             }
+            let from = if row.upheld_by.is_empty() { Timestamp::MIN } else { row.time };
+            for key in keys {
+                let earliest = expelled.entry(key).or_insert(from);
+                *earliest = from.min(*earliest);
+            }
         }
+        stories.insert(line.call.clone(), story);
     }
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories

@@ -58,16 +58,16 @@ impl LoggedPapers {
         (at.duration_since(time).abs() <= SPREADS_IN).then_some(*place)
     }
 
-    /// That of a device which showed `name`, as of `place`. Only one organisation can vouch for
-    /// anybody, or a forger could add cards of their own to a true log.
-    pub fn standing(&self, device: &str, name: Option<&Name>, place: usize) -> Marks {
+    /// That of a device which showed `name`, as of `place`, or else before any notice. Only one
+    /// organisation can vouch for anybody, or a forger could add cards of their own to a true log.
+    pub fn standing(&self, device: &str, name: Option<&Name>, place: Option<usize>) -> Marks {
         let Some(ours) = self.organisation else { return Marks::default() };
         let shown = self.credentials.get(device).into_iter().flat_map(BTreeMap::values);
         // A device keeps its key when only the capitals of its name change.
         let mut shown = shown.filter(|it| Some(it.name.folded()) == name.map(Name::folded));
         let credential = shown.clone().find(|it| it.organisation == ours);
         let revoked = self.revoked.get(&(ours, device.to_owned()));
-        let revoked = revoked.filter(|it| it.1 <= place);
+        let revoked = revoked.filter(|it| Some(it.1) <= place);
         let (mark, callsign) = match (revoked, credential, shown.next()) {
             (Some((callsign, ..)), ..) => ("revoked", Some(callsign)),
             (None, Some(credential), _) => ("verified", Some(&credential.callsign)),

@@ -64,7 +64,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     if !row.upheld_by.is_empty() {
         what += &format!(", upheld by the devices of {}", list(&row.upheld_by));
     }
-    if votes && row.name.is_some() {
+    if votes && row.name.is_some() && !row.members.is_empty() {
         what += &format!("; certified by {members}");
     }
     format!("{}  {}  {what}", time(row, zone), tag(quoted(&row.call_name), &row.call))

@@ -1,6 +1,6 @@
 //! From the lines of a log to what happened, call by call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
@@ -103,12 +103,25 @@ pub struct Story {
     hashes: BTreeMap<ViewNumber, Digest>,
     /// The name and label of all who have been seated, by id.
     names: BTreeMap<String, (Name, String)>,
+    /// All who have had a seat, and so a chance to show their cards.
+    seated: BTreeSet<String>,
+    /// Whom its last view lists, and does not bar.
+    unbarred: Vec<DeviceId>,
 }
+
+/// By the id of the call.
+pub type Stories = BTreeMap<String, Story>;
 
 impl Story {
     /// Takes the call's next line. With `verify`, it checks every signature.
-    pub fn read(&mut self, place: usize, line: &LogLine, verify: bool) {
+    pub fn read(&mut self, place: usize, line: &LogLine, verify: bool, others: &Stories) {
         self.place = place;
+        let told = self.rows.len();
+        self.add_rows(line, verify, others);
+        (told..self.rows.len()).for_each(|at| self.ask_relatives(at, others));
+    }
+
+    fn add_rows(&mut self, line: &LogLine, verify: bool, others: &Stories) {
         let row = match &line.entry {
             LogEntry::Link { link, spare, .. } => {
                 let decode = |text: &str| BASE64.decode(text.as_bytes()).unwrap_or_default();
@@ -121,7 +134,7 @@ impl Story {
                     self.chain.bridge(line.version, &decode(spare), &bytes).ok_or(flaw)
                 });
                 return match found {
-                    Ok(finding) => self.take(line, finding),
+                    Ok(finding) => self.take(line, finding, others),
                     Err(flaw) => {
                         self.unread += 1;
                         self.reject(flaw)
@@ -129,10 +142,13 @@ impl Story {
                 };
             }
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
-                return self.papers.read(place, line).unwrap_or_else(|flaw| self.reject(flaw));
+                return self.papers.read(self.place, line).unwrap_or_else(|flaw| self.reject(flaw));
             }
             LogEntry::Beside { device, name, call_name } => {
-                return self.introduce(device, name, call_name);
+                if self.name.is_empty() {
+                    self.name = call_name.to_string();
+                }
+                return self.introduce(device, name);
             }
             LogEntry::Spoke { device, ms } => Row {
                 view: None,
@@ -152,9 +168,20 @@ impl Story {
         self.rows.push(row);
     }
 
-    fn take(&mut self, line: &LogLine, shown: LinkFacts) {
-        let LinkFacts { call, name, number, hash, seats, absent, ancestors, listed, voters, fates } =
-            shown;
+    fn take(&mut self, line: &LogLine, shown: LinkFacts, others: &Stories) {
+        let LinkFacts {
+            call,
+            name,
+            number,
+            hash,
+            seats,
+            absent,
+            barred,
+            ancestors,
+            listed,
+            voters,
+            fates,
+        } = shown;
         let known = self.hashes.insert(number, hash);
         if call.to_string() != line.call {
             return self.reject(format!("view {number} is of another call"));
@@ -165,10 +192,11 @@ impl Story {
         for (device, name) in &seats {
             let label = label_among(seats.iter().map(|(_, name)| name), name, device);
             self.names.insert(device.to_string(), (name.clone(), label));
+            self.seated.insert(device.to_string());
         }
-        absent
-            .iter()
-            .for_each(|(device, former)| self.introduce(&device.to_string(), former, &name));
+        let people = seats.iter().chain(&absent).map(|(device, _)| *device);
+        self.unbarred = people.filter(|device| !barred.contains(device)).collect();
+        absent.iter().for_each(|(device, former)| self.introduce(&device.to_string(), former));
         (self.name, self.family) = (name.to_string(), [vec![call], ancestors].concat());
         if known.is_some() {
             return;
@@ -181,6 +209,13 @@ impl Story {
             let event = if last == 1 { Happening::Started } else { Happening::Present };
             let members = self.names_of(seats.iter().map(|(device, _)| device));
             self.rows.push(Row { members, ..self.row(line, event) });
+        }
+        // A closing or a regroup carries out an expulsion that the frozen call could not.
+        let parent = self.family[1..].iter().find_map(|call| others.get(&call.to_string()));
+        if let Some(parent) = parent.filter(|_| last == 1) {
+            for device in barred.iter().filter(|device| parent.still_lists(device)) {
+                self.rows.push(self.about(line, Happening::Expelled, device.to_string()));
+            }
         }
         for (device, fate, yeses) in fates {
             let event = match fate {
@@ -197,7 +232,14 @@ impl Story {
             let noticed = self.papers.noticed_around(&device.to_string(), line.time);
             if let Some(place) = noticed.filter(|_| fate == Fate::Upheld) {
                 let Marks { mark, callsign } =
-                    self.papers.standing(&device.to_string(), None, place);
+                    self.papers.standing(&device.to_string(), None, Some(place));
+                (row.mark, row.callsign) = (mark, callsign);
+            }
+            // A notice that came before the news of a vote may be from long after that vote.
+            if row.late && fate == Fate::Expelled {
+                let name = self.names.get(&device.to_string()).map(|(name, _)| name);
+                let Marks { mark, callsign } =
+                    self.papers.standing(&device.to_string(), name, None);
                 (row.mark, row.callsign) = (mark, callsign);
             }
             // An earlier release marks no question. No person can ask about a device that is not listed.
@@ -209,14 +251,41 @@ impl Story {
         }
     }
 
+    fn still_lists(&self, device: &DeviceId) -> bool {
+        let id = Some(device.to_string());
+        self.unbarred.contains(device)
+            && !self.rows.iter().any(|row| row.event == Happening::Expelled && row.device == id)
+    }
+
+    /// Somebody who has never had a seat here may have shown a name and a card in a relative.
+    fn ask_relatives(&mut self, at: usize, others: &Stories) {
+        let Some(device) = self.rows[at].device.clone().filter(|it| !self.seated.contains(it))
+        else {
+            return;
+        };
+        let is_related = |other: &&Story| other.family.iter().any(|it| self.family.contains(it));
+        let relatives = Vec::from_iter(others.values().filter(is_related));
+        let Some((name, _)) = relatives.iter().find_map(|it| it.names.get(&device)) else { return };
+        self.introduce(&device, name);
+        let (name, label) = &self.names[&device];
+        let ours = relatives.iter().filter(|it| it.papers.organisation == self.papers.organisation);
+        let marks = ours.map(|it| it.papers.standing(&device, Some(name), Some(self.place)));
+        let marks = Vec::from_iter(marks);
+        let marked = |mark| marks.iter().find(|it| it.mark == Some(mark));
+        let row = &mut self.rows[at];
+        row.name = Some(label.clone());
+        if let (Some("guest"), None, Some(known)) =
+            (row.mark, marked("revoked"), marked("verified"))
+        {
+            (row.mark, row.callsign) = (known.mark, known.callsign.clone());
+        }
+    }
+
     /// Names somebody who has no seat. What the seats say goes first.
-    fn introduce(&mut self, device: &str, name: &Name, call_name: &Name) {
+    fn introduce(&mut self, device: &str, name: &Name) {
         let known = self.names.values().map(|(name, _)| name);
         let label = label_among(known.chain([name]), name, device);
         self.names.entry(device.to_owned()).or_insert((name.clone(), label));
-        if self.name.is_empty() {
-            self.name = call_name.to_string();
-        }
     }
 
     /// Nothing more is believed until the chain starts again.
@@ -253,7 +322,7 @@ impl Story {
     fn who(&self, device: &str) -> (String, Marks) {
         let known = self.names.get(device);
         let label = known.map_or_else(|| tag("", device), |(_, label)| label.clone());
-        (label, self.papers.standing(device, known.map(|(name, _)| name), self.place))
+        (label, self.papers.standing(device, known.map(|(name, _)| name), Some(self.place)))
     }
 
     fn names_of<'a>(&self, devices: impl IntoIterator<Item = &'a DeviceId>) -> Vec<Somebody> {

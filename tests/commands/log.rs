@@ -489,3 +489,55 @@ fn lines_whose_sync_has_failed_are_written_again() {
     anns.until("log", |it| it["trouble"].is_null());
     assert_eq!(told(&rows(&ann, &["--verify"])), ["- started", "Bob joined", "- verified"]);
 }
+
+fn expulsions(device: &Device, count: usize) -> Vec<Value> {
+    eventually(|| {
+        let rows = rows(device, &[]).into_iter().filter(|row| row["event"] == "expelled");
+        Some(Vec::from_iter(rows)).filter(|rows| rows.len() == count)
+    })
+}
+
+fn says_yes(device: &Device) {
+    eventually(|| (device.run(&["vote", "yes"]).exit() == 0).then_some(()));
+}
+
+#[test]
+fn a_notice_that_a_returner_took_first_does_not_rewrite_the_vote_that_it_missed() {
+    let devices = ["Bob", "Cat", "Eve", "Dan", "Ann"].map(|it| Device::enrolled(it, it, ""));
+    let [mut bobs, _cats, _eves, mut dans, anns] = call_of(&devices);
+    let [bob, cat, eve, dan, ann] = &devices;
+    eventually(|| rows(ann, &[]).into_iter().find(|row| row["event"] == "joined"));
+    drop(anns);
+    bobs.view_of(&["Bob", "Cat", "Eve", "Dan"]);
+    bob.ask(&["expel", "Dan"]);
+    [cat, eve].into_iter().for_each(says_yes);
+    dans.fails(15, "barred");
+    let card = Home::peek_card(&dan.home).unwrap().unwrap();
+    ann.ask(&["notice", &authority().revoke(card.credential()).text()]);
+    let _anns = ann.start(&["join"]);
+    let row = &expulsions(ann, 1)[0];
+    assert_eq!(row["approved_by"], json!(["Bob", "Cat", "Eve"]), "{row}");
+    assert_ne!(row["mark"], "revoked");
+}
+
+#[test]
+fn an_expulsion_that_a_regroup_carries_out_is_logged_with_the_card_from_before() {
+    let devices = ["Ann", "Bob", "Cat", "Dan"].map(|it| Device::enrolled(it, it, ""));
+    let [mut anns, bobs, _cats, dans] = call_of(&devices);
+    let [ann, bob, cat, _] = &devices;
+    let is_dan = |row: &Value| row["name"] == "Dan" && row["mark"] == "verified";
+    eventually(|| rows(ann, &[]).into_iter().find(is_dan));
+    ann.ask(&["expel", "Dan"]);
+    says_yes(bob);
+    for device in [ann, cat] {
+        eventually(|| (device.ask(&["vote"])["polls"][0]["yes"] == 2).then_some(()));
+    }
+    drop((bobs, dans));
+    anns.phase("cut_off");
+    says_yes(cat);
+    anns.until("poll", |poll| poll["yes"] == 3);
+    let successor = ann.ask(&["regroup"])["successor"].clone();
+    let row = &expulsions(ann, 1)[0];
+    assert!(is_dan(row) && row["callsign"] == "Dan" && row["call"] == successor, "{row}");
+    assert_eq!(ann.run(&["log", "--verify"]).exit(), 0);
+}

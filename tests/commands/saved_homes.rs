@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use nix::sys::signal::Signal;
 use serde_json::json;
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::support::{Device, Process, eventually};
 
 /// Homes as format 1 has them. They stay as they are for as long as it is read.
@@ -238,4 +239,28 @@ fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
         assert!(message.contains("another version of Muster"), "{file}: {message}");
         assert!(files(&device.home) == before, "{file}: {command:?} changed the home");
     }
+}
+
+#[test]
+fn a_home_of_format_1_that_is_upgraded_on_a_full_disk_stays_on_the_air() {
+    let bob = saved("Bob");
+    let disk = BadDisk::at(&bob.home.join("calls"));
+    disk.begin(Fault::Full);
+    let mut bobs = Process::spawn(disk.under(bob.peer(&["join"])));
+    bobs.until("writable", |it| it["writable"] == false);
+    // A newcomer would have no view until it is saved, here or in a call that this merges with.
+    eventually(|| (bob.ask(&["status"])["calls"][0]["members"] == json!(["Bob"])).then_some(()));
+}
+
+#[test]
+fn a_file_that_is_lost_from_an_earlier_release_s_log_is_noticed() {
+    let ann = saved_in(SECOND, "Ann");
+    let file = |number: u32| ann.home.join(format!("log/{number:08}.jsonl"));
+    [2, 3].into_iter().for_each(|number| _ = fs::copy(file(1), file(number)).unwrap());
+    assert_eq!(ann.run(&["log"]).exit(), 0);
+    fs::remove_file(file(2)).unwrap();
+    assert!(ann.run(&["log"]).fails(50, "bad_log").contains("00000002.jsonl"));
+    // The oldest may go.
+    fs::remove_file(file(1)).unwrap();
+    assert_eq!(ann.run(&["log"]).exit(), 0);
 }
