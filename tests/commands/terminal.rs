@@ -210,3 +210,15 @@ fn an_urgent_press_gets_through_a_sheet_and_no_key_answers_the_vote_behind_it() 
         }
     }
 }
+
+#[test]
+fn a_key_that_comes_together_with_a_resize_is_read() {
+    let mut window = Window::open("");
+    window.open_microphone();
+    for round in 0..60 {
+        let size = Winsize { ws_row: 31 + round, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 };
+        tcsetwinsize(&window.keys, size).unwrap();
+        window.types("s");
+        window.shows(["Safety code of", "2 in the call"][usize::from(round % 2)]);
+    }
+}
