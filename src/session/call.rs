@@ -60,6 +60,8 @@ pub struct ShownCall {
     pub urgent_until: Option<Time>,
     /// Whether no frame of that press has gone out yet.
     pub is_urgent_unsent: bool,
+    /// Why the person has been told to get a ticket, until the call is live again.
+    pub needs_ticket: Option<Refusal>,
     /// The call that it has moved to, and that its last frames count towards.
     pub successor: Option<CallId>,
 }
@@ -103,6 +105,7 @@ impl ShownCall {
             held: false,
             urgent_until: None,
             is_urgent_unsent: false,
+            needs_ticket: None,
             successor: None,
         }
     }
@@ -211,6 +214,11 @@ impl ShownCall {
         let tag = |(device, name): (&DeviceId, &Option<Name>)| {
             names::tag(name.as_ref().map_or("", Name::as_str), device)
         };
+        // Nobody answers in this call, but those who do are in a relative.
+        let refusal = match status.refusal {
+            Some(Refusal::Unreachable) => self.needs_ticket.or(status.refusal),
+            other => other,
+        };
         CallState {
             listeners: listeners.keys().map(DeviceId::to_string).collect(),
             unlisted: unlisted.map(tag).collect(),
@@ -247,7 +255,7 @@ impl ShownCall {
                 .map(|poll| self.question(cx, status.call, poll, me))
                 .collect(),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
-            refusal: status.refusal.map(|refusal| self.explain(refusal)),
+            refusal: refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
             rung: self.rung,
             ticket_round: self.ticket_round,

@@ -27,6 +27,13 @@ impl Session {
             _ => {}
         }
         let entry = self.calls.get_mut(&id).expect("it was just entered");
+        match event {
+            Event::Refused(why @ (Refusal::Apart | Refusal::Cancelled | Refusal::Unproven)) => {
+                entry.needs_ticket = Some(why)
+            }
+            Event::Phase(Phase::Live) => entry.needs_ticket = None,
+            _ => {}
+        }
         let report = match event {
             Event::Ended(ending) => {
                 // To go back onto the channel by itself would put the twin out in turn.

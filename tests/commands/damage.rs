@@ -340,3 +340,38 @@ fn a_peer_starts_again_on_a_disk_that_has_run_out_of_inodes() {
     again.next("started");
     ann.ask(&["status"]);
 }
+
+#[test]
+fn status_says_that_a_ticket_is_needed_where_only_strangers_are_left_in_the_successor() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let processes = call_of(&devices);
+    processes.iter().for_each(|process| process.signal(Signal::SIGSTOP));
+    drop(processes);
+    let [ann, bob, cy] = &devices;
+    // Bob signs the closing, and cannot save its successor.
+    let disk = BadDisk::at(&bob.home.join("calls"));
+    disk.begin(Fault::Full);
+    let mut bobs = Process::spawn(disk.under(bob.peer(&["join"])));
+    let mut signers = [ann, cy].map(|device| device.start(&["join"]));
+    signers[0].until("view", |view| view["members"].as_array().unwrap().len() == 3);
+    bobs.hears(&["Ann", "Cy"]);
+    let strangers = ["Mo", "Ned"].map(Device::new);
+    let mut theirs = strangers.each_ref().map(|device| device.join(&ann.invite(&[])));
+    for signer in &mut signers {
+        signer.signal(Signal::SIGTERM);
+        signer.exit();
+    }
+    theirs[0].view_of(&["Bob", "Mo", "Ned"]);
+    drop(bobs);
+
+    let address = strangers[0].ask(&["status"])["listen"].as_str().unwrap().to_owned();
+    let mut bobs = bob.start(&["join", "--via", &address]);
+    let told = bobs.until("refused", |it| it["reason"] == "cancelled");
+    let refusal = eventually(|| {
+        Some(bob.ask(&["status"])["calls"][0]["refusal"].clone()).filter(|it| !it.is_null())
+    });
+    assert_eq!(refusal["message"], told["message"]);
+    bob.ask(&["join", &strangers[0].invite(&[]), "--add"]);
+    bobs.hears(&["Mo", "Ned"]);
+    assert!(bob.ask(&["status"])["calls"][0]["refusal"].is_null());
+}
