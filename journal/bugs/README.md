@@ -11,14 +11,15 @@ These files have the causes and the failed tries for each of the README's [known
 
 | Known issue | Files |
 | --- | --- |
-| A call that was left can give a barred device its key | [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
-| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [newcomer-left-behind-by-a-merge](newcomer-left-behind-by-a-merge.md) |
-| Somebody who is left out can be told late | [told-late](told-late.md) |
-| Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md) |
+| A copied home can fork a call | [twins-break-ties](twins-break-ties.md) |
+| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [disk-that-hangs](disk-that-hangs.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [newcomer-left-behind-by-a-merge](newcomer-left-behind-by-a-merge.md), [queue-that-has-gone](queue-that-has-gone.md), [returner-deaf-to-the-leader](returner-deaf-to-the-leader.md), [only-the-barred-is-found](only-the-barred-is-found.md), [leader-that-hears-in-bursts](leader-that-hears-in-bursts.md) |
+| Somebody who is left out can be told late | [told-late](told-late.md), [disk-that-hangs](disk-that-hangs.md), [only-the-dropped-answers](only-the-dropped-answers.md) |
+| Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
 | A large camp is slow to notice a listener without multicast | [deaf-listener-in-a-large-camp](deaf-listener-in-a-large-camp.md) |
-| A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md) |
+| A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |
 | Thin links have gaps | [caps-not-found](caps-not-found.md), [voice-behind-bulk-on-a-backhaul](voice-behind-bulk-on-a-backhaul.md), [repair-that-nothing-opens](repair-that-nothing-opens.md) |
-| A bridge is found late | [path-that-fails-in-a-silence](path-that-fails-in-a-silence.md), [bridge-hidden-by-its-own-search](bridge-hidden-by-its-own-search.md) |
+| A bridge is found late | [path-that-fails-in-a-silence](path-that-fails-in-a-silence.md), [bridge-hidden-by-its-own-search](bridge-hidden-by-its-own-search.md), [one-way-cut-in-a-camp](one-way-cut-in-a-camp.md), [relay-that-goes](relay-that-goes.md) |
 | A second vote can silence a speaker | [lab-second-vote](lab-second-vote.md) |
 | A newcomer can miss a pipe's next message | [message-after-a-join](message-after-a-join.md) |
-| With no test | [bar-declined-unasked](bar-declined-unasked.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md) |
+| The log can take a vote for an upheld bar | [log-across-relatives](log-across-relatives.md) |
+| A pure tone can have holes | [pure-tone-has-holes](pure-tone-has-holes.md) |
