@@ -24,6 +24,12 @@ lab's checker still counts such a member toward a quorum, and so reports that wa
 up to six times, and the wrong tablet often stayed. Now a call of two counts on the seated life for as long as that is heard, and a new seat voids such a word.
 `in_a_call_of_two_the_later_tablet_stays_and_the_call_keeps_its_id` shows it. A member that is back within a second, with an empty disk, waits out that second.
 
+Then the tester took the first tablet out of range while its spare came on. The call closed with the spare, the first tablet followed, and there it was the later comer. It now counts
+its device's seat in the successor as one that it has lost: `a_lost_tablet_gives_way_to_the_spare_with_which_its_partner_has_closed_the_call`.
+
+Two forms are left, both in a call of two, and neither has a test. If the partner runs the second release, a spare beside a running tablet left the call frozen or the spare stranded in two tries of five.
+Spares for both members at once did not settle in three of five, where it had been one. The fix stays, since a fork is worse.
+
 **Options that lost.** To let only the half with the first seat break ties is complete, but freezes or closes half of all plain restarts at a tie. A new flag did the same as
 the fix, but an older peer would have waited for a vote that never came.
 

@@ -8,13 +8,20 @@ use crate::UNNOTICED;
 const FIRST: usize = 3;
 const SECOND: usize = 4;
 
-/// A call of peers 0 to 2 and the first tablet, and the second tablet asks to join.
-fn with_twins(founder: usize, settings: &str) -> Incident {
+/// Five peers, the last two with one card.
+fn two_tablets(settings: &str) -> Incident {
     let mut call = Incident::by_hand_with(5, settings);
     let name = || "Dee".parse().unwrap();
     let person = Person { name: name(), callsign: name(), channels: Vec::new() };
     let card = call.authority().card(&person, 0);
-    let ticket = call.enrol(FIRST, &card).enrol(SECOND, &card).start(founder, false);
+    call.enrol(FIRST, &card).enrol(SECOND, &card);
+    call
+}
+
+/// A call of peers 0 to 2 and the first tablet, and the second tablet asks to join.
+fn with_twins(founder: usize, settings: &str) -> Incident {
+    let mut call = two_tablets(settings);
+    let ticket = call.start(founder, false);
     for peer in (0..=FIRST).filter(|peer| *peer != founder) {
         call.join(&peer.to_string(), &ticket).advance(1_000);
     }
@@ -85,11 +92,8 @@ fn spare_tablets_on_both_sides_of_an_even_split_make_no_two_lists_of_one_number(
 /// The first tablet has saved a view with the spare's seat, which is no proof that the spare is off.
 #[test]
 fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_restarts() {
-    let mut call = Incident::by_hand_with(5, "");
-    let name = || "Dee".parse().unwrap();
-    let person = Person { name: name(), callsign: name(), channels: Vec::new() };
-    let card = call.authority().card(&person, 0);
-    let ticket = call.enrol(FIRST, &card).enrol(SECOND, &card).start(0, false);
+    let mut call = two_tablets("");
+    let ticket = call.start(0, false);
     for peer in ["1", "2", "3"] {
         call.join(peer, &ticket).advance(1_000);
     }
@@ -107,16 +111,23 @@ fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_rest
 fn in_a_call_of_two_the_later_tablet_stays_and_the_call_keeps_its_id() {
     for seed in 0..12 {
         let network = format!("network = {{ delay_ms = {}, jitter_ms = 3 }}", 1 + seed % 3 * 30);
-        let mut call = Incident::by_hand_with(5, &format!("seed = {seed}\n{network}"));
-        let name = || "Dee".parse().unwrap();
-        let person = Person { name: name(), callsign: name(), channels: Vec::new() };
-        let card = call.authority().card(&person, 0);
+        let mut call = two_tablets(&format!("seed = {seed}\n{network}"));
         let [founder, other] = [[0, FIRST], [FIRST, 0]][seed % 2];
-        let ticket = call.enrol(FIRST, &card).enrol(SECOND, &card).start(founder, false);
+        let ticket = call.start(founder, false);
         let id = call.join(&other.to_string(), &ticket).advance(2_000 + 97 * seed as u64).calls(0);
         let ticket = call.invite(0);
         call.join(&SECOND.to_string(), &ticket).advance(15_000);
         assert!(call.calls(FIRST).is_empty() && call.hears(SECOND, 0), "seed {seed}");
         assert_eq!(call.calls(0), id, "seed {seed}");
     }
+}
+
+#[test]
+fn a_lost_tablet_gives_way_to_the_spare_with_which_its_partner_has_closed_the_call() {
+    let mut call = two_tablets("");
+    let ticket = call.start(0, false);
+    call.join("3", &ticket).advance(2_000).split(&["0,4", "3"]).join("4", &ticket).advance(4_000);
+    assert!(call.hears(SECOND, 0));
+    call.heal().advance(15_000);
+    assert!(call.calls(FIRST).is_empty() && call.hears(SECOND, 0));
 }
