@@ -6,8 +6,9 @@
 
 **Cause.** Where no callsign answers, a ring takes any name that fits.
 
-**Fix.** It does not if the text is the callsign of a verified member of any call, or of one of the last 16 who rang. Those are all that the screens offer.
+**Fix.** It does not if the text is the callsign of a verified member of any call, or of one of the last 16 who rang or were rung so. Those are all that the screens offer.
+The first fix asked at each look, and a tester found that a silent member is dropped during the search. It now asks as the ring is placed.
 
 **Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`.
 
-**Cost.** Charlie Fox must then be rung by more of his name. A callsign that the device has never seen can still be taken for a name.
+**Cost.** Charlie Fox must then be rung by more of his name. Any other callsign that is typed can still be taken for a name.

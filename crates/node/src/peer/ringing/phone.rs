@@ -32,7 +32,7 @@ pub struct Phone {
     current: Option<Current>,
     /// Who has rung lately, oldest first.
     callers: VecDeque<(DeviceId, Time)>,
-    /// Those of the last who have rung, and may be rung back. The latest is first.
+    /// Those of the last callers, and of the last members who were rung. The latest is first.
     callsigns: VecDeque<Name>,
     rings: u32,
 }
@@ -86,6 +86,10 @@ impl Phone {
             }
             Some(_) => return Err(RingError::UnderWay),
             None => {}
+        }
+        // Its holder may be dropped during the search.
+        if peer.knows_callsign(&name) {
+            self.recall(&name);
         }
         self.placed = Some(Lines::new(Outgoing, self.card.clone(), self.random.fork()));
         let ring = self.new_ring(Outgoing, name, None, RingState::Looking);
@@ -161,10 +165,8 @@ impl Phone {
         let best = found.iter().filter_map(|(_, who)| fit(who, &ring.name)).max();
         found.retain(|(_, who)| best.is_some() && fit(who, &ring.name) == best);
         // Whoever is known by this callsign is meant, though it is somebody else's name too.
-        let has_rung = || self.callsigns.iter().any(|it| it.folded() == ring.name.folded());
-        if best.is_some_and(|fit| fit < Fit::Callsign)
-            && (has_rung() || peer.knows_callsign(&ring.name))
-        {
+        let is_known = || self.callsigns.iter().any(|it| it.folded() == ring.name.folded());
+        if best.is_some_and(|fit| fit < Fit::Callsign) && is_known() {
             found.clear();
         }
         let settled = search.is_thorough(now, &addresses)
@@ -253,9 +255,7 @@ impl Phone {
             return open.end(now, refusal);
         }
         peer.remember(who.device, open.address);
-        self.callsigns.retain(|callsign| *callsign != who.callsign);
-        self.callsigns.push_front(who.callsign.clone());
-        self.callsigns.truncate(CALLSIGNS_RECALLED);
+        self.recall(&who.callsign);
         let busy = self.current.is_some() || peer.is_in_rung_call();
         let state = if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing };
         let ring = self.new_ring(Incoming, who.name.clone(), Some(who), RingState::Ringing);
@@ -263,6 +263,12 @@ impl Phone {
         let other = self.current.replace(Current { ring, until: now, with: With::Caller(line) });
         self.enter(now, peer, state);
         self.current = self.current.take().or(other);
+    }
+
+    fn recall(&mut self, callsign: &Name) {
+        self.callsigns.retain(|other| other != callsign);
+        self.callsigns.push_front(callsign.clone());
+        self.callsigns.truncate(CALLSIGNS_RECALLED);
     }
 
     fn count_ring(&mut self, now: Time, caller: DeviceId) -> Option<Miss> {
