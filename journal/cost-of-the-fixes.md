@@ -84,6 +84,11 @@ In the simulator, the slower joins came from [a stall that was taken for short a
 
 No run broke a promise. Two of the five still had slow joins, which is not traced.
 
+## The last fixes of the core
+
+On 4,133 seeds of the search with up to 8 peers, from 192000000, the last fixes of the core took the failures of `progress` from 8 to 13. Those of `time` stayed at 24.
+Among them is [the fix for twins](bugs/twins-break-ties.md), after which the checker still counts an empty disk toward a quorum.
+
 ## On the way: before the budget for tries
 
 These stood in the manual. They are from `1e65104`, or `c6e5d78` for `no_multicast`.
