@@ -12,6 +12,10 @@
 **Tests.** `whoever_regroups_just_before_a_heal_is_told_of_the_views_that_it_missed`, `an_expulsion_that_a_regroup_carries_out_…` and
 `a_notice_that_a_returner_took_first_does_not_rewrite_the_vote_that_it_missed`.
 
+**What that broke,** as the next tester found. The successor's row counted as an earlier expulsion, so the people's vote, which the merge back
+brought later, passed for its upholding. A successor's row now counts against its own ancestors only if people were asked there
+(`a_regroup_that_carries_out_a_vote_does_not_take_it_from_the_people_who_cast_it`).
+
 **Cost.** If a device on the second release asked for a revoked card's expulsion, a returner's log gives the yeses as people's. `--call` with one id hides
 the relatives, and so what they tell.
 

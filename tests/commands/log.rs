@@ -541,3 +541,21 @@ fn an_expulsion_that_a_regroup_carries_out_is_logged_with_the_card_from_before()
     assert!(is_dan(row) && row["callsign"] == "Dan" && row["call"] == successor, "{row}");
     assert_eq!(ann.run(&["log", "--verify"]).exit(), 0);
 }
+
+#[test]
+fn a_regroup_that_carries_out_a_vote_does_not_take_it_from_the_people_who_cast_it() {
+    let devices = ["Ann", "Bob", "Cat", "Dan"].map(Device::new);
+    let [_anns, bobs, mut cats, dans] = call_of(&devices);
+    let [ann, bob, cat, _] = &devices;
+    ann.ask(&["expel", "Dan"]);
+    says_yes(bob);
+    eventually(|| (cat.ask(&["vote"])["polls"][0]["yes"] == 2).then_some(()));
+    [&bobs, &dans].iter().for_each(|it| it.signal(Signal::SIGSTOP));
+    cats.phase("cut_off");
+    says_yes(cat);
+    cat.ask(&["regroup"]);
+    [&bobs, &dans].iter().for_each(|it| it.signal(Signal::SIGCONT));
+    let rows = expulsions(cat, 2);
+    let vote = rows.iter().find(|row| row["members"] != json!([])).unwrap();
+    assert_eq!(vote["approved_by"], json!(["Ann", "Bob", "Cat"]), "{vote}");
+}
