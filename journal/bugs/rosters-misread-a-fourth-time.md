@@ -9,6 +9,10 @@
 | Channel and callsign changed places, in two forms | A channel as a callsign | The callsign is a channel that the row lacks, is unlike the other callsigns, and another cell is like them |
 | `B1`, and `B1` with an unseen mark | Two cards that print alike | Callsigns are compared as they are seen |
 
+**What that missed and broke,** as the next tester found. Ditto marks side by side, before a word, or at the end of short rows are now refused too.
+Right rosters were refused for a row number that looked like a callsign, or for `???` in the notes. So a column that looks like callsigns in
+other rows too is no sign, and a row of question marks needs them in two cells.
+
 **Tests.** New rows in `src/org/roster/tests.rs`, and `a_callsign_may_be_the_name_of_a_channel`.
 
 **Cost.** A name that really has a `?` must lose it, which gives that person a new key.

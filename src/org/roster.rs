@@ -69,15 +69,23 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
         problems.entry(problem).or_default().push(row.number);
     }
     // A callsign may well be a channel's name, but hardly when another cell looks like the callsign.
-    let callsigns = rows.iter().map(|row| tidy(header.callsign(row)));
-    let sure = callsigns.filter(|it| it.contains(char::is_numeric) && !known.has(it));
-    let usual = HashSet::<_>::from_iter(sure.map(|it| shape(&it)));
+    let is_sure = |row: &&Row| {
+        let callsign = tidy(header.callsign(row));
+        callsign.contains(char::is_numeric) && !known.has(&callsign)
+    };
+    let sure = || rows.iter().filter(is_sure);
+    let usual = HashSet::<_>::from_iter(sure().map(|row| shape(header.callsign(row))));
+    let lookalikes = |row: &Row| {
+        Vec::from_iter((0..row.cells.len()).filter(|at| usual.contains(&shape(row.cell(*at)))))
+    };
+    // Such as the rows' numbers, beside callsigns like 101.
+    let alike_anyway = HashSet::<_>::from_iter(sure().flat_map(lookalikes));
     let is_misplaced = |row: &Row, person: &Person| {
         let callsign = person.callsign.as_str();
         known.has(callsign)
             && !usual.contains(&shape(callsign))
             && !person.channels.iter().any(|it| it.name().folded() == person.callsign.folded())
-            && row.cells.iter().any(|cell| usual.contains(&shape(cell)))
+            && lookalikes(row).iter().any(|at| !alike_anyway.contains(at))
     };
     for (row, cells) in rows.iter().map(|row| (row.number, row)) {
         let person = header.person(cells, &known).and_then(|person| {
@@ -132,8 +140,8 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         Some(Row { number, cells, has_open_quote })
     });
     rows.filter(|row| {
-        let text = row.cells.as_slice();
-        text.contains(is_text) || text.contains(LOST_LETTERS)
+        let lost = row.cells.iter().filter(|cell| cell.contains(LOST_LETTERS));
+        row.cells.as_slice().contains(is_text) || lost.count() > 1
     })
 }
 

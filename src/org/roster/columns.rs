@@ -184,9 +184,16 @@ impl Columns {
         let is_filled = |at: &usize| !tidy(row.cell(*at)).is_empty();
         // An open quote swallows the rows below it, in whichever column it is, up to the next quote.
         let is_a_row = |line: &str| line.matches(delimiter).count() + 1 >= width;
-        // Two ditto marks, one under the other, quote all that lies between them.
+        // Two ditto marks, side by side or one under the other, quote all that lies between them.
         let swallows = |cell: &str| {
-            cell.lines().skip(1).any(is_a_row)
+            let ends_in_a_row = cell.rsplit_once('\n').is_some_and(|(above, last)| {
+                !above.ends_with(delimiter)
+                    && last.ends_with(delimiter)
+                    && last.matches(delimiter).count() > 1
+            });
+            ends_in_a_row
+                || cell.chars().eq([delimiter])
+                || cell.lines().skip(1).any(is_a_row)
                 || cell.contains('\n') && cell.trim_start_matches(' ').starts_with(delimiter)
         };
         // Before our columns, cells under no title only number the rows.

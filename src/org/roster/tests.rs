@@ -112,6 +112,9 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ),
         ("Title\nname,callsign,channels,\"notes\nAnn,A1,\"MED\"\nBo,B1,MED", "a quote is opened"),
         ("name,callsign,notes,channels\nBo,B1,\",MED-1\nCy,C1,\",CMD-1", "a quote is opened"),
+        ("name,callsign,notes,channels\nBo,B1,\" late,MED\nCy,C1,\",CMD", "a quote is opened"),
+        ("name,callsign,channels,a,b\nBo,B1,MED,\"\nCy,C1,CMD,\"", "a quote is opened"),
+        ("name,callsign,a,b,channels,c\nBo,B1,\",\",MED,driver", "a quote is opened"),
         ("name,channels,callsign,notes\nAnn,MED-1,LOG-2,A1\nBo,LOG-2,B1", "check their order"),
         ("Title\nAnn,A1,\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,A1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
@@ -196,6 +199,8 @@ fn a_callsign_may_be_the_name_of_a_channel() {
         "Ann,MED-1,MED-1\nBo,MED-2,MED-1\nCy,MED-3,MED-2",
         "Ann,A1,CMD\nBo,B1,CH1\nCy,CMD,CMD;CH1,B2",
         "Ann,A1,CMD\nBo,B1,OPS\nCy,CMD,OPS",
+        "Ann,101,CMD,1\nBo,102,OPS,2\nCy,CMD,OPS,3",
+        "Ann,MED-1,CMD\nBo,MED-2,OPS-1\n,,,???\nCy,CMD,OPS-1",
     ] {
         assert_eq!(parse(&format!("name,callsign,channels,room\n{rows}")).unwrap().len(), 3);
     }
