@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use muster_membership::{Charter, Content};
 use muster_node::{
-    Action, CallId, Digest, Ending, EpochSecret, Event, Phase, Trace, View, ViewNumber,
+    Action, CallId, Digest, Ending, EpochSecret, Event, Incarnation, Phase, Trace, View, ViewNumber,
 };
 
 use super::promises::{assert_breaks, split};
@@ -249,4 +249,35 @@ fn a_hang_up_frees_a_device_of_a_second_record_that_it_restarted_with() {
         !is_unasked(seated_later(story, 1, 3100), 1)
     };
     assert!(is_free(true) && !is_free(false));
+}
+
+#[test]
+fn a_new_key_is_passed_over_only_in_a_seat_that_the_same_life_had_taken() {
+    // Peer 1 is seated unasked in view 2 of a relative, and again in view 3.
+    let reported = |takes_first: bool, second_life: u8| {
+        let mut story = Story::new(5, 4000);
+        story.deed(2000, split(&[0, 1], &[2, 3, 4]));
+        story.regroup(2900, 0);
+        let mut view = found_relative(&mut story, &[0], &[]);
+        let seat = story.draft(&change(3500, &[0], &[1])).seats[0].clone();
+        for (at, number, life, takes) in [(3500, 2, 7, takes_first), (3600, 3, second_life, true)] {
+            let (number, incarnation) = (ViewNumber(number), Incarnation([life; 32]));
+            let seat =
+                Arc::new(muster_node::Seat { since: number, incarnation, ..(*seat).clone() });
+            let (seats, previous) = (vec![view.seats[0].clone(), seat], view.hash());
+            let content = Content { number, seats, previous, ..Content::clone(&view) };
+            view = Arc::new(View::unchecked(content));
+            story.act(at, 0, Action::Trace(RELATIVE, Trace::Chosen(view.clone())));
+            if takes {
+                let key = Trace::Secret(view.clone(), EpochSecret([number.0 as u8; 32].into()));
+                story.act(at, 1, Action::Trace(RELATIVE, key));
+            }
+        }
+        let violations = story.check().violations;
+        let seatings = violations.iter().filter(|it| it.detail.contains("peer 1 was seated"));
+        [2, 3].map(|n| seatings.clone().any(|it| it.detail.contains(&format!("in view {n} of"))))
+    };
+    assert_eq!(reported(true, 7), [true, false]);
+    assert_eq!(reported(true, 8), [true, true], "another life has entered");
+    assert_eq!(reported(false, 7), [false, true], "the first seat was not judged");
 }
