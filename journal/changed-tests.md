@@ -598,3 +598,32 @@ and check from `9401114c` to `e02920b8`. It built and ran nothing. In that diff 
 | Eight more marks are removed | **Stricter.** The bodies are the same or demand more. The leaver's ticket has 3 s, where it had 10 |
 | `half_on_one_radio`, `too_many_half_on_one_radio`, `narrow_after_a_queue`, `seated_with_no_chain`, `six_regroups_at_once`, six who press after a queue, a call of one that restarts beside a full disk, and a newcomer just before a merge are marked | **Nothing is lost:** each is new. The three marks for `progress` hide any gap there |
 | The real run with its telling taken out has a newcomer too; HaLow's test of recovery shares a helper; made-up histories can hold a leave or a tally; the media tests' network can cut one pair; `take_word_of` takes the time | **As strict,** and the first is stricter |
+
+## The last changes
+
+Model-reviewed, by a model that wrote none of them. It read the diff of every existing test, mark, rule and check from `82d97c1e` to `a8979676`, and three
+earlier changes that nobody had judged. It ran only what a row says. In that diff `.ci`, `scenarios`, the search, the director and the code of `checks` are
+unchanged, no existing scenario was edited, and no test that had passed gained a mark.
+
+### Where something is lost
+
+| Change | How it was judged | Verdict |
+| --- | --- | --- |
+| `seated_with_no_chain` loses its mark | *Ran* its scenario. On its own seed and seeds 1 to 200, `82d97c1e` breaks `progress` 11 times, and the present program never. Nor does it on 1,200 more, but 32 of the 1,401 break `time`. The scenario has an empty disk, which now breaks no tie | **Stricter as a test:** the body is the same, and it passes. But its cause is not mended, so **that open bug has no failing test,** and these seeds gave no other. The gaps are not traced |
+| `a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup` was rewritten twice, in `889c6079` and `d5113c3f` | Read its three forms. The first waited for an offer that [need not come](bugs/ticket-hidden-behind-a-saved-call.md). The last fixes the addresses, names the refusal, and demands that `regroup` succeeds, which is what the bug denied. *Ran* it with three more lines, in which Cat follows and Di hears her: 32 passes of 32 | **The first form was wrong, but `d5113c3f` is less strict than it need be:** it no longer demands that anybody is heard |
+| `newcomers_have_no_view` is marked, in `2921384c` | Read the commit. It deletes the checker's excuse, and the scenario is the same | **Looser, and not justified** as a test, since it had passed until a change of timing, and the product is not mended. It is better than the excuse. The mark hides any gap there, but no break of safety or `progress` |
+
+### The rest
+
+| Change | How it was judged | Verdict |
+| --- | --- | --- |
+| The rule against unasked seats [passes over a rekeyed seat](bugs/leaver-rekeyed-false-alarm.md) | It applies only to the same incarnation, in the next view of the same call, if the earlier seat was taken and so judged. It had no test of its own. The reviewer wrote `a_new_key_is_passed_over_only_in_a_seat_that_the_same_life_had_taken`, and *ran* it: it fails without the exception, and without either condition | **Looser, and justified:** nobody enters. The first seat, another life's, and one that follows a seat never taken are all still reported |
+| `a_member_whose_disk_was_lost_thaws_a_call_of_two` expects a successor, where it expected the same call | Read it beside [the fork by twins](bugs/twins-break-ties.md). An empty disk cannot be told from a spare tablet, so the old assertion demanded the vote that broke promise 1 | **As strict: the test was wrong.** The steps and the 2 s are the same, nobody acts, and the parent must be exactly the old call. The changelog names the cost |
+| `syncs_that_keep_failing_do_not_fill_the_log_with_repeats` allows no fresh start, where it demanded one | Read the writer. That start kept later lines from building on lost ones, which are now [written again](bugs/failed-sync-trusted.md). `lines_whose_sync_has_failed_are_written_again` demands that | **Stricter** |
+| `retired_call_seats_the_barred` was marked as unsafe in `82d97c1e`, and is now marked for a gap on seed 5 | Read `holds_on_nine_seeds`. The scenario came with the first mark, which stopped at the unsafe seed and so played no other. Now all nine must be safe and keep `progress`, and a new test demands everything of the seed that was unsafe | **Nothing was lost, and it is now stricter.** The mark hides a gap on seeds 6 to 8, and a missed bound on 1 to 8 |
+| `exceptions.md` lists more excuses and help | The checker's and the director's code has only the change above. The rows were not compared with that code | **As strict** |
+| The new test of a tablet that restarts beside its spare reads the restored view from a trace, and compares the other side's only at the end | Read its three forms. View numbers only rise | **As strict** |
+| The new, marked test of a cut after a stall has another set-up, and four chosen seeds | Read both forms. By hand, a paused peer still talks | **Nothing is lost.** It shows the gap, and not how common it is |
+| The new test of a known callsign has a third member, so that the holder is dropped during the search | Read it with its fix. The assertions are the same, and a holder who keeps the seat now takes the same path | **As strict** |
+| The ringing tests' network keeps records and can fill a disk; three other helpers are shared | Read. A disk still takes every write unless a test fills it | **As strict** |
+| The other new marks | Each is on a new test | **Nothing is lost** |
