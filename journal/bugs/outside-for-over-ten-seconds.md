@@ -42,5 +42,6 @@
 
 So those fixes have not lowered the share by a measurable amount: about one seed in 850 fails, and few for the same cause.
 
-`seated_with_no_chain` holds on its nine seeds since [the fix for twins](twins-break-ties.md), and has lost its mark. That fix does not touch its cause, so the runs have probably
-only taken another course.
+Since [the fix for twins](twins-break-ties.md), two rows above no longer break `progress`. `seated_with_no_chain` did so on 11 of 200 seeds, and now on none of 1,401, so it has lost its mark.
+`no_chain_beside_a_thief` did on six of its nine, and is now marked only for a gap of 1.9 s on seed 8, while a member waits to move. The likely reason, which was not traced, is that a seat
+whose holder has no record now counts for no vote, so that the call closes or says that it is frozen.

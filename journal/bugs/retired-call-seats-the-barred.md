@@ -20,3 +20,5 @@ the same seed. The first guess at the cause, that a retired call heeds no bars a
 
 **Still open.** On seed 5 of that scenario, two hang up on full disks and rejoin at once. Both leaves are carried out all the same, and until they have new seats they miss up to 620 ms
 of each other. It was so before this fix, and comes before any vote. `retired_call_seats_the_barred` is marked for it.
+
+A reviewer also read that a verdict which turns void lifts a bar that a relative has confirmed, until that relative's next view. No run has shown it.

@@ -27,7 +27,7 @@ up to six times, and the wrong tablet often stayed. Now a call of two counts on 
 Then the tester took the first tablet out of range while its spare came on. The call closed with the spare, the first tablet followed, and there it was the later comer. It now counts
 its device's seat in the successor as one that it has lost: `a_lost_tablet_gives_way_to_the_spare_with_which_its_partner_has_closed_the_call`.
 
-Two forms are left, both in a call of two, and neither has a test. If the partner runs the second release, a spare beside a running tablet left the call frozen or the spare stranded in two tries of five.
+Two forms are left, both in a call of two. `both_spares_of_a_call_of_two_stay_if_they_come_on_together` is marked for the second, and the first needs the older program. If the partner runs the second release, a spare beside a running tablet left the call frozen or the spare stranded in two tries of five.
 Spares for both members at once did not settle in three of five, where it had been one. The fix stays, since a fork is worse.
 
 **Options that lost.** To let only the half with the first seat break ties is complete, but freezes or closes half of all plain restarts at a tie. A new flag did the same as
@@ -35,4 +35,4 @@ the fix, but an older peer would have waited for a vote that never came.
 
 **Still open.** A copy of a running member's home holds that record too. Only giving up ties altogether would cover it, and then every restart in a call of two would be a closing,
 and one restart beside one death would freeze a call of four. `a_copied_home_and_an_old_disk_make_no_two_lists_of_one_number` in `muster-node` is marked for it.
-A twin that runs the second release breaks ties as before.
+A twin that runs the second release breaks ties as before, and so does one that saved its spare's seat under that release.

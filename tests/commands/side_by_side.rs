@@ -152,4 +152,7 @@ fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
     assert_eq!(dis.next("refused")["reason"], "cut_off");
     // Until the saved call has learnt of its closing, Di is only a newcomer.
     eventually(|| (devices[3].run(&["regroup"]).exit() == 0).then_some(()));
+    cats.next("regroup_offered");
+    devices[2].ask(&["regroup"]);
+    dis.hears(&["Cat"]);
 }

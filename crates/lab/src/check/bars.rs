@@ -111,10 +111,11 @@ fn leak(
         }
         _ => from,
     });
-    // So may a closing that it had no seat in, if the listener was a member of the view that closed.
+    // So may a closing that it had no seat in, if the view that closed seated the listener or would take it back.
     let parent = view.view.charter.ancestors.first().filter(|(call, _)| *call == from);
     let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
-    if chain.follows_closing(lane.call) && closed.is_some_and(|it| it.seats.contains_key(&listener))
+    if chain.follows_closing(lane.call)
+        && closed.is_some_and(|it| it.seats.contains_key(&listener) || it.view.dropped(device))
     {
         return None;
     }

@@ -27,6 +27,6 @@ found! {
     seated_with_no_chain;
     six_regroups_at_once: "Calls stay stuck or apart", "breaks progress";
     blank_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
-    no_chain_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
+    no_chain_beside_a_thief: "Calls stay stuck or apart", "breaks time";
     strangers_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
 }

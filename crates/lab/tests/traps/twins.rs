@@ -131,3 +131,22 @@ fn a_lost_tablet_gives_way_to_the_spare_with_which_its_partner_has_closed_the_ca
     call.heal().advance(15_000);
     assert!(call.calls(FIRST).is_empty() && call.hears(SECOND, 0));
 }
+
+#[test]
+fn both_spares_of_a_call_of_two_stay_if_they_come_on_together() {
+    muster_known::issue("Spare tablets can unsettle a call of two", "the wrong tablets", || {
+        for seed in 0..8 {
+            let network = "network = { delay_ms = 50, jitter_ms = 3 }";
+            let mut call = two_tablets(&format!("seed = {seed}\n{network}"));
+            let name = || "Bee".parse().unwrap();
+            let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+            let card = call.authority().card(&person, 0);
+            let ticket = call.enrol(0, &card).enrol(1, &card).start(0, false);
+            call.join("3", &ticket).advance(2_000 + 97 * seed);
+            let tickets = [call.invite(FIRST), call.invite(0)];
+            call.join("1", &tickets[0]).join("4", &tickets[1]).advance(15_000);
+            let have_gone = call.calls(0).is_empty() && call.calls(FIRST).is_empty();
+            assert!(have_gone && call.hears(1, SECOND), "the wrong tablets stay on seed {seed}");
+        }
+    });
+}
