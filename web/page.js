@@ -183,7 +183,9 @@ function drawQuestions(calls) {
     find(document, "#questions").scrollTop = 0;
     if (all[0]?.answerable) hideInvitation();
   }
-  drawList(find(document, "#questions"), "question", all, key, drawQuestion);
+  // Each try of a newcomer is a vote of its own, and they share a card.
+  const shown = all.filter((ask, at) => all.findIndex((other) => key(other) === key(ask)) === at);
+  drawList(find(document, "#questions"), "question", shown, key, drawQuestion);
 }
 
 /** @param {HTMLElement} section @param {Call} call @param {boolean} own @param {boolean} several */

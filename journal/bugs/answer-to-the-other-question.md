@@ -12,4 +12,7 @@ picked by chance.
 
 **Tests.** `an_answer_is_never_taken_for_the_other_question_about_one_device`, and `an answer counts for its own question` in the browser.
 
+**What that missed,** as the next tester found. Two tries of one newcomer still shared a card, and the one that had been answered hid the other's buttons for 9 s.
+The page now draws the one that waits (`a newcomer's second try can be answered`).
+
 **Cost.** One more option. A peer of the second release that is still running ignores it.

@@ -220,6 +220,27 @@ test("whoever is left out of a frozen call is told, regroups and is heard", asyn
   }
 });
 
+test("a newcomer's second try can be answered by somebody who answered the first", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  /** @param {Peer} peer @returns {(boolean | null)[]} */
+  const answers = (peer) =>
+    peer.ask("vote").polls.map((/** @type {{mine: boolean | null}} */ poll) => poll.mine);
+  const ben = await ana.invite("Ben");
+  await eventually("Ana is asked", () => answers(ana).includes(null));
+  ana.ask("vote", "yes");
+  await eventually("Ben is seated", () => ben.ask("status").calls[0]?.phase === "live");
+  const page = await ben.page();
+  const max = await ana.invite("Max");
+  await eventually("Ben is asked", () => answers(ben).includes(null));
+  ben.ask("vote", "yes");
+  max.child?.kill("SIGKILL");
+  await eventually("Max has gone", () => max.child?.signalCode);
+  await max.start("join", ana.ask("invite").ticket);
+  await eventually("Ben is asked again", () => answers(ben).includes(null));
+  await page.locator("#questions .yes:visible").waitFor();
+  assert.equal(answers(ben).length, 2, "the first try has not lapsed");
+});
+
 test("an answer counts for its own question, of two about one device", async (t) => {
   const ana = await new Peer(t, "Ana").start("call", "--ask");
   /** @param {Peer} peer @returns {{motion: string, mine: boolean | null}[]} */
