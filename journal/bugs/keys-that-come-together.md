@@ -11,4 +11,7 @@ microphone open. A slow link bunches keys in the same way.
 
 **Test.** `a_key_acts_on_what_the_one_before_it_has_done_though_they_come_together`.
 
-**Cost.** None.
+**What that broke,** as the next tester found. `h y`, typed again on a screen that lagged, left two channels. A hang-up within 700 ms of the last
+is now ignored (`a_hang_up_that_is_typed_twice_on_a_screen_that_lags_ends_one_call`).
+
+**Cost.** Two calls that are really meant must be hung up 700 ms apart.

@@ -111,6 +111,19 @@ fn a_stalled_terminal_holds_up_neither_the_button_nor_any_way_to_hang_up() {
 }
 
 #[test]
+fn a_hang_up_that_is_typed_twice_on_a_screen_that_lags_ends_one_call() {
+    let mut window = Window::open("");
+    window.devices[1].ask(&["call", "--add", "--call", "Other"]);
+    window.shows("Other");
+    window.types("hyhy");
+    window.anns.view_of(&["Ann"]);
+    // This key shows when the others have been taken.
+    window.types("s");
+    window.shows("Safety code");
+    assert_eq!(window.devices[1].ask(&["status"])["calls"][0]["call_name"], "Other");
+}
+
+#[test]
 fn closing_the_window_hangs_up() {
     let mut window = Window::open("");
     drop(window.keys);

@@ -39,6 +39,8 @@ pub struct TerminalView {
     held_until: Option<Instant>,
     /// When an urgent press was made, or its keys last typed in a run since.
     panicked_at: Option<Instant>,
+    /// When a hang-up was last confirmed.
+    left_at: Option<Instant>,
     rung: Prompt,
     asked: Prompt,
 }
@@ -71,6 +73,7 @@ impl TerminalView {
             first_invitation: None,
             held_until: None,
             panicked_at: None,
+            left_at: None,
             rung: Prompt::default(),
             asked: Prompt::default(),
         }
@@ -147,7 +150,12 @@ impl TerminalView {
             Sheet::Confirm(_, act) if key == KeyCode::Char('y') => {
                 let is_urgent = matches!(act, Gesture::Order(_, CallRequest::Urgent));
                 self.panicked_at = is_urgent.then_some(now);
-                self.act(act)
+                // One that follows at once was typed again on a screen that lags, for the same call.
+                let is_repeat = matches!(act, Gesture::Order(_, CallRequest::Leave))
+                    && self.left_at.replace(now).is_some_and(|at| now < at + READING);
+                if !is_repeat {
+                    self.act(act)
+                }
             }
             _ => {}
         }
