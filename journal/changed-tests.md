@@ -610,7 +610,7 @@ unchanged, no existing scenario was edited, and no test that had passed gained a
 | Change | How it was judged | Verdict |
 | --- | --- | --- |
 | `seated_with_no_chain` loses its mark | *Ran* its scenario. On its own seed and seeds 1 to 200, `82d97c1e` breaks `progress` 11 times, and the present program never. Nor does it on 1,200 more, but 32 of the 1,401 break `time`. The scenario has an empty disk, which now breaks no tie | **Stricter as a test:** the body is the same, and it passes. But its cause is not mended, so **that open bug has no failing test,** and these seeds gave no other. The gaps are not traced |
-| `a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup` was rewritten twice, in `889c6079` and `d5113c3f` | Read its three forms. The first waited for an offer that [need not come](bugs/ticket-hidden-behind-a-saved-call.md). The last fixes the addresses, names the refusal, and demands that `regroup` succeeds, which is what the bug denied. *Ran* it with three more lines, in which Cat follows and Di hears her: 32 passes of 32 | **The first form was wrong, but `d5113c3f` is less strict than it need be:** it no longer demands that anybody is heard |
+| `a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup` was rewritten twice, in `889c6079` and `d5113c3f` | Read its three forms. The first waited for an offer that [need not come](bugs/ticket-hidden-behind-a-saved-call.md). The last fixes the addresses, names the refusal, and demands that `regroup` succeeds, which is what the bug denied. *Ran* it with three more lines, in which Cat follows and Di hears her: 32 passes of 32 | **The first form was wrong, and `d5113c3f` was less strict than it need be:** it did not demand that anybody is heard. **Since mended:** the test now has those three lines |
 | `newcomers_have_no_view` is marked, in `2921384c` | Read the commit. It deletes the checker's excuse, and the scenario is the same | **Looser, and not justified** as a test, since it had passed until a change of timing, and the product is not mended. It is better than the excuse. The mark hides any gap there, but no break of safety or `progress` |
 
 ### The rest
@@ -627,3 +627,15 @@ unchanged, no existing scenario was edited, and no test that had passed gained a
 | The new test of a known callsign has a third member, so that the holder is dropped during the search | Read it with its fix. The assertions are the same, and a holder who keeps the seat now takes the same path | **As strict** |
 | The ringing tests' network keeps records and can fill a disk; three other helpers are shared | Read. A disk still takes every write unless a test fills it | **As strict** |
 | The other new marks | Each is on a new test | **Nothing is lost** |
+
+### After that, up to `1346fdac`
+
+Model-reviewed, by another model that wrote none of them. It read the whole diff of tests, marks and rules from `326df215`, and built nothing.
+
+| Change | How it was judged | Verdict |
+| --- | --- | --- |
+| A microphone may [follow a closing to somebody whom the closed view lists as dropped](bugs/dropped-follow-a-closing.md) | Read the rule beside that of admission. The closed call would have taken that device back with no ticket, and an expulsion strikes it from the list. A bar that the speaker knew is tested first. *Ran* the scenario on its own seed: it breaks `secrecy` before the change, and passes by this alone | **Looser, and justified:** the closing gives the microphone no listener that its own call would not, and no disk knew of the bar. A design could comply by asking for a press after each closing, as `exceptions.md` says. Somebody who hung up is still not excused, but no test shows that. The test of the nearest wrong case has only a listener who is yet to join |
+| `no_chain_beside_a_thief` is marked for `time`, not `progress` | *Ran* its nine seeds. All keep `progress`. Seed 8 has a gap of 1,940 ms, and the rest none over 20 ms | **Stricter:** a break of `progress` now fails it. The mark still hides any gap or missed bound on all nine. The README lost its line on an old ticket with no chain, though why that stopped is not traced, and this mark stands under "Calls stay stuck or apart", though it now shows a gap |
+| `a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup` has three more lines | Read. Cat must be offered the regroup and follow it, and Di must hear her | **Stricter** |
+| The ringing tests' helper has a sixth name | Read. Each older test takes the same first names | **As strict** |
+| Two new marks: both spares at once, and two who were dropped from a rung call | Read. Each is on a new test | **Nothing is lost.** The first stops at the first seed that fails, and its reason also matches a call that freezes |
