@@ -6,9 +6,10 @@
 
 **Cause.** Where no callsign answers, a ring takes any name that fits.
 
-**Fix.** It does not if the text is the callsign of a verified member of any call, or of one of the last 16 who rang or were rung so. Those are all that the screens offer.
+**Fix.** It does not if the text is the callsign of a verified member of any call, or of one of the last 16 who rang. Those are all that the screens offer.
 The first fix asked at each look, and a tester found that a silent member is dropped during the search. It now asks as the ring is placed.
+The second kept the answer among the callers, where the next tester found that it pushed those out, and outlasted the member. It now holds for that ring alone.
 
-**Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`.
+**Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`, and `a_name_rings_again_once_the_member_who_had_it_for_a_callsign_has_left`.
 
 **Cost.** Charlie Fox must then be rung by more of his name. Any other callsign that is typed can still be taken for a name.

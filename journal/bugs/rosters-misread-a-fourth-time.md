@@ -19,3 +19,7 @@ other rows too is no sign, and a row of question marks needs them in two cells.
 
 **Turned down.** To refuse every callsign that is a channel's name. MED-2 may well work on MED-1, beside a channel MED-2. So in such a
 scheme a swap still goes unseen.
+
+**A last round.** A tester of those mends found that one channel shaped like a callsign turned the check for a swap off for the whole roster, and that a row with only a lost name was passed over again.
+A lookalike in the channels' column now counts if no other row has that cell. Two costs stay, each a refusal that names its row: somebody whose callsign is a channel's name, and who is alone
+on a channel that looks like a callsign; and a well-quoted cell that is only a comma, or has several lines and ends in one, since ditto marks leave the same bytes.

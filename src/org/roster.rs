@@ -80,12 +80,17 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     };
     // Such as the rows' numbers, beside callsigns like 101.
     let alike_anyway = HashSet::<_>::from_iter(sure().flat_map(lookalikes));
+    // A swap makes a channel of the callsign, which nobody else is on.
+    let mut listed = HashMap::<_, usize>::new();
+    rows.iter().for_each(|row| *listed.entry(tidy(header.channels(row))).or_default() += 1);
+    let is_swapped = |cell: &str| usual.contains(&shape(cell)) && listed[&tidy(cell)] == 1;
     let is_misplaced = |row: &Row, person: &Person| {
         let callsign = person.callsign.as_str();
         known.has(callsign)
             && !usual.contains(&shape(callsign))
             && !person.channels.iter().any(|it| it.name().folded() == person.callsign.folded())
-            && lookalikes(row).iter().any(|at| !alike_anyway.contains(at))
+            && (lookalikes(row).iter().any(|at| !alike_anyway.contains(at))
+                || is_swapped(header.channels(row)))
     };
     for (row, cells) in rows.iter().map(|row| (row.number, row)) {
         let person = header.person(cells, &known).and_then(|person| {
@@ -140,7 +145,11 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         Some(Row { number, cells, has_open_quote })
     });
     rows.filter(|row| {
-        let lost = row.cells.iter().filter(|cell| cell.contains(LOST_LETTERS));
+        let lost = row
+            .cells
+            .iter()
+            .flat_map(str::split_whitespace)
+            .filter(|word| word.contains(LOST_LETTERS));
         row.cells.as_slice().contains(is_text) || lost.count() > 1
     })
 }

@@ -116,6 +116,8 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("name,callsign,channels,a,b\nBo,B1,MED,\"\nCy,C1,CMD,\"", "a quote is opened"),
         ("name,callsign,a,b,channels,c\nBo,B1,\",\",MED,driver", "a quote is opened"),
         ("name,channels,callsign,notes\nAnn,MED-1,LOG-2,A1\nBo,LOG-2,B1", "check their order"),
+        ("name,callsign,channels\nCy,CMD,C1\nAnn,A1,CMD\nBo,B1,CH1", "check their order"),
+        ("name,callsign,channels\n???? ????,,\nAnn,A1,MED", "a letter that was lost"),
         ("Title\nAnn,A1,\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,A1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,Medic 1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),

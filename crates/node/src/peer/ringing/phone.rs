@@ -32,8 +32,10 @@ pub struct Phone {
     current: Option<Current>,
     /// Who has rung lately, oldest first.
     callers: VecDeque<(DeviceId, Time)>,
-    /// Those of the last callers, and of the last members who were rung. The latest is first.
+    /// Those of the last who have rung, and may be rung back. The latest is first.
     callsigns: VecDeque<Name>,
+    /// The ring that was placed last is for a fellow member's callsign. It may be dropped during the search.
+    rings_a_member: bool,
     rings: u32,
 }
 
@@ -53,8 +55,8 @@ enum With {
 impl Phone {
     pub fn new(card: Card, mut random: Random) -> Self {
         let doorbell = doorbell(&card, &mut random);
-        let (placed, current, callers, callsigns, rings) = Default::default();
-        Self { card, random, doorbell, placed, current, callers, callsigns, rings }
+        let (placed, current, callers, callsigns, rings_a_member, rings) = Default::default();
+        Self { card, random, doorbell, placed, current, callers, callsigns, rings_a_member, rings }
     }
 
     pub fn ring(&self) -> Option<&Ring> {
@@ -87,10 +89,7 @@ impl Phone {
             Some(_) => return Err(RingError::UnderWay),
             None => {}
         }
-        // Its holder may be dropped during the search.
-        if peer.knows_callsign(&name) {
-            self.recall(&name);
-        }
+        self.rings_a_member = peer.knows_callsign(&name);
         self.placed = Some(Lines::new(Outgoing, self.card.clone(), self.random.fork()));
         let ring = self.new_ring(Outgoing, name, None, RingState::Looking);
         let id = ring.id;
@@ -165,8 +164,8 @@ impl Phone {
         let best = found.iter().filter_map(|(_, who)| fit(who, &ring.name)).max();
         found.retain(|(_, who)| best.is_some() && fit(who, &ring.name) == best);
         // Whoever is known by this callsign is meant, though it is somebody else's name too.
-        let is_known = || self.callsigns.iter().any(|it| it.folded() == ring.name.folded());
-        if best.is_some_and(|fit| fit < Fit::Callsign) && is_known() {
+        let has_rung = || self.callsigns.iter().any(|it| it.folded() == ring.name.folded());
+        if best.is_some_and(|fit| fit < Fit::Callsign) && (self.rings_a_member || has_rung()) {
             found.clear();
         }
         let settled = search.is_thorough(now, &addresses)
@@ -255,7 +254,9 @@ impl Phone {
             return open.end(now, refusal);
         }
         peer.remember(who.device, open.address);
-        self.recall(&who.callsign);
+        self.callsigns.retain(|callsign| *callsign != who.callsign);
+        self.callsigns.push_front(who.callsign.clone());
+        self.callsigns.truncate(CALLSIGNS_RECALLED);
         let busy = self.current.is_some() || peer.is_in_rung_call();
         let state = if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing };
         let ring = self.new_ring(Incoming, who.name.clone(), Some(who), RingState::Ringing);
@@ -263,12 +264,6 @@ impl Phone {
         let other = self.current.replace(Current { ring, until: now, with: With::Caller(line) });
         self.enter(now, peer, state);
         self.current = self.current.take().or(other);
-    }
-
-    fn recall(&mut self, callsign: &Name) {
-        self.callsigns.retain(|other| other != callsign);
-        self.callsigns.push_front(callsign.clone());
-        self.callsigns.truncate(CALLSIGNS_RECALLED);
     }
 
     fn count_ring(&mut self, now: Time, caller: DeviceId) -> Option<Miss> {
