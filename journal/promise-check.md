@@ -8,106 +8,137 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 
 ## The latest runs
 
-**Commit checked: `2921384c`. One view, secrecy, the disk and the minority held. The promise of time broke twice, with gaps of 543 and 501 ms.
-Four of 44 replays still fail, and in one storm an old disk brought back a cancelled ticket.**
+**Commits checked: `1346fdac`, and then `29b2d3d5`, the final source. The promise of time broke once at each, with gaps of 562 and 503 ms. One view and the disk held.
+Secrecy had four alarms at the first, which [the record shows to be false](#alarms-at-1346fdac). Eleven of 55 replays fail, and in two that pass, both sides of a split call of two admitted somebody.**
 
-The checker was a model that wrote none of the product. Each part ran once, and it changed no check. Three judges had been
-[mended since the run before](bugs/false-alarms-on-full-cores-and-disks.md), and none of their false alarms came back. The program ran on ten cores of a shared 32-core virtual machine.
+The two programs differ only in how a roster is read and whom a callsign rings. The storms, and the replays of other faults than those, were not repeated on the second.
+
+The checker was a model that wrote none of the product. Each part ran once, and it changed no check. The program ran on ten cores of a shared 32-core virtual machine.
 Other work could use them too, and *load* is that whole machine's. Every peer was its own process. Nothing ran on several machines, or on a radio.
 
-| Part | What ran | Load | Result |
+| Part | Commit | What ran | Load | Result |
+| --- | --- | --- | --- | --- |
+| Stories | `29b2d3d5` | `checks/outside --seed 9602`, all 45 | 19 to 35 | Status 1: 1 of 528,530 checks failed. The check itself never stalled |
+| Stories | `1346fdac` | `checks/outside --seed 9601`, all 45 | 12 to 38 | Status 1: 5 of 525,896 failed. It never stalled |
+| Replays | `1346fdac` | 55 runs of 42 scripts, for the faults that the last testers found, mended or not. Up to nine at once | 4 to 35 | 44 passed |
+| Replays | `29b2d3d5` | The eight of those runs that are about rosters, callsigns and the button after a ring | Not recorded | All passed |
+| Storms | `1346fdac` | 24 runs of overlapping random faults, and 24 slower histories of votes, cancels and regroups, eight at once. Seeds 960100 to 962400 in steps of 100, and each plus one | 10 to 23 | An alarm in one run |
+
+| The stories' checks | `29b2d3d5` | `1346fdac` |
+| --- | --- | --- |
+| One view | held: 36,244 | held: 36,544 |
+| Secrecy | held: 221,063 | 4 of 219,660 failed, falsely |
+| Disk | held: 14,763 | held: 14,769 |
+| Minority | held: 675 | held: 654 |
+| Time | **broken:** 1 of 200,226 | **broken:** 1 of 198,284 |
+| The manual's promises | held: 55,474 | held: 55,900 |
+| The lab's figures agree, and each judge catches its forgery | held: 85 | held: 85 |
+
+The storms have 3 to 9 members, delays of up to 60 ms and up to 2% loss. Some add failing, full, hung, slow, old or empty disks, jitter, or changes of address. They made 910 kills,
+121 pauses, 860 changes of the network and 117 hang-ups, and judged 6,277 reports of views, 280 moves, 34,146 seconds of a pair's hearing and 309 logs. Each of 149 bouts had
+to end in one call: 133 did so unaided, and 16 once those without a voice had regrouped. The storms and replays have their own judges, which are not in this repository.
+
+Some of the replayed faults were races, so one pass says little of them. The scripts' controls were not run, nor the replays of [the check before](#the-check-at-2921384c).
+
+### What broke at `1346fdac` and `29b2d3d5`
+
+The last column names the line of the README's [known issues](../README.md#known-issues) that described the case at those commits.
+
+| Where | Rows | What happened | Known issue |
 | --- | --- | --- | --- |
-| Stories | `checks/outside --seed 8501`, all 45 | 0 to 38 | Status 1: 2 of 523,991 checks failed. The check itself never stalled |
-| Replays | 44 runs of 33 scripts for faults that testers had found, and that were said to be mended. Seven at once, and the two largest alone | 5 to 35 | 40 passed |
-| Storms | 24 runs of overlapping random faults, and 24 slower histories of votes, cancels and regroups, eight at once. Seeds 850100 to 852400 in steps of 100, and each plus one | 4 to 14 | Alarms in three runs |
+| `channel_rounds`, in both runs | B11 | [A one-way cut among seven who talk](bugs/one-way-cut-in-a-camp.md) cost 562 ms on links of 37 ms, and 503 ms on links of 15 ms. The three stories like it held each time | "A bridge is found late" |
+| Two replays | B11, M43 | [A pair's relay goes](bugs/relay-that-goes.md), on links of 100 ms. Five kills of five cost 556 to 584 ms, and two hang-ups of five cost 558 and 577 ms | The same |
+| Replay | M2, M4, M11 | Beside [a leader that hears only in bursts](bugs/leader-that-hears-in-bursts.md), three joins of eight took 10.5 to 11.7 s | "Calls stay stuck or apart" |
+| Replay | M11, M57 | An expulsion beside [a disk that had just begun to hang](bugs/disk-that-hangs.md#still-open) froze a call of three. A newcomer had no seat after 30 s, and was told | The same |
+| Replay | B18, M11, M57 | Two newcomers with full disks froze a call of two | The same |
+| Two replays | M16 | [Spare tablets in a call of two](bugs/twins-break-ties.md). With a partner on 0.2.0, two tries of five had not settled in 15 s. With both members' spares, one of five had not, and two kept an earlier tablet | "Spare tablets can unsettle a call of two" |
+| Replay | M42 | [Two who were dropped from a rung call](bugs/rung-call-never-ended.md) were hung up after 60 s, as they talked | "A rung call can end while two still talk" |
+| Replay | M61 | [People's second vote](bugs/log-across-relatives.md) was logged as their devices' | "The log can take a vote for an upheld bar" |
+| Replay | M6, M9 | Beside a running peer of 0.2.0, `vote --to expel yes` [cast a yes to admit](bugs/answer-to-the-other-question.md), with status 0 | None. The changelog and the manual warn of it |
+| Replay | M5, M11 | In a call of four, a member whose full disk had missed its last seat restarted as another died. Three ran and could write, and the call stayed frozen. It is [the cost of the fix for twins](bugs/twins-break-ties.md) | None. [The manual](../docs/protocol.md#restarts) states the rule |
+| Two replays that pass | B8, B14 | A call of two was split. A spare tablet came on beside each member, or beside one, who then hung up and crossed over. Each side closed the call unasked, into a successor of its own, and admitted a newcomer. No view number had two lists, which is all that the scripts ask, and the calls merged after the heal | None. The line on spare tablets does not name it |
 
-| The stories' checks | Verdict |
-| --- | --- |
-| One view | held: 35,955 |
-| Secrecy | held: 218,588 |
-| Disk | held: 14,585 |
-| Minority | held: 749 |
-| Time | **broken:** 2 of 198,395 |
-| The manual's promises | held: 55,634 |
-| The lab's figures agree, and each judge catches its forgery | held: 85 |
+### Alarms at `1346fdac`
 
-The storms have 2 to 9 members, delays of up to 60 ms and up to 3% loss. Some add failing, full, slow, old or empty disks, jitter, or changes of address. They made 934 kills,
-156 pauses, 967 changes of the network and 96 hang-ups, and judged 6,161 reports of views, 335 moves, 31,775 seconds of a pair's hearing and 296 logs. Each of 152 bouts had
-to end in one call: 136 did so unaided, and 16 once those without a voice had regrouped. The storms and replays have their own judges, which are not in this repository.
+That these broke no row is the checker's reading of the records.
 
-Some of the replayed faults were races, so one pass says little of them. A fault of the library, whose script needs a build, was not replayed. Nor were those that are still open:
-[a newcomer left behind by a merge](bugs/newcomer-left-behind-by-a-merge.md), and [two ways in which a bad disk freezes a call](bugs/full-disk-returns-and-freezes.md#what-that-missed).
+- **`churn` raised the four alarms of secrecy.** Twice a member was stopped for 3.5 s. Each time two visitors joined, and shared views with it for 1.8 to 1.9 s, or about 90 frames each, before it was dropped.
+  On waking it reported those views, and played 55 to 58 frames of each visitor. It reported no view that omits it. The judge allows for frames that wait in a socket, but `History.seatings` leaves out the views
+  that a listener comes by after its drop. So it found no view of the listener's that seats the speaker. Counts cannot show which frames were played. The judge is unchanged, and can raise this alarm again.
+- **Storm 960801** took 28 s to come whole. A member on a full disk had hung up, was killed, came back from an old copy, and was leaving again. The others removed it, and it changed its address 0.3 s later.
+  Its peer ended only 30 s after that view, and the storm waited for this before it started the peer anew. That join took under 0.1 s. Why the leave took so long was not traced.
+
+### Each row at `1346fdac` and `29b2d3d5`
+
+*Held* means that the runs found no breach. *Now* is the runs above. A commit names an earlier check, which was not repeated.
+A quoted cause is a line of the README's known issues. Where the verdict is *held* beside one, these runs did not meet that case, and the row is still owed.
+
+| Rows | Verdict | From |
+| --- | --- | --- |
+| B1, B2 | held, with the replays of the fork by spare tablets. Known: "A copied home can fork a call" | Now |
+| B3, B4, B20 | held, with [four alarms](#alarms-at-1346fdac). No second MLS implementation was run | Now |
+| B5, B7 | held, also on a full disk | Now. Through power loss: `9401114c` |
+| B6, B9 | held | Now |
+| B8, B14 | held in the stories, also at 33/27. **Broken** in a split call of two with a spare tablet | Now |
+| B10, B12, B13, B16 | held. The longest gap among 50 was 227 ms by ticket, and 230 ms on a channel | Now |
+| B11 | **broken** in one story of each run, and in two replays: "A bridge is found late". Known besides: "Two who move together", "A large camp is slow", "A radio can fill itself", "Thin links have gaps", "A second vote can silence a speaker" | Now |
+| B15, B17 | held. The longest gap among 60 was 260 ms by ticket, and 451 ms on a channel. That took up to 8 cores, and earlier runs on six or eight broke it | Now |
+| B18, M2, M4, M5, M11, M57 | held in the stories and storms, and as 24 of 30 hung up in turn. Each is **broken** in one or more replays | Now |
+| B19 | not checked | |
+| M1, M10, M59 | held | Now |
+| M3, M12, M13 | held: 1.5 to 1.9 s; 1.05 to 1.49 s; 8.1 and 30.0 s | `9401114c` |
+| M6, M9 | held within this release, also on the page and in the terminal. **Broken** beside a running peer of 0.2.0 | Now |
+| M7 | held | Now |
+| M8 | held. An old disk [broke it](#what-broke-at-2921384c) in an earlier storm, and can still | Now |
+| M14 | held, also as the terminal was resized. [One alarm](#alarms-at-1346fdac) | Now |
+| M15 | 128 were seated, at 20 a second | `2921384c`. The refusal of the next: `74c799a` |
+| M16 | held for one spare. **Broken** in two replays: "Spare tablets can unsettle a call of two" | Now |
+| M17, M55, M58, M62 | held | `9401114c` |
+| M18 | held in the replay of a ticket whose issuer has hung up | `2921384c` |
+| M19 | no false alarm. A real fork was not checked | Now |
+| M20, M28 | held within this release | Now. **Broken** with a newcomer on 0.2.0: `2921384c` |
+| M21, M22, M26, M71 | held | Now. M26 among 42: `2921384c` |
+| M27 | held. A merge can still [wait for the people](bugs/bar-declined-unasked.md), or [need a ticket](bugs/regrouper-needs-a-ticket.md) | Now |
+| M68 | held. The closings of the split call of two were signed by spare tablets, or by a member who had crossed over | Now |
+| M69, M70 | held. Known: "Somebody who is left out can be told late", "Calls stay stuck or apart" | Now |
+| M23, M24, M25, M31 | withdrawn | |
+| M29, M30, M32 to M38 | held, with the replays of rings | Now |
+| M39, M46, M53, M54, M66 | not checked | |
+| M40, M41, M47 | held. Known: "A newcomer can miss a pipe's next message" | Now |
+| M42 | held in the stories. **Broken** in a replay: "A rung call can end while two still talk" | Now |
+| M43 | held, after the gaps of B11 | Now |
+| M44 | calls came whole again in four storms. Gaps were not judged. Known: "Two who move together" | Now |
+| M45, M49 | held, also as paths shrank to 576 bytes. The longest gap was 439 ms. Known: "A large camp is slow" | Now |
+| M48, M50, M51, M52, M56, M64 | held | Now |
+| M60 | held, with the replays of a moved log, a failed sync and a lost file | Now |
+| M61 | held in the stories, and in the replays of its mended faults. **Broken** in one: "The log can take a vote for an upheld bar" | Now |
+| M63 | no panic, and no status that the manual lacks | Now |
+| M65 | homes of 0.1.0 were converted, one on a full disk, and their call went on. A crash in the conversion was not checked | Now |
+| M67 | `up` starts muted. A sleep was not checked | Now |
+
+## The check at `2921384c`
+
+The same three parts ran on ten cores, at a load of up to 38: `checks/outside --seed 8501`, 44 replays of earlier testers' faults, and 48 storms with 934 kills and 6,161 reports of views.
+One view, secrecy, the disk and the minority held. Two of the stories' 523,991 checks failed, and four replays. Three judges had been [mended before it](bugs/false-alarms-on-full-cores-and-disks.md), and none of their false alarms came back.
 
 ### What broke at `2921384c`
 
 | Where | Rows | What happened |
 | --- | --- | --- |
-| `channel_rounds` and `ticket_rounds` | B11 | Among seven who talk, one member's packets stopped reaching another. The gaps were 543 ms on links of 40 ms, and 501 ms on links of 18 ms, with under 2% loss. The load was under 1, so it is no lack of CPU. Both stories without multicast held. The nearest known issue, "A bridge is found late", does not name this case. Not traced |
-| Replay | M6 | [A yes given out of range, to a vote that the others had lost](bugs/bar-declined-unasked.md). The voter restarted, and nobody heard her. The question was put again, and the script does not answer it. Then the call froze, she regrouped, and the subject was barred from the successor. Three of five had said yes, but their call never carried it |
-| Replay | M27 | The same voter regrouped at once. The others are now asked about her bar, which is the fix. Nobody answers in the script, and 30 s after the heal she was still alone |
-| Replay | M20, M28 | After a blackout of a call that asks, a new ticket did not admit a newcomer on the second release, who exited with 12. It is the stated cost of [that fix](bugs/upgrade-in-between.md). An old ticket now admits a new program |
-| Storm 851000 | M8 | Two on a channel cancelled its tickets, and both hung up. One came back from an old copy of its disk, the call went on from that, and an earlier ticket seated a guest. That the copy was from before the cancel is inferred. [The threat model](../docs/threat-model.md#what-no-design-can-do) excepts such a rollback, and the row does not |
+| `channel_rounds` and `ticket_rounds` | B11 | Gaps of 543 ms on links of 40 ms, and 501 ms on links of 18 ms, at a load under 1. They were since traced to [the steps after a one-way cut](bugs/one-way-cut-in-a-camp.md), which is open |
+| Replay | M6 | A voter out of range gave the third yes of five to a vote that the others had lost, and her regroup barred its subject. That was since judged [no bug](bugs/bar-declined-unasked.md#the-bar-itself-is-no-bug): a majority had signed |
+| Replay | M27 | The same voter regrouped at once. The merge [asks the others about her bar](bugs/bar-declined-unasked.md), nobody answers in the script, and she stayed alone |
+| Replay | M20, M28 | After a blackout of a call that asks, a new ticket did not admit a newcomer on the second release. It is the stated cost of [a fix](bugs/upgrade-in-between.md) |
+| Storm 851000 | M8 | Two cancelled a channel's tickets and hung up. One came back from an old disk, inferred to be from before the cancel, and an earlier ticket seated a guest. [The threat model](../docs/threat-model.md#what-no-design-can-do) excepts such a rollback, and the row does not |
 
-### Alarms at `2921384c`
-
-That these broke no row is the checker's reading of the records.
-
-- **The fourth failed replay** demands that `notice` exits with 0 beside a running peer of the second release. It exits with 1, and [now says](bugs/upgrade-in-between.md) that the notices were handed over
-  but are not known to be on disk. The device was voted out.
-- **Storm 850401** counted 91 frames of one speaker in one report. The speaker had been dropped, and that listener had played nothing of it for 1.7 s. It played 92 in the 2 s since the heal,
-  so the count shows late frames and no repeated ones. The call was losing its majority then. Why they were late was not traced.
-- **Storm 851100** objected to a `leave` that exited with 23 on a failing disk, as the manual says.
-
-### Each row at `2921384c`
-
-*Held* means that the runs found no breach. *Now* is the runs above. A commit names an earlier check, which was not repeated.
-A quoted cause is a line of the README's [known issues](../README.md#known-issues). Where the verdict is *held* beside one, these runs did not meet that case, and the row is still owed.
-
-| Rows | Verdict | From |
-| --- | --- | --- |
-| B1, B2, B6, B8, B9, B14 | held | Now |
-| B3, B4, B20 | held. No second MLS implementation was run | Now |
-| B5, B7 | held, also on a full disk | Now. Through power loss: `9401114c` |
-| B10, B12, B13, B16 | held. The longest gap among 50 was 208 ms by ticket, and 372 ms on a channel | Now |
-| B11 | **broken** in two stories. Known besides: "Two who move together", "A large camp is slow", "A radio can fill itself", "Thin links have gaps", "A bridge is found late", "A second vote can silence a speaker" | Now |
-| B15, B17 | held. The longest gap among 60 was 325 ms by ticket, and 381 ms on a channel. That took 7.4 cores, and earlier runs on six or eight broke it | Now |
-| B18, M5, M10, M59 | held, with the replays of their faults. Known: "Calls stay stuck or apart" | Now |
-| B19 | not checked | |
-| M1, M2, M4, M14 | held | Now |
-| M3, M12, M13 | held: 1.5 to 1.9 s; 1.05 to 1.49 s; 8.1 and 30.0 s | `9401114c` |
-| M6 | **broken** in a replay. Held in the stories and storms | Now |
-| M7, M9 | held, with the replays of their faults | Now |
-| M8 | **broken** in one storm, by an old disk. The replay of the lost cancel passed | Now |
-| M11 | held, with the replays of returners whose disks are full. Known: "Calls stay stuck or apart" | Now |
-| M15 | 128 were seated, at 20 a second | Now. The refusal of the next: `74c799a` |
-| M16, M17, M55, M58, M62 | held | `9401114c` |
-| M18 | held in the replay of a ticket whose issuer has hung up | Now |
-| M19 | no false alarm. A real fork was not checked | Now |
-| M20, M28 | held within this release. **Broken** in a replay with a newcomer on the second | Now |
-| M21, M22, M68, M71 | held | Now |
-| M26 | held, also among 42 | Now |
-| M27 | **broken** in a replay, where the merge waits for the people. Held elsewhere. A merge [can also need a ticket](bugs/regrouper-needs-a-ticket.md) | Now |
-| M69, M70 | held. Known: "Somebody who is left out can be told late", "Calls stay stuck or apart" | Now |
-| M23, M24, M25, M31 | withdrawn | |
-| M29, M30, M32 to M38 | held | Now |
-| M39, M46, M53, M54, M66 | not checked | |
-| M40, M41, M42, M47 | held. Known: "A newcomer can miss a pipe's next message" | Now |
-| M43 | held, after the two gaps of B11 | Now |
-| M44 | calls came whole again in two storms. Gaps were not judged. Known: "Two who move together" | Now |
-| M45, M49 | held, also as paths shrank to 576 bytes. The longest gap was 421 ms. Known: "A large camp is slow" | Now |
-| M48 | held, with [one alarm](#alarms-at-2921384c) | Now |
-| M50, M51, M52, M56, M64 | held | Now |
-| M57, M60, M61 | held, with the replays of their faults | Now |
-| M63 | no panic, and the replays of false statuses passed. [Two alarms](#alarms-at-2921384c) | Now |
-| M65 | a channel's homes of 0.1.0 were converted, and its call went on. A crash in the conversion was not checked | `e731f00f` |
-| M67 | `up` starts muted. In a real browser, a press ended when its page hung. A sleep was not checked | Now |
+Three alarms broke no row, as the checker read them. The fourth failed replay and one storm objected to statuses that the manual gives. Another storm counted 91 frames of a speaker in one report: they were late, not repeated, and why was not traced.
 
 ## The check at `9401114c`
 
 Another model, which also read the code, checked the core's rows on six cores, at a load of up to 72. It ran `checks/outside` with seeds 12031 to 12033, `checks/faults`, about 50 directed histories,
 40 power losses of an ext4 image, and 672 random runs with 6,833 kills and 41,015 reports of views. One view, the disk and the minority held, and so did secrecy in small calls. The large channels raised
 711 alarms of secrecy, and the judge of the disk failed twice: the records [show no breach](bugs/false-alarms-on-full-cores-and-disks.md). Time broke among 60 on a channel, with gaps of 2.5 s, and beside other work
-also among 50 and by ticket. It found seven faults, whose scripts are among the replays above. Six of them now pass, and the late yes to a lost vote does not.
+also among 50 and by ticket. It found seven faults, whose scripts were replayed at `2921384c`. Six of them passed, and the late yes to a lost vote did not.
 
 ## The check at `e731f00f`
 
@@ -116,7 +147,7 @@ The same three parts ran on eight cores, at a load of 4 to 53: `checks/outside -
 - **Time broke in two stories.** Among 60 on a channel there were 20 gaps of up to 694 ms, while the peers used 6.6 of the cores. A lack of CPU may be the cause, but that is not shown.
   Among ten on links of 90 ms there were gaps of 560 and 605 ms, as the paths shrank to 576 bytes.
 - **The judge of the disk failed twice** in `full_disk`, [falsely](bugs/false-alarms-on-full-cores-and-disks.md#a-restart-on-a-full-disk). It had no rule for a member that stays on the air while it cannot save.
-- **Six replays failed.** Five of them pass now: [a lost cancel](bugs/cancel-one-behind.md), [a rewritten log](bugs/revocation-rewrites-the-log.md), [a swallowed ticket](bugs/ticket-of-a-leaver-swallowed.md),
+- **Six replays failed.** Five of them passed at `2921384c`: [a lost cancel](bugs/cancel-one-behind.md), [a rewritten log](bugs/revocation-rewrites-the-log.md), [a swallowed ticket](bugs/ticket-of-a-leaver-swallowed.md),
   [an offer that came and went](bugs/offer-comes-and-goes.md) and [false refusals after a heal](bugs/returners-told-of-a-frozen-call.md). In the sixth, which was not played again,
   [a follower's full disk froze a lone regrouper](bugs/full-disk-cannot-move.md#a-follower-freezes-a-lone-regrouper).
 - **Two of 169 bouts did not end in one call.** A regrouper beside a relative that has cancelled its tickets [needs a new one](bugs/regrouper-needs-a-ticket.md), though M27 and M70 promise more.
@@ -272,7 +303,7 @@ Other models used the program as its people would, and then tried to break the f
 | The fixes of the clients | `d7c19ad` | 7 | [`up` hung up a channel that its person had come back to](bugs/leave-undone-on-a-full-disk.md) |
 | The fixes of secrecy | `d7c19ad` | 5 | [Somebody who was voted out heard on beside a full disk](bugs/voted-out-beside-a-full-disk.md) |
 | The fixes of stuck calls and gaps | `99477ca` | 5 | [`--mic FIFO` played a newcomer the past](bugs/live-sound-as-a-file.md), against B4. [One narrow path](bugs/one-narrow-listener.md), which is open |
-| The fixes of the session | `df054db` | 5 | A decided expulsion lapsed after five minutes |
+| Later fixes | `df054db` | 5 | A decided expulsion lapsed after five minutes |
 | The last fixes | `922a07a` | 2 | [A message for one call reached the next](bugs/muted-sound-after-a-stall.md). Restarts beside a full disk undid an expulsion, which is open |
 
 ## At `b31411b`
