@@ -150,3 +150,24 @@ fn both_spares_of_a_call_of_two_stay_if_they_come_on_together() {
         }
     });
 }
+
+/// Each member sees only what it would if its partner had come back with an empty disk.
+#[test]
+fn a_split_call_of_two_with_a_spare_on_each_side_admits_on_one_side_at_most() {
+    muster_known::issue("Spare tablets can unsettle a call of two", "both sides admitted", || {
+        let mut call = Incident::by_hand_with(6, "");
+        for (name, tablets) in [("Ann", [0, 3]), ("Bee", [1, 2])] {
+            let name = || name.parse().unwrap();
+            let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+            let card = call.authority().card(&person, 0);
+            tablets.iter().for_each(|it| _ = call.enrol(*it, &card));
+        }
+        let ticket = call.start(0, false);
+        call.join("1", &ticket).advance(2_000);
+        let tickets = [call.invite(0), call.invite(1)];
+        call.split(&["0,2,4", "1,3,5"]).advance(4_000);
+        call.join("2", &tickets[0]).join("3", &tickets[1]).advance(5_000);
+        call.join("4", &tickets[0]).join("5", &tickets[1]).advance(5_000);
+        assert!(!(call.hears(4, 0) && call.hears(5, 1)), "both sides admitted a newcomer");
+    });
+}
