@@ -23,6 +23,6 @@ These files have the causes and the failed tries for each of the README's [known
 | A newcomer can miss a pipe's next message | [message-after-a-join](message-after-a-join.md) |
 | The log can take a vote for an upheld bar | [log-across-relatives](log-across-relatives.md) |
 | A pure tone can have holes | [pure-tone-has-holes](pure-tone-has-holes.md) |
-| Spare tablets can unsettle a call of two | [twins-break-ties](twins-break-ties.md) |
+| Spare tablets can unsettle a call of two | [twins-break-ties](twins-break-ties.md), [split-pair-closes-twice](split-pair-closes-twice.md) |
 | A rung call can end while two still talk | [rung-call-never-ended](rung-call-never-ended.md) |
 | The page can show an earlier answer | [card-shows-an-earlier-answer](card-shows-an-earlier-answer.md) |
