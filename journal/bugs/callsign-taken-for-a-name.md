@@ -6,10 +6,12 @@
 
 **Cause.** Where no callsign answers, a ring takes any name that fits.
 
-**Fix.** It does not if the text is the callsign of a verified member of any call, or of one of the last 16 who rang. Those are all that the screens offer.
+**Fix.** It does not if the text is the callsign of a verified member of any call, or of anybody who has rung since the peer started. Those are all that the screens offer.
 The first fix asked at each look, and a tester found that a silent member is dropped during the search. It now asks as the ring is placed.
 The second kept the answer among the callers, where the next tester found that it pushed those out, and outlasted the member. It now holds for that ring alone.
+A fourth tester found three holes in the third. The guard was only in the search, so a caller whose whole name was Charlie was answered, by `ring CHARLIE` or as the two rings crossed.
+`JOSE` was not known for `JOSÉ`. And the last 16 callers need not include a missed one that is still listed. The guard is now part of `fit`, which all three places ask, on plain forms, and the limit is gone.
 
-**Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`, and `a_name_rings_again_once_the_member_who_had_it_for_a_callsign_has_left`.
+**Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`, and `a_name_rings_again_once_the_member_who_had_it_for_a_callsign_has_left`. Also all of `ringing/callsigns.rs` in `muster-node`.
 
 **Cost.** Charlie Fox must then be rung by more of his name. Any other callsign that is typed can still be taken for a name.

@@ -130,10 +130,10 @@ impl Peer {
         self.rung_calls().any(Membership::has_company)
     }
 
-    /// Whether somebody who is verified in any call has this callsign.
-    fn knows_callsign(&self, callsign: &Name) -> bool {
+    /// Whether somebody who is verified in any call has this callsign, in plain form.
+    fn knows_callsign(&self, plain: &str) -> bool {
         let mut people = self.calls.iter().flat_map(|call| call.membership.verified());
-        people.any(|who| who.callsign.folded() == callsign.folded())
+        people.any(|who| Name::plain(who.callsign.as_str()) == plain)
     }
 
     fn start_rung_call(&mut self, now: Time, name: Name) -> CallId {

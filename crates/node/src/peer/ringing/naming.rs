@@ -15,9 +15,11 @@ pub enum Fit {
     Callsign,
 }
 
-pub fn fit(who: &Credential, typed: &Name) -> Option<Fit> {
+/// With `by_callsign`, what was typed is known to be a callsign, and so is taken for nobody's name.
+pub fn fit(who: &Credential, typed: &Name, by_callsign: bool) -> Option<Fit> {
     match handles(who).iter().position(|handle| *handle == Name::plain(typed.as_str()))? {
         _ if who.callsign.folded() == typed.folded() => Some(Fit::Callsign),
+        1.. if by_callsign => None,
         ..3 => Some(Fit::Whole),
         _ => Some(Fit::Part),
     }

@@ -1,6 +1,6 @@
 //! The one ring that a person can be in the middle of, at either end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, Incarnation, Name, Random, Time, ms};
@@ -20,8 +20,6 @@ const CONNECT_FOR: Duration = ms(10_000);
 /// One device can cause this many unanswered rings in this time.
 const MAX_RINGS: usize = 3;
 const RINGS_RECALLED: Duration = ms(60_000);
-/// More than the screens list as missed.
-const CALLSIGNS_RECALLED: usize = 16;
 
 pub struct Phone {
     card: Card,
@@ -32,10 +30,10 @@ pub struct Phone {
     current: Option<Current>,
     /// Who has rung lately, oldest first.
     callers: VecDeque<(DeviceId, Time)>,
-    /// Those of the last who have rung, and may be rung back. The latest is first.
-    callsigns: VecDeque<Name>,
-    /// The ring that was placed last is for a fellow member's callsign. It may be dropped during the search.
-    rings_a_member: bool,
+    /// Those of all who have rung, and may be rung back, in plain form. Each takes a card.
+    callsigns: BTreeSet<String>,
+    /// The ring that was placed last is for a known callsign. Its holder may be dropped during the search.
+    by_callsign: bool,
     rings: u32,
 }
 
@@ -55,8 +53,8 @@ enum With {
 impl Phone {
     pub fn new(card: Card, mut random: Random) -> Self {
         let doorbell = doorbell(&card, &mut random);
-        let (placed, current, callers, callsigns, rings_a_member, rings) = Default::default();
-        Self { card, random, doorbell, placed, current, callers, callsigns, rings_a_member, rings }
+        let (placed, current, callers, callsigns, by_callsign, rings) = Default::default();
+        Self { card, random, doorbell, placed, current, callers, callsigns, by_callsign, rings }
     }
 
     pub fn ring(&self) -> Option<&Ring> {
@@ -77,19 +75,21 @@ impl Phone {
     }
 
     pub fn place(&mut self, now: Time, peer: &mut Peer, name: Name) -> Result<RingId, RingError> {
+        let plain = Name::plain(name.as_str());
+        let by_callsign = self.callsigns.contains(&plain) || peer.knows_callsign(&plain);
         match self.ring() {
-            _ if fit(self.card.credential(), &name) == Some(Fit::Callsign) => {
+            _ if fit(self.card.credential(), &name, by_callsign) == Some(Fit::Callsign) => {
                 return Err(RingError::Yourself);
             }
             Some(Ring { direction: Incoming, who: Some(who), .. })
-                if fit(who, &name) > Some(Fit::Part) =>
+                if fit(who, &name, by_callsign) > Some(Fit::Part) =>
             {
                 return self.answer(now, peer);
             }
             Some(_) => return Err(RingError::UnderWay),
             None => {}
         }
-        self.rings_a_member = peer.knows_callsign(&name);
+        self.by_callsign = by_callsign;
         self.placed = Some(Lines::new(Outgoing, self.card.clone(), self.random.fork()));
         let ring = self.new_ring(Outgoing, name, None, RingState::Looking);
         let id = ring.id;
@@ -161,13 +161,9 @@ impl Phone {
         }
         let me = self.card.credential().device;
         let mut found: Vec<_> = lines.proven().filter(|(_, who)| who.device != me).collect();
-        let best = found.iter().filter_map(|(_, who)| fit(who, &ring.name)).max();
-        found.retain(|(_, who)| best.is_some() && fit(who, &ring.name) == best);
-        // Whoever is known by this callsign is meant, though it is somebody else's name too.
-        let has_rung = || self.callsigns.iter().any(|it| it.folded() == ring.name.folded());
-        if best.is_some_and(|fit| fit < Fit::Callsign) && (self.rings_a_member || has_rung()) {
-            found.clear();
-        }
+        let fit = |who: &Credential| fit(who, &ring.name, self.by_callsign);
+        let best = found.iter().filter_map(|(_, who)| fit(who)).max();
+        found.retain(|(_, who)| best.is_some() && fit(who) == best);
         let settled = search.is_thorough(now, &addresses)
             && lines.lines.iter().all(|line| line.who.is_some());
         if best != Some(Fit::Callsign) && now < *until && (found.is_empty() || !settled) {
@@ -228,7 +224,9 @@ impl Phone {
             // Each rings the other, so both want the call. One answers for its person: the one that
             // has not rung yet, or else the lower device.
             Some(Current { ring, with: with @ (With::Nobody(_) | With::Callee(_)), .. })
-                if again || ring.who.is_none() && fit(&who, &ring.name) > Some(Fit::Part) =>
+                if again
+                    || ring.who.is_none()
+                        && fit(&who, &ring.name, self.by_callsign) > Some(Fit::Part) =>
             {
                 if matches!(ring.state, RingState::Connecting(_)) {
                     Some(Miss::Cancelled)
@@ -254,9 +252,7 @@ impl Phone {
             return open.end(now, refusal);
         }
         peer.remember(who.device, open.address);
-        self.callsigns.retain(|callsign| *callsign != who.callsign);
-        self.callsigns.push_front(who.callsign.clone());
-        self.callsigns.truncate(CALLSIGNS_RECALLED);
+        self.callsigns.insert(Name::plain(who.callsign.as_str()));
         let busy = self.current.is_some() || peer.is_in_rung_call();
         let state = if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing };
         let ring = self.new_ring(Incoming, who.name.clone(), Some(who), RingState::Ringing);
