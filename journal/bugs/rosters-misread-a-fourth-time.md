@@ -23,3 +23,7 @@ scheme a swap still goes unseen.
 **A last round.** A tester of those mends found that one channel shaped like a callsign turned the check for a swap off for the whole roster, and that a row with only a lost name was passed over again.
 A lookalike in the channels' column now counts if no other row has that cell. Two costs stay, each a refusal that names its row: somebody whose callsign is a channel's name, and who is alone
 on a channel that looks like a callsign; and a well-quoted cell that is only a comma, or has several lines and ends in one, since ditto marks leave the same bytes.
+
+**And one more.** The next tester of the operator's tools swapped a callsign with two channels (`Cy,"MED,LOG",C1`), which passed since only whole cells were compared. Cells are now compared by their parts, which also ends
+the refusal of a sound roster. Translated errors (`#BEZUG!`, `#NV`), a lost name of one word and a ditto mark after a space are refused too. A swap that no shape gives away (`Cy,MED,Charlie`) is pointed out and not refused,
+since a real roster may have a BASE who is alone on another channel.

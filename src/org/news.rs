@@ -214,7 +214,11 @@ impl Display for EnrolReport {
             write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
         }
         for super::roster::NearMiss { channel, callsign, resembles } in &self.strays {
-            write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
+            write!(f, "\nOnly {callsign} is on {channel}. ")?;
+            match callsign == resembles {
+                true => f.write_str("Have the callsign and the channel changed places?")?,
+                false => write!(f, "Is {resembles} meant?")?,
+            }
         }
         if !self.without_channel.is_empty() {
             write!(f, "\nOn no channel: {}.", crate::wording::list(&self.without_channel))?;

@@ -9,7 +9,7 @@ use csv::StringRecord;
 use muster_node::Person;
 use unicode_normalization::UnicodeNormalization;
 
-use self::channels::Known;
+use self::channels::{Known, parts};
 pub use self::channels::{NearMiss, strays};
 use self::columns::Columns;
 use crate::names::as_seen;
@@ -45,8 +45,8 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     let header = Columns::find(&text)?;
     let mut rows = rows(&text, header.delimiter);
     let above: Vec<_> = rows.by_ref().take_while(|row| row.number < header.row).collect();
-    let rows: Vec<_> =
-        rows.filter(|row| !header.is_repeated_in(row)).take(MAX_PEOPLE + 1).collect();
+    let rows = rows.filter(|row| !header.is_repeated_in(row) && !header.is_empty(row));
+    let rows: Vec<_> = rows.take(MAX_PEOPLE + 1).collect();
     if rows.len() > MAX_PEOPLE {
         return Err(format!("a roster can have {MAX_PEOPLE} rows at most"));
     }
@@ -71,22 +71,27 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     // A callsign may well be a channel's name, but hardly when another cell looks like the callsign.
     let is_sure = |row: &&Row| {
         let callsign = tidy(header.callsign(row));
-        callsign.contains(char::is_numeric) && !known.has(&callsign)
+        callsign.contains(char::is_numeric) && !known.has_all(&callsign)
     };
     let sure = || rows.iter().filter(is_sure);
     let usual = HashSet::<_>::from_iter(sure().map(|row| shape(header.callsign(row))));
     let lookalikes = |row: &Row| {
-        Vec::from_iter((0..row.cells.len()).filter(|at| usual.contains(&shape(row.cell(*at)))))
+        let others = (0..row.cells.len()).filter(|at| *at != header.channels_at());
+        Vec::from_iter(others.filter(|at| usual.contains(&shape(row.cell(*at)))))
     };
     // Such as the rows' numbers, beside callsigns like 101.
     let alike_anyway = HashSet::<_>::from_iter(sure().flat_map(lookalikes));
     // A swap makes a channel of the callsign, which nobody else is on.
     let mut listed = HashMap::<_, usize>::new();
-    rows.iter().for_each(|row| *listed.entry(tidy(header.channels(row))).or_default() += 1);
-    let is_swapped = |cell: &str| usual.contains(&shape(cell)) && listed[&tidy(cell)] == 1;
+    for channel in rows.iter().flat_map(|row| parts(&header.channels(row).to_uppercase())) {
+        *listed.entry(channel).or_default() += 1;
+    }
+    let is_swapped = |cell: &str| {
+        usual.contains(&shape(cell)) && listed.get(&tidy(&cell.to_uppercase())) == Some(&1)
+    };
     let is_misplaced = |row: &Row, person: &Person| {
         let callsign = person.callsign.as_str();
-        known.has(callsign)
+        known.has_all(callsign)
             && !usual.contains(&shape(callsign))
             && !person.channels.iter().any(|it| it.name().folded() == person.callsign.folded())
             && (lookalikes(row).iter().any(|at| !alike_anyway.contains(at))
@@ -129,7 +134,7 @@ fn list(problems: HashMap<String, Vec<usize>>) -> String {
     Vec::from_iter(problems.iter().map(line)).join("\n  ")
 }
 
-/// The rows that hold a letter or a digit.
+/// The rows that hold a letter or a digit, or may have lost some.
 fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let mut builder = csv::ReaderBuilder::new();
     let reader = builder.delimiter(delimiter).has_headers(false).flexible(true);
@@ -145,12 +150,7 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         Some(Row { number, cells, has_open_quote })
     });
     rows.filter(|row| {
-        let lost = row
-            .cells
-            .iter()
-            .flat_map(str::split_whitespace)
-            .filter(|word| word.contains(LOST_LETTERS));
-        row.cells.as_slice().contains(is_text) || lost.count() > 1
+        row.cells.as_slice().contains(is_text) || row.cells.as_slice().contains(LOST_LETTERS)
     })
 }
 

@@ -22,7 +22,7 @@ const MAX_COMPARED: usize = 200;
 /// The words that some cell of the roster clearly gives as a channel, in upper case.
 pub struct Known(BTreeSet<String>);
 
-/// A channel that has one person, and nearly the name of another.
+/// A channel that has one person, and nearly the name of another. Or the other is that person's callsign.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NearMiss {
     pub channel: String,
@@ -50,6 +50,12 @@ impl Known {
 
     pub fn has(&self, word: &str) -> bool {
         self.0.contains(&word.to_uppercase())
+    }
+
+    /// Whether the cell lists channels, and nothing else.
+    pub fn has_all(&self, cell: &str) -> bool {
+        let parts = parts(cell);
+        !parts.is_empty() && parts.iter().all(|part| self.has(part))
     }
 
     pub fn parse(&self, cell: &str) -> Result<Vec<Channel>, String> {
@@ -105,7 +111,7 @@ impl Known {
     }
 }
 
-fn parts(cell: &str) -> Vec<String> {
+pub fn parts(cell: &str) -> Vec<String> {
     cell.split(SEPARATORS).map(tidy).filter(|part| !part.is_empty()).collect()
 }
 
@@ -179,6 +185,17 @@ pub fn strays(people: &[Person]) -> Vec<NearMiss> {
             callsign: people[0].callsign.to_string(),
             resembles: stem.to_owned(),
         }));
+    }
+    // A row whose callsign and channel have changed places, where neither's shape gives that away.
+    for person in people {
+        let ([channel], callsign) = (&person.channels[..], person.callsign.to_string()) else {
+            continue;
+        };
+        let is_another = |it: Channel| it != *channel && members.contains_key(&it.to_string());
+        if members[&channel.to_string()].len() == 1 && callsign.parse().is_ok_and(is_another) {
+            let (channel, resembles) = (channel.to_string(), callsign.clone());
+            strays.push(NearMiss { channel, callsign, resembles });
+        }
     }
     strays
 }

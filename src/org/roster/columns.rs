@@ -123,19 +123,30 @@ impl Columns {
         layout(&Self::of(self.delimiter, row)) == layout(self) && !row.has_open_quote
     }
 
+    /// Whether the row has only marks, of which none stands for a lost name or callsign.
+    pub fn is_empty(&self, row: &Row) -> bool {
+        let mut ours = self.columns[..2].iter().map(|at| at[0]).chain(self.surname);
+        !row.cells.as_slice().contains(is_text)
+            && !ours.any(|at| row.cell(at).contains(LOST_LETTERS))
+    }
+
     pub fn callsign<'a>(&self, row: &'a Row) -> &'a str {
         row.cell(self.columns[1][0])
     }
 
     pub fn channels<'a>(&self, row: &'a Row) -> &'a str {
-        row.cell(self.columns[2][0])
+        row.cell(self.channels_at())
+    }
+
+    pub fn channels_at(&self) -> usize {
+        self.columns[2][0]
     }
 
     pub fn person(&self, row: &Row, known: &Known) -> Result<Person, String> {
         let [name, callsign, channels] = self.columns.each_ref().map(|at| row.cell(at[0]));
         let surname = self.surname.map_or("", |at| row.cell(at));
         let cells = [name, surname, callsign, channels];
-        if let Some(error) = ERRORS.iter().find(|it| cells.iter().any(|cell| cell.contains(*it))) {
+        if let Some(error) = cells.into_iter().find_map(formula_error) {
             return Err(format!("{error:?} is a spreadsheet's error: mend the formula"));
         }
         self.check_shape(row)?;
@@ -154,14 +165,14 @@ impl Columns {
             ));
         }
         // Channels that spill into any column make the row too long, if only by an empty cell.
-        let spill = (row.cells.len() > self.titled.len()).then_some(self.columns[2][0] + 1);
+        let spill = (row.cells.len() > self.titled.len()).then_some(self.channels_at() + 1);
         let note = self.notes.or(spill).map(|at| tidy(row.cell(at))).unwrap_or_default();
         if known.may_follow(channels, &note) {
             return Err(format!(
                 "{note:?} could be a note or a channel: put quotes around the channels, or reword the note"
             ));
         }
-        if row.cells.len() <= self.columns[2][0] && known.has(&tidy(callsign)) {
+        if row.cells.len() <= self.channels_at() && known.has_all(callsign) {
             return Err(format!(
                 "{:?} is a channel, so a cell seems to be missing",
                 tidy(callsign)
@@ -188,7 +199,7 @@ impl Columns {
         let swallows = |cell: &str| {
             let ends_in_a_row = cell.rsplit_once('\n').is_some_and(|(above, last)| {
                 !above.ends_with(delimiter)
-                    && last.ends_with(delimiter)
+                    && last.trim_end_matches(' ').ends_with(delimiter)
                     && last.matches(delimiter).count() > 1
             });
             ends_in_a_row
@@ -241,6 +252,13 @@ fn includes(name: &str, half: &str) -> bool {
     let is_run_in =
         |word: &String| !word.contains(char::is_lowercase) && letters(name).contains(word);
     is_placeholder(half) || words(half).iter().all(|it| words(name).contains(it) || is_run_in(it))
+}
+
+/// Spreadsheets translate their errors, but keep the marks: `#BEZUG!`, `#¡VALOR!`.
+fn formula_error(cell: &str) -> Option<&str> {
+    let is_translated = |it: &&str| *it == "#NV" || it.starts_with('#') && it.ends_with('!');
+    let mut words = cell.split([' ', ',', ';']);
+    ERRORS.into_iter().find(|it| cell.contains(it)).or_else(|| words.find(is_translated))
 }
 
 fn lost_letter() -> String {

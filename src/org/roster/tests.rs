@@ -114,9 +114,15 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("name,callsign,notes,channels\nBo,B1,\",MED-1\nCy,C1,\",CMD-1", "a quote is opened"),
         ("name,callsign,notes,channels\nBo,B1,\" late,MED\nCy,C1,\",CMD", "a quote is opened"),
         ("name,callsign,channels,a,b\nBo,B1,MED,\"\nCy,C1,CMD,\"", "a quote is opened"),
+        ("name,callsign,channels,a,b\nAnn,A1,MED,\"\nBo,B1,LOG, \"", "a quote is opened"),
         ("name,callsign,a,b,channels,c\nBo,B1,\",\",MED,driver", "a quote is opened"),
         ("name,channels,callsign,notes\nAnn,MED-1,LOG-2,A1\nBo,LOG-2,B1", "check their order"),
         ("name,callsign,channels\nCy,CMD,C1\nAnn,A1,CMD\nBo,B1,CH1", "check their order"),
+        ("name,callsign,channels\nCy,MED;LOG,C1\nAnn,A1,MED\nBo,B1,LOG", "check their order"),
+        ("name,callsign,channels\nCy,MED;LOG\nAnn,A1,MED\nBo,B1,LOG", "seems to be missing"),
+        ("name,callsign,channels\nCy,C1,#BEZUG!", "a spreadsheet's error"),
+        ("name,callsign,channels\nCy,#NV,MED", "a spreadsheet's error"),
+        ("name,callsign,channels\n???,,\nAnn,A1,MED", "a letter that was lost"),
         ("name,callsign,channels\n???? ????,,\nAnn,A1,MED", "a letter that was lost"),
         ("Title\nAnn,A1,\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,A1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
@@ -182,6 +188,14 @@ fn a_channel_of_one_that_only_adds_to_another_is_pointed_out() {
 }
 
 #[test]
+fn somebody_alone_on_a_channel_whose_callsign_is_another_is_pointed_out() {
+    let rows = "Ann,Alpha,MED\nBo,OPS,OPS\nCy,Med,Charlie\nDi,LOG,MED\nEd,Echo,LOG";
+    let strays = strays(&parse(&format!("name,callsign,channels\n{rows}")).unwrap());
+    let found = strays.iter().map(|it| [&it.channel, &it.callsign, &it.resembles]);
+    assert_eq!(Vec::from_iter(found), [["CHARLIE", "Med", "Med"]]);
+}
+
+#[test]
 fn what_is_no_roster_says_why() {
     for (text, cause) in [
         ("", "no row names the columns"),
@@ -201,6 +215,7 @@ fn a_callsign_may_be_the_name_of_a_channel() {
         "Ann,MED-1,MED-1\nBo,MED-2,MED-1\nCy,MED-3,MED-2",
         "Ann,A1,CMD\nBo,B1,CH1\nCy,CMD,CMD;CH1,B2",
         "Ann,A1,CMD\nBo,B1,OPS\nCy,CMD,OPS",
+        "Ann,A1,CMD;CH1\nBo,B1,CMD;ch1\nCy,CMD,CH1",
         "Ann,101,CMD,1\nBo,102,OPS,2\nCy,CMD,OPS,3",
         "Ann,MED-1,CMD\nBo,MED-2,OPS-1\n,,,???\nCy,CMD,OPS-1",
     ] {
