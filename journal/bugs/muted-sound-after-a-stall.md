@@ -26,3 +26,6 @@ followed `muster talk` was lost whole, which a tester of the fixes at `df054db` 
 blocks are dated forwards, past the change. What had arrived when a call ceased to be the target now goes to no other
 (`the_rest_of_a_message_that_was_written_at_once_stays_out_of_the_next_call`). Taking the earlier of the two times always would
 have silenced a recording that arrives before its first call is chosen.
+
+The next tester wrote the message after its call had ended, and 7 s of it went to the call that `talk` then chose. The mark moved only when a call ceased to be the target. It now moves at every change but the first
+(`a_message_that_came_after_its_call_had_ended_stays_out_of_the_next`).

@@ -33,7 +33,7 @@ pub struct Talk {
     drained_at: Time,
     /// What a pipe brings from then on was written since the target last changed.
     fresh_from: Time,
-    /// When a call last ceased to be the target. What had arrived by then was for that call.
+    /// When the target last changed, but for the first. What had arrived by then was for an earlier call.
     parted_at: Time,
 }
 
@@ -152,7 +152,9 @@ impl Talk {
             self.settled_at = now;
         } else if self.last_target != self.target() {
             self.settled_at = self.ticked_at;
-            self.parted_at = self.last_target.map_or(self.parted_at, |_| self.ticked_at);
+            if self.last_target.is_some() || self.parted_at > Time::default() {
+                self.parted_at = self.ticked_at;
+            }
             self.fresh_from = self.ticked_at.max(self.drained_at);
         }
         (self.ticked_at, self.last_target) = (now, self.target());

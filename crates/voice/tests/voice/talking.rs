@@ -256,3 +256,19 @@ fn the_rest_of_a_message_that_was_written_at_once_stays_out_of_the_next_call() {
     talk.tick(at(1_010));
     assert_eq!(talk.target_of(at(1_600), at(900)), None);
 }
+
+#[test]
+fn a_message_that_came_after_its_call_had_ended_stays_out_of_the_next() {
+    let mut talk = Talk::unattended();
+    talk.set_calls(&[OPS, MEDICS]);
+    talk.tick(at(1_000));
+    talk.set_calls(&[MEDICS]);
+    for millis in (1_010..1_500).step_by(10) {
+        talk.tick(at(millis));
+    }
+    assert_eq!(talk.target(), None);
+    talk.select(MEDICS);
+    talk.tick(at(1_500));
+    assert_eq!(talk.target_of(at(2_000), at(1_200)), None);
+    assert_eq!(talk.target_of(at(2_000), at(1_505)), Some(MEDICS));
+}
