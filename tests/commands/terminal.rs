@@ -72,6 +72,18 @@ impl Window {
         tcflow(&self.terminal, Action::OOff).unwrap();
     }
 
+    /// Types at a stalled screen, after longer than a question takes to read, and lets it go on.
+    fn types_unseen(&mut self, keys: &str) {
+        std::thread::sleep(std::time::Duration::from_millis(1_500));
+        self.types(keys);
+        eventually(|| (rustix::io::ioctl_fionread(&self.terminal) == Ok(0)).then_some(()));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        // This key shows when the others have been taken.
+        self.types("s");
+        tcflow(&self.terminal, Action::OOn).unwrap();
+        self.shows("Safety code");
+    }
+
     fn open_microphone(&mut self) {
         self.types("o");
         self.anns.hears(&["Bob"]);
@@ -121,6 +133,32 @@ fn a_hang_up_that_is_typed_twice_on_a_screen_that_lags_ends_one_call() {
     window.types("s");
     window.shows("Safety code");
     assert_eq!(window.devices[1].ask(&["status"])["calls"][0]["call_name"], "Other");
+}
+
+#[test]
+fn a_hang_up_that_is_typed_again_on_a_stalled_screen_ends_one_call() {
+    let mut window = Window::open("");
+    window.devices[1].ask(&["call", "--add", "--call", "Other"]);
+    window.shows("Other");
+    window.stall();
+    window.types("hy");
+    window.anns.view_of(&["Ann"]);
+    window.types_unseen("hy");
+    assert_eq!(window.devices[1].ask(&["status"])["calls"][0]["call_name"], "Other");
+}
+
+#[test]
+fn a_question_that_a_stalled_screen_has_not_shown_takes_no_answer() {
+    let mut window = Window::open("");
+    let cat = Device::new("Cat");
+    let _cats = cat.join(&window.devices[0].invite(&[]));
+    window.shows("3 in the call");
+    window.stall();
+    window.devices[0].ask(&["expel", "Cat"]);
+    let bobs_vote = |bob: &Device| bob.ask(&["vote"])["polls"][0].get("mine").cloned();
+    let before = eventually(|| bobs_vote(&window.devices[1]));
+    window.types_unseen("y");
+    assert_eq!(bobs_vote(&window.devices[1]), Some(before));
 }
 
 #[test]

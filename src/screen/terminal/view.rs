@@ -39,15 +39,27 @@ pub struct TerminalView {
     held_until: Option<Instant>,
     /// When an urgent press was made, or its keys last typed in a run since.
     panicked_at: Option<Instant>,
-    /// When a hang-up was last confirmed.
-    left_at: Option<Instant>,
+    /// The hang-up that was last confirmed.
+    left: Option<Sight>,
     rung: Prompt,
     asked: Prompt,
 }
 
-/// The ring or the question that is in sight, and since when.
+/// The ring or the question that is up.
 #[derive(Default)]
-struct Prompt(Option<(String, Instant)>);
+struct Prompt(Option<(String, Sight)>);
+
+/// Something new on the screen. The person cannot see it until the terminal has taken it.
+struct Sight {
+    came_at: Instant,
+    drawn_at: Option<Instant>,
+}
+
+/// The terminal has taken the view `as_of` that time.
+pub struct Drawn {
+    pub as_of: Instant,
+    pub at: Instant,
+}
 
 /// What covers the calls.
 pub enum Sheet {
@@ -73,7 +85,7 @@ impl TerminalView {
             first_invitation: None,
             held_until: None,
             panicked_at: None,
-            left_at: None,
+            left: None,
             rung: Prompt::default(),
             asked: Prompt::default(),
         }
@@ -106,6 +118,15 @@ impl TerminalView {
         if let Some(call) = lonely.filter(|_| self.first_invitation.is_none()) {
             let invitation = self.screens.act(Gesture::Order(call.clone(), CallRequest::Invite));
             self.first_invitation = invitation.ok().flatten().map(|invitation| (call, invitation));
+        }
+    }
+
+    pub fn note_drawn(&mut self, frame: &Drawn) {
+        let prompts = [&mut self.rung, &mut self.asked].into_iter().flat_map(|it| &mut it.0);
+        for sight in prompts.map(|(_, sight)| sight).chain(&mut self.left) {
+            if sight.came_at <= frame.as_of {
+                sight.drawn_at.get_or_insert(frame.at);
+            }
         }
     }
 
@@ -152,7 +173,7 @@ impl TerminalView {
                 self.panicked_at = is_urgent.then_some(now);
                 // One that follows at once was typed again on a screen that lags, for the same call.
                 let is_repeat = matches!(act, Gesture::Order(_, CallRequest::Leave))
-                    && self.left_at.replace(now).is_some_and(|at| now < at + READING);
+                    && self.left.replace(Sight::new(now)).is_some_and(|last| !last.is_read(now));
                 if !is_repeat {
                     self.act(act)
                 }
@@ -320,11 +341,21 @@ impl TerminalView {
 impl Prompt {
     fn show(&mut self, now: Instant, text: Option<String>) {
         if text.as_ref() != self.0.as_ref().map(|(shown, _)| shown) {
-            self.0 = text.map(|text| (text, now));
+            self.0 = text.map(|text| (text, Sight::new(now)));
         }
     }
 
     fn is_read(&self, now: Instant) -> bool {
-        self.0.as_ref().is_some_and(|(_, since)| now >= *since + READING)
+        self.0.as_ref().is_some_and(|(_, sight)| sight.is_read(now))
+    }
+}
+
+impl Sight {
+    fn new(now: Instant) -> Self {
+        Self { came_at: now, drawn_at: None }
+    }
+
+    fn is_read(&self, now: Instant) -> bool {
+        self.drawn_at.is_some_and(|at| now >= at + READING)
     }
 }
