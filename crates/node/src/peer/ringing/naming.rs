@@ -26,14 +26,14 @@ pub fn fit(who: &Credential, typed: &Name, by_callsign: bool) -> Option<Fit> {
 }
 
 /// All that rings somebody, in plain form: the callsign, the name, both as the screens show them,
-/// and then each word of the name, each two that stand together, and the first with the last.
+/// and then each run of the name's words, and the first with the last.
 pub fn handles(who: &Credential) -> Vec<String> {
     let [callsign, name] = [&who.callsign, &who.name].map(|it| Name::plain(it.as_str()));
     let mut handles =
         vec![callsign, name.clone(), Name::plain(&format!("{} {}", who.name, who.callsign))];
     let words: Vec<_> = name.split(' ').take(MAX_WORDS).collect();
     let ends = format!("{} {}", words[0], name.rsplit(' ').next().unwrap_or_default());
-    let runs = [1, 2].into_iter().flat_map(|length| words.windows(length));
+    let runs = (1..=MAX_WORDS).flat_map(|length| words.windows(length));
     for part in runs.map(|run| run.join(" ")).chain((words.len() > 2).then_some(ends)) {
         if !handles.contains(&part) {
             handles.push(part);
