@@ -11,7 +11,10 @@ the disk of a member who was listed as dropped, and not barred.
 **Fix.** A peer keeps the partings that fall off its charter, up to 64, in the call's record, and demands the same proof for them. The first fix held them only in memory,
 so a restart undid it.
 
-**Test.** `thief_poses_as_a_remote_ancestor` in `found`, and `the_parting_from_an_ancestor_that_fell_off_the_charter_outlasts_restarts` in `traps`. The second looks at the disk,
+The search found a third form at seed 196012245. A member merged into a sibling call, and its partings were kept only on a move to a descendant. So a thief who was listed there as dropped
+could show it a forged view 2 of its own ancestor. Again it had no seat there. Every move now keeps them, with the parting from the call that is left.
+
+**Test.** `thief_poses_as_a_remote_ancestor` and `thief_poses_as_a_call_left_by_a_merge` in `found`, and `the_parting_from_an_ancestor_that_fell_off_the_charter_outlasts_restarts` in `traps`. The second looks at the disk,
 since the lab's thief lies to a restarted peer only about calls that its charter lists.
 
 **Cost.** One more kind of item in a record, of 30 bytes for each such call. For whoever joined later, such a call is a relative like any other, and its first view is the word

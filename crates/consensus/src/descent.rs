@@ -35,6 +35,13 @@ pub struct Legacy {
     pub tickets: Vec<DeviceId>,
 }
 
+impl Parting {
+    /// From a call whose last known view is `view`.
+    pub fn at(view: &View) -> Self {
+        Self { number: view.number, print: Some(view.print()) }
+    }
+}
+
 impl Legacy {
     /// What a call leaves whose last known view is `view`.
     pub fn of(view: &View) -> Self {
@@ -43,7 +50,7 @@ impl Legacy {
         let seated = view.seats.iter().map(|seat| (seat.device, seat.name.clone()));
         Self {
             charter: Charter::clone(&view.charter),
-            parting: Parting { number: view.number, print: Some(view.print()) },
+            parting: Parting::at(view),
             members: dropped.chain(seated).collect(),
             barred: view.barred.to_vec(),
             tickets: view.tickets.clone(),

@@ -26,6 +26,7 @@ found! {
     stale_regroup;
     retired_call_seats_the_barred: "Two who move together lose each other", "seed 5 breaks time";
     thief_poses_as_a_remote_ancestor;
+    thief_poses_as_a_call_left_by_a_merge;
 }
 
 /// The mark above is for a gap on another seed, which has nothing to do with the bar.

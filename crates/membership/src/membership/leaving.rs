@@ -123,6 +123,7 @@ impl Membership {
                 let gone = view.is_some_and(|view| {
                     view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
                 });
+                self.scout.asks_anew &= gone;
                 let asked = self.seeker.ticket().is_some()
                     || self.awaits_channel()
                     || self.post.as_ref().is_some_and(|post| post.is_asked_back);
@@ -160,7 +161,10 @@ impl Membership {
                     self.refuse(Refusal::CutOff);
                 }
             }
-            (Intent::Rejoining, None) => self.take_back_leave(),
+            (Intent::Rejoining, None) => {
+                self.scout.asks_anew = true;
+                self.take_back_leave()
+            }
             (Intent::Leaving { since } | Intent::Withdrawing { since }, None) => {
                 self.wake_by(now + PROBE_EVERY);
                 let may_be_seated =

@@ -1,7 +1,7 @@
 //! Calls that can never vote again, and go on in a successor.
 
 use muster_lab::sim::Incident;
-use muster_node::{Event, Phase, Trace};
+use muster_node::{Event, Peer, Phase, Trace};
 
 use crate::{UNNOTICED, call_by_hand, churn_views, took_path};
 
@@ -33,6 +33,18 @@ fn nothing_closes_until_the_last_member_is_back() {
     assert_eq!((call.calls(0), call.phase(0)), (id, Some(Phase::Returning)));
     call.restart("4", "intact").becomes_call_of("0-4", 1_000);
     assert_eq!(call.finish().timed.merge_ms.count, 5);
+}
+
+#[test]
+fn who_hung_up_unanswered_before_a_blackout_and_asks_again_is_led_to_the_successor() {
+    let mut call = call_by_hand(4);
+    let ticket = call.advance(500).invite(0);
+    call.step("do = 'split', sides = ['0-2', '3'], one_way = true");
+    call.command(3, Peer::leave).unwrap();
+    call.within(9_000, |call| call.members(0).len() == 3);
+    call.advance(200).make("0-3", "kill").heal().restart("0,1,3", "intact");
+    call.join("3", &ticket).advance(3_000).restart("2", "intact");
+    call.within(5_000, |call| call.members(0).len() == 4 && call.hears(3, 0));
 }
 
 #[test]
