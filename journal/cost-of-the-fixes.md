@@ -86,7 +86,7 @@ No run broke a promise. Two of the five still had slow joins, which is not trace
 
 ## The last fixes of the core
 
-On 4,133 seeds of the search with up to 8 peers, from 192000000, the last fixes of the core took the failures of `progress` from 8 to 13. Those of `time` stayed at 24.
+On 4,133 seeds of the search with up to 8 peers, from 192000000, the fixes of the core between `82d97c1e` and `bdfe6463` took the failures of `progress` from 8 to 13. Those of `time` stayed at 24.
 Among them is [the fix for twins](bugs/twins-break-ties.md), after which the checker still counts an empty disk toward a quorum.
 
 ## On the way: before the budget for tries
