@@ -22,3 +22,12 @@ the reply names the replacement's id.
 **A backup from before the first revocation** is the same file whether or not a replacement was made later, so no design can
 tell from it which card a callsign means. `revoke` takes the only one that it knows, and prints the command for the next. The
 next card's id is accepted at once too (`a_backup_from_before_any_revocation_can_revoke_a_replacement`).
+
+**Two more guesses after a restore** were found by a tester of the operator's tools.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With a backup from before the first `enrol`, a repeated `revoke A1` revoked the working replacement | The register had learnt the old card's notice, but had no entry for that card, so one card fitted | The card before it is derived. If that is revoked, both ids are printed, and either is accepted |
+| `revoke A1 --out FILE` said "Already revoked", and the lost replacement stayed valid | It chose the card before it read the file's notices | It reads them first |
+
+The tests are `a_home_that_has_a_notice_but_not_its_card_…` and `revoke_reads_the_notices_of_its_file_before_it_chooses_a_card`.

@@ -33,6 +33,10 @@ impl Office {
         let is_revoked = |entry: &Entry| self.register.notices().revokes(&entry.device);
         let (revoked, valid): (Vec<_>, Vec<_>) = fits.iter().partition(|entry| is_revoked(entry));
         let last = revoked.into_iter().max_by_key(|entry| entry.issue);
+        let last = last.cloned().or_else(|| match &valid[..] {
+            [new] if !by_id => self.replaced(new),
+            _ => None,
+        });
         let either = |old: &Entry, new: &Entry| {
             format!(
                 "{} is revoked already. To print that notice again: `muster org revoke {:.8}`. If \
@@ -44,7 +48,7 @@ impl Office {
                 new.device
             )
         };
-        let problem = match (&valid[..], last) {
+        let problem = match (&valid[..], &last) {
             (&[new], Some(old)) => either(old, new),
             ([], Some(old)) if self.is_restored() && !by_id => either(old, &self.replacement(old)),
             (&[entry], None) | ([], Some(entry)) => return Ok(entry.clone()),
@@ -89,8 +93,17 @@ impl Office {
         let revoked =
             self.register.issued().filter(|it| self.register.notices().revokes(&it.device));
         let replacements = revoked.map(|entry| self.replacement(entry));
-        let replacements = replacements.chain(self.register.issued().map(next)).filter(fits);
-        BTreeMap::from_iter(replacements.map(|entry| (entry.device, entry))).into_values().collect()
+        let replaced = self.register.issued().filter_map(|entry| self.replaced(entry));
+        let unlisted = replacements.chain(self.register.issued().map(next)).chain(replaced);
+        let unlisted = unlisted.filter(fits).map(|entry| (entry.device, entry));
+        BTreeMap::from_iter(unlisted).into_values().collect()
+    }
+
+    /// The revoked card that this one replaces. A restored register may have only its notice.
+    fn replaced(&self, Entry { name, callsign, issue, .. }: &Entry) -> Option<Entry> {
+        let card = self.register.authority().card(&holder(name, callsign), issue.checked_sub(1)?);
+        let entry = Entry::clone(card.credential());
+        self.register.notices().revokes(&entry.device).then_some(entry)
     }
 
     /// The card that any copy of the key makes next for the holder of a revoked one.

@@ -169,6 +169,33 @@ fn a_backup_from_before_any_revocation_can_revoke_a_replacement() {
 }
 
 #[test]
+fn a_home_that_has_a_notice_but_not_its_card_does_not_take_the_replacement_for_it() {
+    let (office, spare) = (Office::empty(), Device::new("spare"));
+    office.device.ask(&["org", "create", "Relief"]);
+    office.device.ask(&["org", "backup", &office.path("backup")]);
+    office.enrol(ROSTER);
+    let (first, notice) = (device_of(&office, "A1"), office.revoke("A1"));
+    office.enrol(ROSTER);
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    let (roster, out) = (office.path("roster.csv"), office.path("cards"));
+    spare.ask(&["org", "enrol", "--roster", &roster, "--out", &out]);
+    let message = spare.run(&["org", "revoke", "A1"]).fails(3, "not_possible");
+    let second = device_of(&office, "A1");
+    assert!(message.contains(&first[..8]) && message.contains(&second[..8]), "{message}");
+    assert_eq!(device(&spare.ask(&["org", "revoke", &second[..8]])), second);
+    assert_eq!(spare.ask(&["org", "revoke", &first[..8]])["notice"], notice);
+}
+
+#[test]
+fn revoke_reads_the_notices_of_its_file_before_it_chooses_a_card() {
+    let (office, spare) = (Office::new(ROSTER), Device::new("spare"));
+    office.device.ask(&["org", "backup", &office.path("backup")]);
+    let notices = office.file("notices", office.revoke("A1"));
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    spare.run(&["org", "revoke", "A1", "--out", &notices]).fails(3, "not_possible");
+}
+
+#[test]
 fn a_pipe_is_refused_as_a_file_to_write_and_nobody_is_revoked() {
     let office = Office::new(ROSTER);
     for command in [&["org", "backup"][..], &["org", "revoke", "A1", "--out"]] {
