@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use super::app::{App, Handle};
-use crate::{Disk, DiskJob, Store};
+use crate::{Disk, DiskJob, Kept, Store};
 
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -35,16 +35,32 @@ struct Writer<D, A> {
 
 pub(super) fn write_all<A: App>(store: Store<impl Disk>, jobs: Receiver<Job>, driver: Handle<A>) {
     let mut writer = Writer { store, chores: BTreeMap::new(), behind: false, driver };
+    let mut next = None;
     loop {
-        let job = match writer.behind {
-            true => jobs.recv_timeout(RETRY),
-            false => jobs.recv().map_err(Into::into),
+        let mut job = match next.take() {
+            Some(job) => Ok(job),
+            None if writer.behind => jobs.recv_timeout(RETRY),
+            None => jobs.recv().map_err(Into::into),
         };
+        if let Ok(Job::Store(DiskJob::Keep(kept))) = &mut job {
+            next = gather(kept, &jobs);
+        }
         let last = matches!(job, Err(RecvTimeoutError::Disconnected));
         let receipt = job.ok().and_then(|job| writer.begin(job));
         writer.catch_up(receipt);
         if last {
             return;
+        }
+    }
+}
+
+/// Adds what waits to be kept next, and gives the first other job. Notices come a page at a time,
+/// faster than a disk syncs, and votes wait behind them.
+fn gather(kept: &mut Vec<Kept>, jobs: &Receiver<Job>) -> Option<Job> {
+    loop {
+        match jobs.try_recv().ok()? {
+            Job::Store(DiskJob::Keep(more)) => kept.extend(more),
+            other => return Some(other),
         }
     }
 }
@@ -77,5 +93,45 @@ impl<D: Disk, A: App> Writer<D, A> {
         if std::mem::replace(&mut self.behind, result.is_err()) != self.behind {
             self.driver.post(move |app, cx| app.handle_kept(cx, &result));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::store::kept::NOTICES;
+    use crate::{Action, Authority, Context, Folder, Person};
+
+    #[test]
+    fn keeps_that_wait_together_are_one_write_and_overtake_no_other_job() {
+        let authority = Authority::new("Relief".parse().unwrap(), &[1; 32]);
+        let (name, callsign) = ("Ann".parse().unwrap(), "A1".parse().unwrap());
+        let ann = Person { name, callsign, channels: Vec::new() };
+        let notice = |issue| authority.revoke(authority.card(&ann, issue).credential());
+        let notices = Vec::from_iter((0..30).map(notice).map(Kept::Notice));
+        // The files show where each write began.
+        let write = |page: usize| {
+            let folder = tempfile::tempdir().unwrap();
+            let ((jobs, queue), (tell, told)) = (mpsc::channel(), mpsc::channel());
+            for run in notices.chunks(10) {
+                for page in run.chunks(page) {
+                    jobs.send(Job::Store(DiskJob::Keep(page.to_vec()))).unwrap();
+                }
+                let (tell, path) = (tell.clone(), folder.path().to_owned());
+                let receipt = move |result: &io::Result<()>| {
+                    let held = NOTICES.peek(|file| std::fs::read(path.join(file))).unwrap();
+                    tell.send((result.is_ok(), held.len())).unwrap();
+                };
+                jobs.send(Job::Confirm(Box::new(receipt))).unwrap();
+            }
+            drop(jobs);
+            let (driver, _tasks) = Handle::<fn(&mut Context, Action)>::new().unwrap();
+            write_all(Store::new(Folder::open(folder.path()).unwrap()), queue, driver);
+            assert_eq!(Vec::from_iter(told.try_iter()), [(true, 10), (true, 20), (true, 30)]);
+            NOTICES.files.map(|file| std::fs::read(folder.path().join(file)).unwrap())
+        };
+        assert!(write(1) == write(10), "each page was written by itself");
     }
 }
