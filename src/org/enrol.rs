@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::ErrorKind;
 use std::num::NonZero;
 use std::path::Path;
 use std::thread;
@@ -43,7 +44,9 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     };
     let cards = in_parallel(&people, |person| {
         let card = register.card(person);
-        Ok((earlier_card(out, &card, given_to(&card).is_some())?, card))
+        let earlier = earlier_card(out, &card)?;
+        check_image(out, &card, given_to(&card).is_some())?;
+        Ok((earlier, card))
     })?;
 
     // The folder may know of cards that a restored register does not.
@@ -103,7 +106,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
 }
 
 /// What the file of that callsign holds now. Another organisation's card is never overwritten.
-fn earlier_card(out: &Path, card: &Card, had_one: bool) -> Result<Option<Credential>, Failure> {
+fn earlier_card(out: &Path, card: &Card) -> Result<Option<Credential>, Failure> {
     let path = out.join(sheet::file_name(card, "card"));
     let text = fs::read_to_string(&path).unwrap_or_default();
     if text == sheet::card_file(card) {
@@ -114,21 +117,34 @@ fn earlier_card(out: &Path, card: &Card, had_one: bool) -> Result<Option<Credent
             .because(format!("{path:?} is a card of another organisation: choose another --out"))),
         Ok(earlier) => Ok(Some(earlier.credential().clone())),
         Err(PaperError::Damaged(_)) => Ok(None),
-        Err(_) => {
-            ours_to_replace(&path, card.text().as_bytes())?;
-            let image = out.join(sheet::file_name(card, "png"));
-            let is_earlier = || had_one && fs::read(&image).is_ok_and(|it| sheet::is_qr_code(&it));
-            if !path.exists() && image.exists() && !is_earlier() {
-                ours_to_replace(&image, &sheet::qr_code(card)?)?;
-            }
-            Ok(None)
-        }
+        Err(_) => ours_to_replace(&path, card.text().as_bytes()).map(|()| None),
+    }
+}
+
+/// Refuses a picture of the person's own. An earlier card's QR code need not be like today's.
+fn check_image(out: &Path, card: &Card, had_one: bool) -> Result<(), Failure> {
+    let [file, image] = ["card", "png"].map(|kind| out.join(sheet::file_name(card, kind)));
+    match fs::read(&image) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Ok(held) if sheet::is_qr_code(&held) && (had_one || file.exists()) => Ok(()),
+        _ => ours_to_replace(&image, &sheet::qr_code(card)?),
     }
 }
 
 /// Refuses a file of the person's own. One of ours begins with `start`, as far as it was written.
 fn ours_to_replace(path: &Path, start: &[u8]) -> Result<(), Failure> {
-    let held = fs::read(path).unwrap_or_default();
+    let held = match fs::read(path) {
+        Ok(held) => held,
+        // A folder is never replaced: the write fails.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => {
+            return Ok(());
+        }
+        Err(error) => {
+            return Err(Reason::NotPossible.because(format!(
+                "{path:?} is in the way, and cannot be read ({error}): move it, or choose another --out"
+            )));
+        }
+    };
     // A power loss may leave zeros.
     if held.iter().all(|byte| *byte == 0) || held.iter().zip(start).all(|(a, b)| a == b) {
         return Ok(());

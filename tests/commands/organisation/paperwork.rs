@@ -117,6 +117,31 @@ fn enrol_replaces_no_file_that_it_did_not_write() {
 }
 
 #[test]
+fn enrol_replaces_no_file_that_it_cannot_read_and_no_photo_beside_a_card() {
+    let office = Office::new(ROSTER);
+    let (roster, out) = (office.path("roster.csv"), office.path("cards"));
+    let enrol = ["org", "enrol", "--roster", &roster, "--out", &out];
+    for name in ["A1.card", "A1.png", "cards.html"] {
+        let theirs = office.out.join(name);
+        fs::remove_file(&theirs).unwrap();
+        // Not even root can read a link to itself.
+        symlink(&theirs, &theirs).unwrap();
+        assert!(office.device.run(&enrol).fails(3, "not_possible").contains(name));
+        assert!(theirs.is_symlink());
+        fs::remove_file(theirs).unwrap();
+    }
+    let image = fs::read(office.path("cards/S1.png")).unwrap();
+    let photo = office.file("cards/S1.png", "their own");
+    assert!(office.device.run(&enrol).fails(3, "not_possible").contains("S1.png"));
+    assert_eq!(fs::read_to_string(&photo).unwrap(), "their own");
+    for torn in [&image[..20], &image[..200]] {
+        fs::write(&photo, torn).unwrap();
+        office.device.ask(&enrol);
+        assert_eq!(fs::read(&photo).unwrap(), image);
+    }
+}
+
+#[test]
 fn the_card_of_whoever_inherits_a_callsign_needs_replace() {
     let office = Office::new(ROSTER);
     let ann = office.member("A1");
