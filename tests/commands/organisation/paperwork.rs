@@ -117,6 +117,31 @@ fn enrol_replaces_no_file_that_it_did_not_write() {
 }
 
 #[test]
+fn enrol_replaces_no_file_that_it_cannot_read_and_no_photo_beside_a_card() {
+    let office = Office::new(ROSTER);
+    let (roster, out) = (office.path("roster.csv"), office.path("cards"));
+    let enrol = ["org", "enrol", "--roster", &roster, "--out", &out];
+    for name in ["A1.card", "A1.png", "cards.html"] {
+        let theirs = office.out.join(name);
+        fs::remove_file(&theirs).unwrap();
+        // Not even root can read a link to itself.
+        symlink(&theirs, &theirs).unwrap();
+        assert!(office.device.run(&enrol).fails(3, "not_possible").contains(name));
+        assert!(theirs.is_symlink());
+        fs::remove_file(theirs).unwrap();
+    }
+    let image = fs::read(office.path("cards/S1.png")).unwrap();
+    let photo = office.file("cards/S1.png", "their own");
+    assert!(office.device.run(&enrol).fails(3, "not_possible").contains("S1.png"));
+    assert_eq!(fs::read_to_string(&photo).unwrap(), "their own");
+    for torn in [&image[..20], &image[..200]] {
+        fs::write(&photo, torn).unwrap();
+        office.device.ask(&enrol);
+        assert_eq!(fs::read(&photo).unwrap(), image);
+    }
+}
+
+#[test]
 fn the_card_of_whoever_inherits_a_callsign_needs_replace() {
     let office = Office::new(ROSTER);
     let ann = office.member("A1");
@@ -166,6 +191,33 @@ fn a_backup_from_before_any_revocation_can_revoke_a_replacement() {
     let spare = Device::new("spare");
     spare.ask(&["org", "restore", &office.path("backup")]);
     assert_eq!(device(&spare.ask(&["org", "revoke", &second[..8]])), second);
+}
+
+#[test]
+fn a_home_that_has_a_notice_but_not_its_card_does_not_take_the_replacement_for_it() {
+    let (office, spare) = (Office::empty(), Device::new("spare"));
+    office.device.ask(&["org", "create", "Relief"]);
+    office.device.ask(&["org", "backup", &office.path("backup")]);
+    office.enrol(ROSTER);
+    let (first, notice) = (device_of(&office, "A1"), office.revoke("A1"));
+    office.enrol(ROSTER);
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    let (roster, out) = (office.path("roster.csv"), office.path("cards"));
+    spare.ask(&["org", "enrol", "--roster", &roster, "--out", &out]);
+    let message = spare.run(&["org", "revoke", "A1"]).fails(3, "not_possible");
+    let second = device_of(&office, "A1");
+    assert!(message.contains(&first[..8]) && message.contains(&second[..8]), "{message}");
+    assert_eq!(device(&spare.ask(&["org", "revoke", &second[..8]])), second);
+    assert_eq!(spare.ask(&["org", "revoke", &first[..8]])["notice"], notice);
+}
+
+#[test]
+fn revoke_reads_the_notices_of_its_file_before_it_chooses_a_card() {
+    let (office, spare) = (Office::new(ROSTER), Device::new("spare"));
+    office.device.ask(&["org", "backup", &office.path("backup")]);
+    let notices = office.file("notices", office.revoke("A1"));
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    spare.run(&["org", "revoke", "A1", "--out", &notices]).fails(3, "not_possible");
 }
 
 #[test]
