@@ -38,6 +38,8 @@ pub struct Intake {
     /// The arrivals that are not yet known to be on time.
     unsettled: VecDeque<Time>,
     backlog: Backlog,
+    /// Since when the source has been held back. All that it gives meanwhile may have waited since.
+    full_since: Option<Time>,
     /// From when to when the source has lately kept to real time.
     steady: Option<Range<Time>>,
     /// Whether it has ever fallen behind. It may then be catching up, however steady it seems.
@@ -63,6 +65,7 @@ impl Intake {
             clock: now,
             unsettled,
             backlog,
+            full_since: None,
             steady: None,
             has_lagged: false,
             talk: (0.0, now),
@@ -84,12 +87,14 @@ impl Intake {
         if self.waiting.len() + HEADROOM >= CAPACITY {
             self.unsettled.clear();
             self.backlog = Backlog::default();
+            self.full_since.get_or_insert(now);
         } else {
+            self.full_since = None;
             self.note_arrival(now);
         }
         let weight = (now - self.talk.1).div_duration_f32(TALK_SHOWS).min(0.5);
         self.talk = (self.talk.0 + weight * (f32::from(is_audible(&block)) - self.talk.0), now);
-        let span = earlier(self.clock, by + LATENCY)..now;
+        let span = earlier(self.clock, by + LATENCY)..self.full_since.unwrap_or(now);
         let is_sure = self.steady.as_ref().is_some_and(|it| it.end - it.start >= STEADY.1);
         self.waiting.push_back(Waiting { span, block, is_sure: is_sure && !self.has_lagged });
         self.clock = self.clock + BLOCK_TIME;

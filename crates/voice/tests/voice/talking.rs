@@ -258,6 +258,26 @@ fn the_rest_of_a_message_that_was_written_at_once_stays_out_of_the_next_call() {
 }
 
 #[test]
+fn so_does_the_rest_of_a_recording_that_is_too_long_to_be_read_ahead() {
+    let (mut talk, mut intake, mut left) = (Talk::unattended(), Intake::new(at(1_000)), 7_500);
+    talk.set_calls(&[OPS, MEDICS]);
+    for turn in 0..7_500 {
+        let now = at(1_000 + 10 * turn);
+        while left > 0 && intake.has_room() {
+            intake.push(now, [0.1; BLOCK]);
+            left -= 1;
+        }
+        talk.select(if turn < 200 { OPS } else { MEDICS });
+        talk.tick(now);
+        let (span, _) = intake.pop().unwrap();
+        assert_eq!(talk.target_of(span.start, span.end), (turn < 200).then_some(OPS), "{turn}");
+    }
+    (0..6_000).for_each(|_| intake.push(at(76_000), [0.1; BLOCK]));
+    let mut next = std::iter::from_fn(|| intake.pop());
+    assert!(next.all(|(span, _)| talk.target_of(span.start, span.end) == Some(MEDICS)));
+}
+
+#[test]
 fn a_message_that_came_after_its_call_had_ended_stays_out_of_the_next() {
     let mut talk = Talk::unattended();
     talk.set_calls(&[OPS, MEDICS]);
