@@ -26,3 +26,6 @@ stands, it cannot be told from a recording.
 **So did the second,** as the next tester found. A source that caught up gradually had kept to real time for 500 ms, and a newcomer heard 3 s. A source that has ever lagged is
 now not trusted, and no block of a standing backlog is dated after its arrival (`nor_does_that_of_one_which_keeps_to_real_time_…`). So a newcomer misses a message between
 silences that was written before its join, and some of one written soon after, if the source has ever paused.
+
+**An empty WAV garbled the next,** as a later tester of the clients found: 2 s were played as 0.3 s. Its length of zero was taken for an unknown one, and all that followed for its sound.
+Zero now means empty if another WAV comes next (`an_empty_wav_in_a_pipe_does_not_swallow_the_next`). One with tags after its empty sound is still misread.

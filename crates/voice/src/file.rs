@@ -19,10 +19,12 @@ const MAX_WAV_SAMPLES: u32 = u32::MAX / 2 - RATES.end().next_power_of_two();
 /// How often a WAV's header is brought up to date: even a crash loses only a quarter second.
 const BLOCKS_PER_HEADER: u32 = 25;
 
+type Bytes = Box<dyn Read + Send>;
+
 /// Reads sound, and converts it to mono at [`RATE`].
 pub struct Reader {
     /// Up to the end of the sound.
-    input: Take<Box<dyn Read + Send>>,
+    input: Take<Bytes>,
     is_at_end: bool,
     /// Whether another WAV may follow.
     may_go_on: bool,
@@ -43,9 +45,8 @@ impl Reader {
     }
 
     fn new(mut bytes: impl Read + Send + 'static, raw: Option<u32>) -> io::Result<Self> {
-        let mut magic = Vec::new();
-        bytes.by_ref().take(4).read_to_end(&mut magic)?;
-        let ((format, length), input): (_, Box<dyn Read + Send>) = match (&magic[..], raw) {
+        let magic = first_word(&mut bytes)?;
+        let (header, input): (_, Bytes) = match (&magic[..], raw) {
             (b"RIFF" | b"RF64", _) => (Format::read(&mut bytes)?, Box::new(bytes)),
             (_, Some(rate)) => {
                 ((Format::raw(rate), u64::MAX), Box::new(Cursor::new(magic).chain(bytes)))
@@ -53,8 +54,8 @@ impl Reader {
             (b"RIFX", None) => return Err(io::Error::other("it is big-endian: save it as usual")),
             (_, None) => return Err(io::Error::other("it is not a WAV file")),
         };
+        let ((format, input), may_go_on) = (sound_after(header, input)?, raw.is_some());
         let resampler = Resampler::new(checked(format.rate)?, RATE);
-        let (input, may_go_on) = (input.take(length), raw.is_some());
         Ok(Self { input, is_at_end: false, may_go_on, format, resampler, ready: VecDeque::new() })
     }
 
@@ -63,11 +64,12 @@ impl Reader {
         let is_between = self.is_at_end && self.ready.is_empty() && self.input.limit() == 0;
         if is_between
             && self.may_go_on
-            && let Some((format, length)) = Format::read_next(self.input.get_mut())?
+            && let Some(header) = Format::read_next(self.input.get_mut())?
         {
+            let rest = std::mem::replace(self.input.get_mut(), Box::new(io::empty()));
+            let (format, input) = sound_after(header, rest)?;
             self.resampler = Resampler::new(checked(format.rate)?, RATE);
-            self.input.set_limit(length);
-            (self.format, self.is_at_end) = (format, false);
+            (self.format, self.input, self.is_at_end) = (format, input, false);
         }
         let block_length = (self.format.rate as usize * BLOCK).div_ceil(RATE as usize);
         while self.ready.len() < BLOCK && !self.is_at_end {
@@ -82,6 +84,27 @@ impl Reader {
         let any = !self.ready.is_empty();
         Ok(any.then(|| std::array::from_fn(|_| self.ready.pop_front().unwrap_or(0.0))))
     }
+}
+
+/// The sound that follows a header. A length of zero is that of an empty WAV if another comes next,
+/// and otherwise one that its writer never knew.
+fn sound_after(header: (Format, u64), mut rest: Bytes) -> io::Result<(Format, Take<Bytes>)> {
+    let (mut format, mut length) = header;
+    while length == 0 {
+        let word = first_word(&mut rest)?;
+        if matches!(&word[..], b"RIFF" | b"RF64") {
+            (format, length) = Format::read(&mut rest)?;
+        } else {
+            (rest, length) = (Box::new(Cursor::new(word).chain(rest)), u64::MAX);
+        }
+    }
+    Ok((format, rest.take(length)))
+}
+
+/// Four bytes, or fewer at the end.
+fn first_word(bytes: &mut impl Read) -> io::Result<Vec<u8>> {
+    let mut word = Vec::new();
+    bytes.take(4).read_to_end(&mut word).map(|_| word)
 }
 
 fn checked(rate: u32) -> io::Result<u32> {

@@ -59,8 +59,8 @@ impl Format {
             let head = two_words(stream)?;
             let length = u64::from(u32::from_le_bytes(head[1]));
             if head[0] == *b"data" {
-                // A writer that was cut short, or wrote to a pipe, leaves zero or a huge number.
-                let known = (1..0x7fff_0000).contains(&length);
+                // A writer that was cut short, or wrote to a pipe, may leave a huge number.
+                let known = length < 0x7fff_0000;
                 return Ok((format.ok_or_else(damaged)?, if known { length } else { u64::MAX }));
             }
             let mut chunk = stream.take(length.next_multiple_of(2));

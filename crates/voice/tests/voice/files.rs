@@ -151,3 +151,15 @@ fn wavs_that_follow_each_other_in_a_pipe_are_all_read() {
     let loud = blocks.filter(|block| level(block) > 0.2).count();
     assert!((297..=303).contains(&loud), "{loud}");
 }
+
+#[test]
+fn an_empty_wav_in_a_pipe_does_not_swallow_the_next() {
+    let (one, empty) =
+        (wav(1, 16, 1, 8_000, &pcm(&note(440.0, 8_000))), wav(1, 16, 1, 48_000, &[]));
+    for pipe in [[&one, &empty, &one, &empty], [&empty, &empty, &one, &one]] {
+        let pipe = Cursor::new(pipe.map(Vec::as_slice).concat());
+        let samples = drain(Reader::pipe(pipe, 48_000).unwrap()).unwrap();
+        let loud = samples.chunks(BLOCK).filter(|block| level(block) > 0.2).count();
+        assert!((198..=202).contains(&loud), "{loud}");
+    }
+}
