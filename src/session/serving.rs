@@ -1,6 +1,6 @@
 //! Carrying out a request, and replying now or later.
 
-use muster_node::{CallId, CallStatus, Context, Name, Phase, Ticket};
+use muster_node::{CallId, CallStatus, Context, Name, Opening, Phase, Refusal, Ticket};
 
 use super::audience::{Until, Waiter};
 use super::call::{CallStage, ShownCall};
@@ -54,11 +54,11 @@ impl Session {
             ControlRequest::Join(ticket) => {
                 let ticket = ticket.ok_or(Reason::NotPossible.because("--add needs a ticket"))?;
                 let call = self.join(cx, &ticket);
-                self.once_seated(cx, call)?
+                self.once_seated(cx, call, Some(&mut sink))?
             }
             ControlRequest::Channel { channel, opening } => {
                 let call = self.join_channel(cx, &channel, opening)?;
-                self.once_seated(cx, call)?
+                self.once_seated(cx, call, (opening != Opening::Alone).then_some(&mut sink))?
             }
             ControlRequest::Events => {
                 for view in self.open_calls(cx).iter().filter_map(CallStatus::saved_view) {
@@ -108,8 +108,14 @@ impl Session {
             || matches!(request, ControlRequest::Channel { channel, .. } if self.is_on(channel))
     }
 
-    /// The reply to a request to join `call`.
-    fn once_seated(&mut self, cx: &mut Context, call: CallId) -> Result<ControlReply, Failure> {
+    /// The reply to a request to join `call`. A refusal is announced only when it changes, so
+    /// `sink` is told of one that stands.
+    fn once_seated(
+        &mut self,
+        cx: &mut Context,
+        call: CallId,
+        sink: Option<&mut Subscriber>,
+    ) -> Result<ControlReply, Failure> {
         self.attend(cx, call);
         Ok(match self.open_calls(cx).into_iter().find(|status| status.call == call) {
             // Whoever has just hung up may still hold a seat that is about to go.
@@ -121,6 +127,19 @@ impl Session {
             // No view is reported that the disk has refused.
             Some(CallStatus { view: Some(_), saved: false, .. }) => {
                 ControlReply::Now(self.status(cx, None)?)
+            }
+            Some(CallStatus {
+                refusal: Some(refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff)),
+                ..
+            }) => {
+                let shown = &self.calls[&call];
+                if let Some(sink) = sink.filter(|_| shown.doubted_since.is_none()) {
+                    sink.send(Report::Refused {
+                        why: shown.explain(refusal),
+                        call: call.to_string(),
+                    });
+                }
+                ControlReply::Later(call, Until::Seated)
             }
             _ => ControlReply::Later(call, Until::Seated),
         })

@@ -166,3 +166,18 @@ fn a_vote_goes_to_the_call_that_asks_it() {
     ann.ask(&["vote", "yes"]);
     bens.view_of(&["Ben", "Ann"]);
 }
+
+#[test]
+fn a_join_beside_up_is_told_why_it_waits_unless_it_opens_the_call() {
+    let [ann] = enrolled([("Ann", "A1", "MED")]);
+    let mut up = ann.start(&["up"]);
+    up.next("refused");
+    let mut join = ann.start(&["join", "MED"]);
+    let refused = join.next("refused");
+    assert_eq!(refused["reason"], "no_call");
+    assert!(refused["message"].as_str().unwrap().contains("muster join MED --open"));
+
+    let mut open = ann.run(&["join", "MED", "--open"]);
+    assert_eq!((open.exit(), open.printed("refused")), (0, false));
+    join.view_of(&["Ann"]);
+}
