@@ -11,6 +11,7 @@ The first fix asked at each look, and a tester found that a silent member is dro
 The second kept the answer among the callers, where the next tester found that it pushed those out, and outlasted the member. It now holds for that ring alone.
 A fourth tester found three holes in the third. The guard was only in the search, so a caller whose whole name was Charlie was answered, by `ring CHARLIE` or as the two rings crossed.
 `JOSE` was not known for `JOSÉ`. And the last 16 callers need not include a missed one that is still listed. The guard is now part of `fit`, which all three places ask, on plain forms, and the limit is gone.
+That let `RENÉ` ring RENE, as the tester of that fix found. A known callsign that is typed to the letter now fits no other.
 
 **Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`, and `a_name_rings_again_once_the_member_who_had_it_for_a_callsign_has_left`. Also all of `ringing/callsigns.rs` in `muster-node`.
 

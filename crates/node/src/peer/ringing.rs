@@ -130,10 +130,12 @@ impl Peer {
         self.rung_calls().any(Membership::has_company)
     }
 
-    /// Whether somebody who is verified in any call has this callsign, in plain form.
-    fn knows_callsign(&self, plain: &str) -> bool {
-        let mut people = self.calls.iter().flat_map(|call| call.membership.verified());
-        people.any(|who| Name::plain(who.callsign.as_str()) == plain)
+    /// Those of all who are verified in any call.
+    fn member_callsigns(&self) -> impl Iterator<Item = Name> {
+        self.calls
+            .iter()
+            .flat_map(|call| call.membership.verified())
+            .map(|who| who.callsign.clone())
     }
 
     fn start_rung_call(&mut self, now: Time, name: Name) -> CallId {

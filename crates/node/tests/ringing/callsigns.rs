@@ -58,3 +58,11 @@ fn one_is_known_however_many_have_rung_since() {
     lan.advance(9_000);
     assert!(lan.devices[BEN].rings.is_empty());
 }
+
+#[test]
+fn one_that_is_typed_to_the_letter_rings_nobody_whose_own_differs_by_a_mark() {
+    let mut lan = after_a_missed_ring("Ben Okafor", "MED.1");
+    lan.ring(ANA, "MED.1");
+    lan.advance(9_000);
+    assert!(lan.devices[BEN].rings.is_empty(), "MED-1 was rung");
+}

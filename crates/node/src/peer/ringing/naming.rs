@@ -15,11 +15,34 @@ pub enum Fit {
     Callsign,
 }
 
-/// With `by_callsign`, what was typed is known to be a callsign, and so is taken for nobody's name.
-pub fn fit(who: &Credential, typed: &Name, by_callsign: bool) -> Option<Fit> {
+/// Whether what was typed is a callsign that the device knows, least sure first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Known {
+    #[default]
+    No,
+    /// But for accents or marks. It is then taken for nobody's name.
+    Nearly,
+    /// It is then taken for no other callsign either.
+    ToTheLetter,
+}
+
+impl Known {
+    pub fn among(callsigns: impl Iterator<Item = Name>, typed: &Name) -> Self {
+        let (folded, plain) = (typed.folded(), Name::plain(typed.as_str()));
+        let known = |callsign: Name| match () {
+            _ if callsign.folded() == folded => Self::ToTheLetter,
+            _ if Name::plain(callsign.as_str()) == plain => Self::Nearly,
+            _ => Self::No,
+        };
+        callsigns.map(known).max().unwrap_or_default()
+    }
+}
+
+pub fn fit(who: &Credential, typed: &Name, known: Known) -> Option<Fit> {
     match handles(who).iter().position(|handle| *handle == Name::plain(typed.as_str()))? {
         _ if who.callsign.folded() == typed.folded() => Some(Fit::Callsign),
-        1.. if by_callsign => None,
+        _ if known == Known::ToTheLetter => None,
+        1.. if known == Known::Nearly => None,
         ..3 => Some(Fit::Whole),
         _ => Some(Fit::Part),
     }

@@ -8,7 +8,7 @@ use muster_org::{Card, Credential};
 
 use super::Direction::{self, Incoming, Outgoing};
 use super::lines::{Line, LineState, Lines, gate};
-use super::naming::{Fit, fit, handles};
+use super::naming::{Fit, Known, fit, handles};
 use super::search::CalleeSearch;
 use super::{Miss, Ring, RingError, RingId, RingState};
 use crate::{Action, Peer, Phase};
@@ -30,10 +30,10 @@ pub struct Phone {
     current: Option<Current>,
     /// Who has rung lately, oldest first.
     callers: VecDeque<(DeviceId, Time)>,
-    /// Those of all who have rung, and may be rung back, in plain form. Each takes a card.
-    callsigns: BTreeSet<String>,
-    /// The ring that was placed last is for a known callsign. Its holder may be dropped during the search.
-    by_callsign: bool,
+    /// Those of all who have rung, and may be rung back. Each takes a card.
+    callsigns: BTreeSet<Name>,
+    /// As of when the last ring was placed, since a member may be dropped during the search.
+    known: Known,
     rings: u32,
 }
 
@@ -53,8 +53,8 @@ enum With {
 impl Phone {
     pub fn new(card: Card, mut random: Random) -> Self {
         let doorbell = doorbell(&card, &mut random);
-        let (placed, current, callers, callsigns, by_callsign, rings) = Default::default();
-        Self { card, random, doorbell, placed, current, callers, callsigns, by_callsign, rings }
+        let (placed, current, callers, callsigns, known, rings) = Default::default();
+        Self { card, random, doorbell, placed, current, callers, callsigns, known, rings }
     }
 
     pub fn ring(&self) -> Option<&Ring> {
@@ -75,21 +75,21 @@ impl Phone {
     }
 
     pub fn place(&mut self, now: Time, peer: &mut Peer, name: Name) -> Result<RingId, RingError> {
-        let plain = Name::plain(name.as_str());
-        let by_callsign = self.callsigns.contains(&plain) || peer.knows_callsign(&plain);
+        let known =
+            Known::among(self.callsigns.iter().cloned().chain(peer.member_callsigns()), &name);
         match self.ring() {
-            _ if fit(self.card.credential(), &name, by_callsign) == Some(Fit::Callsign) => {
+            _ if fit(self.card.credential(), &name, known) == Some(Fit::Callsign) => {
                 return Err(RingError::Yourself);
             }
             Some(Ring { direction: Incoming, who: Some(who), .. })
-                if fit(who, &name, by_callsign) > Some(Fit::Part) =>
+                if fit(who, &name, known) > Some(Fit::Part) =>
             {
                 return self.answer(now, peer);
             }
             Some(_) => return Err(RingError::UnderWay),
             None => {}
         }
-        self.by_callsign = by_callsign;
+        self.known = known;
         self.placed = Some(Lines::new(Outgoing, self.card.clone(), self.random.fork()));
         let ring = self.new_ring(Outgoing, name, None, RingState::Looking);
         let id = ring.id;
@@ -161,7 +161,7 @@ impl Phone {
         }
         let me = self.card.credential().device;
         let mut found: Vec<_> = lines.proven().filter(|(_, who)| who.device != me).collect();
-        let fit = |who: &Credential| fit(who, &ring.name, self.by_callsign);
+        let fit = |who: &Credential| fit(who, &ring.name, self.known);
         let best = found.iter().filter_map(|(_, who)| fit(who)).max();
         found.retain(|(_, who)| best.is_some() && fit(who) == best);
         let settled = search.is_thorough(now, &addresses)
@@ -226,7 +226,7 @@ impl Phone {
             Some(Current { ring, with: with @ (With::Nobody(_) | With::Callee(_)), .. })
                 if again
                     || ring.who.is_none()
-                        && fit(&who, &ring.name, self.by_callsign) > Some(Fit::Part) =>
+                        && fit(&who, &ring.name, self.known) > Some(Fit::Part) =>
             {
                 if matches!(ring.state, RingState::Connecting(_)) {
                     Some(Miss::Cancelled)
@@ -252,7 +252,7 @@ impl Phone {
             return open.end(now, refusal);
         }
         peer.remember(who.device, open.address);
-        self.callsigns.insert(Name::plain(who.callsign.as_str()));
+        self.callsigns.insert(who.callsign.clone());
         let busy = self.current.is_some() || peer.is_in_rung_call();
         let state = if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing };
         let ring = self.new_ring(Incoming, who.name.clone(), Some(who), RingState::Ringing);
