@@ -11,4 +11,10 @@
 
 **Test.** `a_question_that_a_stalled_screen_has_not_shown_takes_no_answer` and `a_hang_up_that_is_typed_again_on_a_stalled_screen_ends_one_call` in `tests/commands/terminal.rs`.
 
-**Cost.** A stalled terminal can answer no new ring or question, and hang up only one call. The button and Ctrl-C work as before. Output that waits in a link's own buffers counts as shown.
+**Cost.** A stalled terminal can answer no new ring or question, and hang up only one call. The button and Ctrl-C work as before.
+
+**A question that did not fit.** The tester of this fix was on five channels in a window of 24 rows. The chosen call is drawn last, and was cut off with its question, which `y` then answered.
+That question now stands in the foot, which is always drawn (`the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit`).
+
+**Still open.** If whatever reads the terminal hangs, the kernel's buffer takes the frame, and a key answers it (`a_question_that_waits_in_a_terminals_buffer_takes_no_answer`, marked).
+Only an answer from the terminal, such as its cursor's position, would show that. But a terminal that gives none could then never vote. It was not tried.

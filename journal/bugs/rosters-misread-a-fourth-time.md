@@ -27,3 +27,6 @@ on a channel that looks like a callsign; and a well-quoted cell that is only a c
 **And one more.** The next tester of the operator's tools swapped a callsign with two channels (`Cy,"MED,LOG",C1`), which passed since only whole cells were compared. Cells are now compared by their parts, which also ends
 the refusal of a sound roster. Translated errors (`#BEZUG!`, `#NV`), a lost name of one word and a ditto mark after a space are refused too. A swap that no shape gives away (`Cy,MED,Charlie`) is pointed out and not refused,
 since a real roster may have a BASE who is alone on another channel.
+
+That let one person's swap through if it stood on two rows, and a row of lost channels, as its tester found. Both are refused again. What stays: a swap whose callsign another row lists as a channel goes unseen, and a
+well-quoted note is refused if its last line has two commas and ends in a comma and a space.

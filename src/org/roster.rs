@@ -9,7 +9,7 @@ use csv::StringRecord;
 use muster_node::Person;
 use unicode_normalization::UnicodeNormalization;
 
-use self::channels::{Known, parts};
+use self::channels::Known;
 pub use self::channels::{NearMiss, strays};
 use self::columns::Columns;
 use crate::names::as_seen;
@@ -82,13 +82,9 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     // Such as the rows' numbers, beside callsigns like 101.
     let alike_anyway = HashSet::<_>::from_iter(sure().flat_map(lookalikes));
     // A swap makes a channel of the callsign, which nobody else is on.
-    let mut listed = HashMap::<_, usize>::new();
-    for channel in rows.iter().flat_map(|row| parts(&header.channels(row).to_uppercase())) {
-        *listed.entry(channel).or_default() += 1;
-    }
-    let is_swapped = |cell: &str| {
-        usual.contains(&shape(cell)) && listed.get(&tidy(&cell.to_uppercase())) == Some(&1)
-    };
+    let unswapped = rows.iter().filter(|row| !known.has_all(header.callsign(row)));
+    let in_use = Known::new(unswapped.map(|row| header.channels(row)));
+    let is_swapped = |cell: &str| usual.contains(&shape(cell)) && !in_use.has_all(cell);
     let is_misplaced = |row: &Row, person: &Person| {
         let callsign = person.callsign.as_str();
         known.has_all(callsign)

@@ -162,6 +162,40 @@ fn a_question_that_a_stalled_screen_has_not_shown_takes_no_answer() {
 }
 
 #[test]
+fn the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit() {
+    let mut window = Window::open("");
+    let cat = Device::new("Cat");
+    let _cats = cat.join(&window.devices[0].invite(&[]));
+    window.shows("3 in the call");
+    let size = Winsize { ws_row: 6, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 };
+    tcsetwinsize(&window.keys, size).unwrap();
+    window.devices[0].ask(&["expel", "Cat"]);
+    window.shows("y: yes   n: no");
+}
+
+#[test]
+fn a_question_that_waits_in_a_terminals_buffer_takes_no_answer() {
+    muster_known::issue("A hung terminal can answer an unseen question", "was answered", || {
+        let mut window = Window::open("");
+        let cat = Device::new("Cat");
+        let _cats = cat.join(&window.devices[0].invite(&[]));
+        window.shows("3 in the call");
+        window.devices[0].ask(&["expel", "Cat"]);
+        // Nothing reads the screen from here on.
+        for _ in 0..20 {
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            window.types("y");
+            let status = window.devices[0].ask(&["status"]);
+            assert_eq!(
+                status["calls"][0]["members"].as_array().unwrap().len(),
+                3,
+                "it was answered"
+            );
+        }
+    });
+}
+
+#[test]
 fn closing_the_window_hangs_up() {
     let mut window = Window::open("");
     drop(window.keys);

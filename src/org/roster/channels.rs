@@ -111,7 +111,7 @@ impl Known {
     }
 }
 
-pub fn parts(cell: &str) -> Vec<String> {
+fn parts(cell: &str) -> Vec<String> {
     cell.split(SEPARATORS).map(tidy).filter(|part| !part.is_empty()).collect()
 }
 

@@ -123,9 +123,9 @@ impl Columns {
         layout(&Self::of(self.delimiter, row)) == layout(self) && !row.has_open_quote
     }
 
-    /// Whether the row has only marks, of which none stands for a lost name or callsign.
+    /// Whether the row has only marks, of which none stands for lost letters in a cell of ours.
     pub fn is_empty(&self, row: &Row) -> bool {
-        let mut ours = self.columns[..2].iter().map(|at| at[0]).chain(self.surname);
+        let mut ours = self.columns.iter().map(|at| at[0]).chain(self.surname);
         !row.cells.as_slice().contains(is_text)
             && !ours.any(|at| row.cell(at).contains(LOST_LETTERS))
     }

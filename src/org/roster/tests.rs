@@ -122,6 +122,7 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("name,callsign,channels\nCy,MED;LOG\nAnn,A1,MED\nBo,B1,LOG", "seems to be missing"),
         ("name,callsign,channels\nCy,C1,#BEZUG!", "a spreadsheet's error"),
         ("name,callsign,channels\nCy,#NV,MED", "a spreadsheet's error"),
+        ("name,callsign,channels\n,,??? ???\nAnn,A1,MED", "a letter that was lost"),
         ("name,callsign,channels\n???,,\nAnn,A1,MED", "a letter that was lost"),
         ("name,callsign,channels\n???? ????,,\nAnn,A1,MED", "a letter that was lost"),
         ("Title\nAnn,A1,\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
@@ -207,6 +208,13 @@ fn what_is_no_roster_says_why() {
     ] {
         assert!(parse(text).unwrap_err().contains(cause), "{text:?}");
     }
+}
+
+#[test]
+fn a_swap_is_seen_though_it_is_on_two_rows() {
+    let rows = "Cy,MED,C1\nCy,LOG,C1\nAnn,A1,MED\nBo,B1,LOG";
+    let problem = parse(&format!("name,callsign,channels\n{rows}")).unwrap_err();
+    assert_eq!(problem.matches("check their order").count(), 2, "{problem}");
 }
 
 #[test]

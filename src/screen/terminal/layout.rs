@@ -7,7 +7,7 @@ use textwrap::core::display_width;
 
 use super::view::{Sheet, TerminalView};
 use crate::screen::Invitation;
-use crate::screen::call_scene::{CallScene, MemberRow};
+use crate::screen::call_scene::{Ask, CallScene, MemberRow};
 use crate::screen::desk::{Desk, Tile};
 use crate::screen::scene::{Banner, Mood, Scene};
 
@@ -102,6 +102,10 @@ impl Rows {
 
     fn foot(&mut self, view: &TerminalView, scene: &Scene) {
         let several = if scene.calls.len() > 1 { "  Tab: next call" } else { "" };
+        // What `y` answers stands here, since the calls may not all fit.
+        if let Some((_, ask)) = view.question().filter(|_| matches!(view.sheet, Sheet::None)) {
+            self.text(&format!("{} {}   y: yes   n: no", ask.question, ask.tally), bold());
+        }
         if !view.message.is_empty() {
             self.text(&view.message, bold());
         }
@@ -164,12 +168,9 @@ impl Rows {
         }
         // More than a few would leave no room for the people.
         let current = view.question().map(|(_, ask)| ask);
-        let is_current = |ask| current.is_some_and(|current| std::ptr::eq(current, ask));
-        for (at, ask) in call.questions.iter().enumerate() {
-            let keys = if is_current(ask) { "   y: yes   n: no" } else { "" };
-            if at < 3 || is_current(ask) {
-                self.text(&format!("{} {}{keys}", ask.question, ask.tally), bold());
-            }
+        let is_current = |ask: &Ask| current.is_some_and(|current| std::ptr::eq(current, ask));
+        for ask in call.questions.iter().take(3).filter(|ask| !is_current(ask)) {
+            self.text(&format!("{} {}", ask.question, ask.tally), bold());
         }
     }
 
