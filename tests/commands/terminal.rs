@@ -167,7 +167,7 @@ fn the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit() {
     let cat = Device::new("Cat");
     let _cats = cat.join(&window.devices[0].invite(&[]));
     window.shows("3 in the call");
-    let size = Winsize { ws_row: 6, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 };
+    let size = Winsize { ws_row: 4, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 };
     tcsetwinsize(&window.keys, size).unwrap();
     window.devices[0].ask(&["expel", "Cat"]);
     window.shows("y: yes   n: no");
