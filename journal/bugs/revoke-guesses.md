@@ -31,3 +31,6 @@ next card's id is accepted at once too (`a_backup_from_before_any_revocation_can
 | `revoke A1 --out FILE` said "Already revoked", and the lost replacement stayed valid | It chose the card before it read the file's notices | It reads them first |
 
 The tests are `a_home_that_has_a_notice_but_not_its_card_…` and `revoke_reads_the_notices_of_its_file_before_it_chooses_a_card`.
+
+Reading `--out` first made a refusal name a card that only that file's notices led to, and the command that it printed was then refused. The notices are now saved before the card is chosen
+(`a_card_that_revoke_names_from_the_notices_of_its_file_can_be_revoked_without_that`).

@@ -212,6 +212,22 @@ fn a_home_that_has_a_notice_but_not_its_card_does_not_take_the_replacement_for_i
 }
 
 #[test]
+fn a_card_that_revoke_names_from_the_notices_of_its_file_can_be_revoked_without_that() {
+    let (office, spare) = (Office::new(ROSTER), Device::new("spare"));
+    office.device.ask(&["org", "backup", &office.path("backup")]);
+    let notices = office.path("notices");
+    for _ in 0..2 {
+        office.device.ask(&["org", "revoke", &device_of(&office, "A1"), "--out", &notices]);
+        office.enrol(ROSTER);
+    }
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    let message = spare.run(&["org", "revoke", "A1", "--out", &notices]).fails(3, "not_possible");
+    let third = device_of(&office, "A1");
+    assert!(message.contains(&third[..8]), "{message}");
+    assert_eq!(device(&spare.ask(&["org", "revoke", &third[..8]])), third);
+}
+
+#[test]
 fn revoke_reads_the_notices_of_its_file_before_it_chooses_a_card() {
     let (office, spare) = (Office::new(ROSTER), Device::new("spare"));
     office.device.ask(&["org", "backup", &office.path("backup")]);
