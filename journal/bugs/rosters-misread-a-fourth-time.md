@@ -28,5 +28,5 @@ on a channel that looks like a callsign; and a well-quoted cell that is only a c
 the refusal of a sound roster. Translated errors (`#BEZUG!`, `#NV`), a lost name of one word and a ditto mark after a space are refused too. A swap that no shape gives away (`Cy,MED,Charlie`) is pointed out and not refused,
 since a real roster may have a BASE who is alone on another channel.
 
-That let one person's swap through if it stood on two rows, and a row of lost channels, as its tester found. Both are refused again. What stays: a swap whose callsign another row lists as a channel goes unseen, and a
+That let one person's swap through if it stood on two rows, and a row of lost channels, as its tester found. Both are refused again. The first mend of that refused two leads, MED and LOG, on a channel of their own, so a swap is now a channel that only one name is on. What stays: a swap whose callsign another row lists as a channel goes unseen, and a
 well-quoted note is refused if its last line has two commas and ends in a comma and a space.

@@ -82,16 +82,23 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     // Such as the rows' numbers, beside callsigns like 101.
     let alike_anyway = HashSet::<_>::from_iter(sure().flat_map(lookalikes));
     // A swap makes a channel of the callsign, which nobody else is on.
-    let unswapped = rows.iter().filter(|row| !known.has_all(header.callsign(row)));
-    let in_use = Known::new(unswapped.map(|row| header.channels(row)));
-    let is_swapped = |cell: &str| usual.contains(&shape(cell)) && !in_use.has_all(cell);
+    let mut names = HashMap::<String, HashSet<String>>::new();
+    for person in rows.iter().filter_map(|row| header.person(row, &known).ok()) {
+        for channel in &person.channels {
+            names.entry(channel.to_string()).or_default().insert(person.name.to_string());
+        }
+    }
+    let is_swapped = |row: &Row, person: &Person| {
+        usual.contains(&shape(header.channels(row)))
+            && person.channels.iter().all(|it| names[&it.to_string()].len() == 1)
+    };
     let is_misplaced = |row: &Row, person: &Person| {
         let callsign = person.callsign.as_str();
         known.has_all(callsign)
             && !usual.contains(&shape(callsign))
             && !person.channels.iter().any(|it| it.name().folded() == person.callsign.folded())
             && (lookalikes(row).iter().any(|at| !alike_anyway.contains(at))
-                || is_swapped(header.channels(row)))
+                || is_swapped(row, person))
     };
     for (row, cells) in rows.iter().map(|row| (row.number, row)) {
         let person = header.person(cells, &known).and_then(|person| {

@@ -223,6 +223,7 @@ fn a_callsign_may_be_the_name_of_a_channel() {
         "Ann,MED-1,MED-1\nBo,MED-2,MED-1\nCy,MED-3,MED-2",
         "Ann,A1,CMD\nBo,B1,CH1\nCy,CMD,CMD;CH1,B2",
         "Ann,A1,CMD\nBo,B1,OPS\nCy,CMD,OPS",
+        "Ann,MED-1,MED;LOG\nBo,LOG,CMD-1\nCy,MED,CMD-1",
         "Ann,A1,CMD;CH1\nBo,B1,CMD;ch1\nCy,CMD,CH1",
         "Ann,101,CMD,1\nBo,102,OPS,2\nCy,CMD,OPS,3",
         "Ann,MED-1,CMD\nBo,MED-2,OPS-1\n,,,???\nCy,CMD,OPS-1",
