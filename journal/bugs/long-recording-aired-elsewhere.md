@@ -12,3 +12,8 @@
 
 **Cost.** A source that stays a minute ahead for good, such as a loop with no pace of its own, is not heard in a call that is chosen later until it lets up.
 Nor is one that goes on in real time straight after a message of over a minute. Neither can be told from a long recording.
+
+**What that broke,** as its tester found. If silence followed a message of 80 s, the message's end was also dated to when the intake filled. So after a join nobody heard it. Only the choice of call
+now goes by that time (`the_end_of_a_long_message_is_no_older_than_its_reading`).
+
+**A wrong guess.** A mute seemed to silence a looped source for good. But such a source cannot be muted, and the change for that was taken out.

@@ -51,6 +51,8 @@ pub struct Intake {
 struct Waiting {
     /// From a time before which none of it was captured, to its arrival.
     span: Range<Time>,
+    /// Later than its arrival, if the source was being held back.
+    read_at: Time,
     block: Block,
     /// Whether its source had shown that it was not behind.
     is_sure: bool,
@@ -96,7 +98,12 @@ impl Intake {
         self.talk = (self.talk.0 + weight * (f32::from(is_audible(&block)) - self.talk.0), now);
         let span = earlier(self.clock, by + LATENCY)..self.full_since.unwrap_or(now);
         let is_sure = self.steady.as_ref().is_some_and(|it| it.end - it.start >= STEADY.1);
-        self.waiting.push_back(Waiting { span, block, is_sure: is_sure && !self.has_lagged });
+        self.waiting.push_back(Waiting {
+            span,
+            read_at: now,
+            block,
+            is_sure: is_sure && !self.has_lagged,
+        });
         self.clock = self.clock + BLOCK_TIME;
     }
 
@@ -119,12 +126,12 @@ impl Intake {
     /// The block whose turn it is, and the span in which it was captured. That ends with its arrival.
     pub fn pop(&mut self) -> Option<(Range<Time>, Block)> {
         loop {
-            let Waiting { mut span, block, is_sure } = self.waiting.pop_front()?;
+            let Waiting { mut span, read_at, block, is_sure } = self.waiting.pop_front()?;
             if !self.backlog.stands() {
                 return Some((span, block));
             }
             // A live source's backlog is as old as it is long, whatever its first block suggested.
-            span.start = span.start.min(earlier(span.end, LATENCY));
+            span.start = span.start.min(earlier(read_at, LATENCY));
             if !is_sure {
                 let behind = BLOCK_TIME * (self.waiting.len() as u32 + 1) + LATENCY;
                 span.start = span.start.min(earlier(self.clock, behind));

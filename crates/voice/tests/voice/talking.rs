@@ -292,3 +292,21 @@ fn a_message_that_came_after_its_call_had_ended_stays_out_of_the_next() {
     assert_eq!(talk.target_of(at(2_000), at(1_200)), None);
     assert_eq!(talk.target_of(at(2_000), at(1_505)), Some(MEDICS));
 }
+
+#[test]
+fn the_end_of_a_long_message_is_no_older_than_its_reading() {
+    let (mut intake, mut left, mut last) = (Intake::new(at(1_000)), 8_000, None);
+    for turn in 0..9_000 {
+        let now = at(1_000 + 10 * turn);
+        while left > 0 && intake.has_room() {
+            intake.push(now, [0.1; BLOCK]);
+            left -= 1;
+        }
+        if turn > 2_600 {
+            intake.push(now, [0.0; BLOCK]);
+        }
+        last = intake.pop().filter(|(_, block)| block[0] > 0.0).or(last);
+    }
+    // Whoever joined in its first seconds may hear it.
+    assert!(last.unwrap().0.start > at(10_000));
+}
