@@ -1,5 +1,17 @@
 # The fault search after the fixes
 
+## At `a8331912`
+
+Later commits change only rings, the disk's writer, sound, rosters and commands, which these runs do not play.
+
+| `muster lab search` | Played | Views | Failed | `time` | `progress` | Other |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--from 197000000 --seeds 69000 --max-peers 12` | 50,913 | 730,990 | 856: 1.7% | 653 | 226 | `minority` 1 |
+| `--from 197500000 --seeds 2000` | 2,000 | 34,654 | 93, of which 72 have over 12 peers | 83 | 33 | Unchecked 1 (197500813) |
+
+None broke `one_view`, `secrecy`, `disk` or `integrity`. The alarm of `minority` (197060413) reads as false. A returner with no voice was talking, and so followed an offer, as it may. Its own call closed 330 ms later,
+and the seat came a second after that. It did not move there. The checker forgets a press from before a closing, and is unchanged.
+
 ## At `29b2d3d5`
 
 `muster lab search --from 196000000 --seeds 69000 --max-peers 12` played 50,506 fresh seeds, with 721,668 views in 257 simulated hours. 845 failed: 670 broke `time`, 197 `progress`, and two ended unchecked.

@@ -29,3 +29,5 @@ silences that was written before its join, and some of one written soon after, i
 
 **An empty WAV garbled the next,** as a later tester of the clients found: 2 s were played as 0.3 s. Its length of zero was taken for an unknown one, and all that followed for its sound.
 Zero now means empty if another WAV comes next (`an_empty_wav_in_a_pipe_does_not_swallow_the_next`). One with tags after its empty sound is still misread.
+
+**Still open.** A gateway wrote 80 s at once, 2 s after its own join, and then silence. The others missed 33 s from the middle. As the code reads, the backlog was dated back to before their seats, which are new to a gateway that has just joined. It was not traced.
