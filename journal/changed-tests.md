@@ -639,3 +639,15 @@ Model-reviewed, by another model that wrote none of them. It read the whole diff
 | `a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup` has three more lines | Read. Cat must be offered the regroup and follow it, and Di must hear her | **Stricter** |
 | The ringing tests' helper has a sixth name | Read. Each older test takes the same first names | **As strict** |
 | Two new marks: both spares at once, and two who were dropped from a rung call | Read. Each is on a new test | **Nothing is lost.** The first stops at the first seed that fails, and its reason also matches a call that freezes |
+
+### From `c93acfb0` to `b51cc7ad`
+
+Model-reviewed, by a model that wrote none of the product. It read the diff of every test, and built nothing.
+
+**No existing test, check or limit is looser.** None was removed, ignored or newly marked. `.ci`, `checks`, `scenarios` and the lab's checker are unchanged.
+
+| Change | Verdict |
+| --- | --- |
+| The test of pasted text also demands that `2uy` is no paste. This is the only assertion that was edited | **Stricter:** every earlier case stays. The product's guard now lets a digit from 1 to 9 with `u` and `y` through, in any order |
+| The roster's tables have seven more cases to refuse, and one more to accept | **Stricter:** no earlier case changed |
+| Two new marks: a split call of two with spares, and a question in a hung terminal's buffer | **Nothing is lost.** Each is on a new test, has a line in the README, and names the message of its own assertion |

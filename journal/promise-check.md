@@ -8,7 +8,52 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 
 ## The latest runs
 
-**Commits checked: `1346fdac`, and then `29b2d3d5`, the final source. The promise of time broke once at each, with gaps of 562 and 503 ms. One view and the disk held.
+**Commit checked: `b51cc7ad`. The five promises held in every story, and no replay or storm broke one. One storm found a new bug, against M70. Three of 24 replays fail, and one of those breaks M6.**
+
+The checker was a model that wrote none of the product. Each part ran once, and it changed no check. Every peer was its own process, on ten cores of a shared 32-core virtual machine.
+*Load* is that whole machine's. Nothing ran on several machines, or on a radio.
+
+| Part | What ran | Load | Result |
+| --- | --- | --- | --- |
+| Stories | `checks/outside --seed 9701`, all 45 | 16 to 42 | Status 0: all 522,484 checks held. The check's own disk stalled twice, for up to 116 ms |
+| Replays | 24 runs of the latest testers' 13 scripts, with their controls. Up to nine at once | 11 to 17 | 21 passed |
+| Storms | 32 runs of a minute's random faults among 2 to 8 members, eight at once. Seeds 970101 to 970132 | 3 to 13 | Alarms in six, and none of one view, secrecy or the disk |
+
+The stories made 36,862 checks of one view, 217,728 of secrecy, 14,859 of the disk, 762 of the minority and 196,069 of time. Time held narrowly: the longest gaps were 499 ms in `multicast_fails`
+and 496 ms in `channel_rounds`. Among 50 the longest was 138 ms, and among 60 it was 303 ms.
+
+The storms made 1,068 kills and judged 4,275 reports of views. Of 343 bouts, 337 ended in one call without the final regroup. Only five storms judge gaps, and none has a rule for the minority.
+The storms and replays have their own judges, which are not in this repository.
+
+### What broke at `b51cc7ad`
+
+| Where | Rows | What happened | Known issue |
+| --- | --- | --- | --- |
+| Storm 970126 | M70 | After a blackout all of a call of three were left out, two of them on old disks. One, five closings behind, was offered the frozen call. Its `regroup` waited 10 s, exited with 13 and started nothing. The other two regrouped, and it stayed outside. A script with only these faults did the same, and there a second `regroup` seated it. The cause was not traced | None at that commit |
+| Replay | M6 | Whatever read the terminal hung, and a second `y` [carried an expulsion that had not been shown](bugs/answer-to-an-undrawn-question.md) | "A hung terminal can answer an unseen question" |
+| Replay | No row | Three rosters with a swapped callsign and channel get cards, where the script demands a refusal. `enrol` [points out a swapped row](bugs/rosters-misread-a-fourth-time.md) in each, but only one of the two in the roster that has two | None. The manual describes the warning |
+| Replay | No row | `ring Lopez, Maria` and `ring MEDIC1` reach nobody. Both were [turned down](bugs/three-words-ring-nobody.md), and the manual now promises less | None |
+
+The checker read the other five alarms, and found no broken row:
+
+- **970104:** a ticket's holder was led to a successor and told that it needs a press (M28), which that storm never gives.
+- **970110:** one member regrouped a frozen call, and the rest waited for their own act (M71).
+- **970122, 970124 and 970125:** a member came back on a record from an earlier call, was told, and got in by one `regroup` (M18, M70). In the first it was four closings behind, and why no chain led it on was not traced.
+  In the last, two others opened the channel 0.25 s after it had started. The record does not show whether they had heard of it by then, which M68 would turn on.
+
+### Rows whose verdict changes
+
+| Rows | Verdict at `b51cc7ad` |
+| --- | --- |
+| M70 | **Broken**, with old disks. It had held |
+| M6 | **Broken** within this release too, on a hung terminal |
+| B11 | Held in these runs, but **still owed**: its known issues are open, and their replays were not repeated |
+
+Every other row keeps [its earlier verdict](#each-row-at-1346fdac-and-29b2d3d5). The earlier replays were not repeated, so what they broke counts as broken still, including B8 and B14 in [a split call of two](bugs/split-pair-closes-twice.md).
+
+## The checks at `1346fdac` and `29b2d3d5`
+
+**Commits checked: `1346fdac`, and then `29b2d3d5`. The promise of time broke once at each, with gaps of 562 and 503 ms. One view and the disk held.
 Secrecy had four alarms at the first, which [the record shows to be false](#alarms-at-1346fdac). Eleven of 55 replays fail, and in two that pass, both sides of a split call of two admitted somebody.**
 
 The two programs differ only in how a roster is read and whom a callsign rings. The storms, and the replays of other faults than those, were not repeated on the second.
@@ -70,7 +115,7 @@ That these broke no row is the checker's reading of the records.
 
 ### Each row at `1346fdac` and `29b2d3d5`
 
-*Held* means that the runs found no breach. *Now* is the runs above. A commit names an earlier check, which was not repeated.
+*Held* means that the runs found no breach. *Now* is the runs at these two commits. A commit names an earlier check, which was not repeated.
 A quoted cause is a line of the README's known issues. Where the verdict is *held* beside one, these runs did not meet that case, and the row is still owed.
 
 | Rows | Verdict | From |
