@@ -29,7 +29,7 @@ The storms and replays have their own judges, which are not in this repository.
 
 | Where | Rows | What happened | Known issue |
 | --- | --- | --- | --- |
-| Storm 970126 | M70 | After a blackout all of a call of three were left out, two of them on old disks. One, five closings behind, was offered the frozen call. Its `regroup` waited 10 s, exited with 13 and started nothing. The other two regrouped, and it stayed outside. A script with only these faults did the same, and there a second `regroup` seated it. The cause was not traced | None at that commit |
+| Storm 970126 | M70 | After a blackout all of a call of three were left out, two of them on old disks. One, five closings behind, was offered the frozen call. Its `regroup` waited 10 s, exited with 13 and started nothing. The other two regrouped, and it stayed outside. A script with only these faults did the same, and there a second `regroup` seated it. The cause was [traced later](bugs/regroup-follows-a-frozen-call.md) | "Calls stay stuck or apart", since then |
 | Replay | M6 | Whatever read the terminal hung, and a second `y` [carried an expulsion that had not been shown](bugs/answer-to-an-undrawn-question.md) | "A hung terminal can answer an unseen question" |
 | Replay | No row | Three rosters with a swapped callsign and channel get cards, where the script demands a refusal. `enrol` [points out a swapped row](bugs/rosters-misread-a-fourth-time.md) in each, but only one of the two in the roster that has two | None. The manual describes the warning |
 | Replay | No row | `ring Lopez, Maria` and `ring MEDIC1` reach nobody. Both were [turned down](bugs/three-words-ring-nobody.md), and the manual now promises less | None |

@@ -217,3 +217,24 @@ fn a_call_of_two_goes_on_though_a_member_died_while_it_was_being_reseated() {
     };
     assert_eq!(Vec::from_iter((0..150).step_by(5).filter(is_stuck)), [0; 0]);
 }
+
+#[test]
+fn one_regroup_each_is_enough_for_old_disks_that_are_many_closings_behind() {
+    let mut call = call_by_hand(3);
+    call.advance(500).make("0", "snapshot");
+    for closings in 0..5 {
+        if closings == 2 {
+            call.make("2", "snapshot");
+        }
+        call.make("0-2", "kill").restart("0-2", "intact").becomes_call_of("0-2", 5_000);
+        call.advance(500);
+    }
+    call.make("0-2", "kill").restart("0,2", "old").restart("1", "intact").advance(8_000);
+    for (person, waits) in [(0, 10_000), (1, 500), (2, 500)] {
+        _ = call.command(person, Peer::regroup);
+        call.advance(waits);
+    }
+    muster_known::issue("Calls stay stuck or apart", "is still outside", || {
+        assert!(call.advance(15_000).is_call_of("0-2"), "somebody is still outside");
+    });
+}
