@@ -651,3 +651,10 @@ Model-reviewed, by a model that wrote none of the product. It read the diff of e
 | The test of pasted text also demands that `2uy` is no paste. This is the only assertion that was edited | **Stricter:** every earlier case stays. The product's guard now lets a digit from 1 to 9 with `u` and `y` through, in any order |
 | The roster's tables have seven more cases to refuse, and one more to accept | **Stricter:** no earlier case changed |
 | Two new marks: a split call of two with spares, and a question in a hung terminal's buffer | **Nothing is lost.** Each is on a new test, has a line in the README, and names the message of its own assertion |
+
+### From `b51cc7ad` to `c3ec740d`
+
+Model-reviewed, by a model that wrote none of the product. It read the diff of every test, and built nothing.
+
+**No existing test, check or limit is looser.** The only edit gives `the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit` a window of four rows in place of six, with the same assertion: **stricter**.
+The rest are additions: a roster to accept, two tests, and a third that is marked for "Calls stay stuck or apart". That has a line in the README, and names the message of its own assertion.

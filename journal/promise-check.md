@@ -8,7 +8,10 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 
 ## The latest runs
 
-**Commit checked: `b51cc7ad`. The five promises held in every story, and no replay or storm broke one. One storm found a new bug, against M70. Three of 24 replays fail, and one of those breaks M6.**
+**Commits checked: `b51cc7ad`, and then `b465eb31`. At the first the five promises held in every story. At the second the promise of time broke twice, with gaps of 507 and 514 ms, and the other four held.
+At the first, one storm found a new bug, against M70. Three of 24 replays fail there, and one of those breaks M6. The second has a new fault in how a roster is read.**
+
+The two programs differ by [three small fixes](#at-b465eb31). The storms and the other replays were not repeated on the second. What follows is of `b51cc7ad`, until that heading.
 
 The checker was a model that wrote none of the product. Each part ran once, and it changed no check. Every peer was its own process, on ten cores of a shared 32-core virtual machine.
 *Load* is that whole machine's. Nothing ran on several machines, or on a radio.
@@ -50,6 +53,22 @@ The checker read the other five alarms, and found no broken row:
 | B11 | Held in these runs, but **still owed**: its known issues are open, and their replays were not repeated |
 
 Every other row keeps [its earlier verdict](#each-row-at-1346fdac-and-29b2d3d5). The earlier replays were not repeated, so what they broke counts as broken still, including B8 and B14 in [a split call of two](bugs/split-pair-closes-twice.md).
+
+### At `b465eb31`
+
+Another model that wrote none of the product checked it, in the same way, at a load of 1 to 7. The fixes are to `revoke --out`, to swapped cells in a roster, and to the end of a long piped message.
+
+| Part | What ran | Result |
+| --- | --- | --- |
+| Stories | `checks/outside --seed 9702`, all 45, once | Status 1: 2 of 523,386 checks failed. The check reported no stall of its own |
+| Replays | Six runs of five scripts, for the three faults and their neighbours | All passed. The three for the faults fail on `b51cc7ad` |
+| New trials | Six cases of `revoke`, 12 rosters and six of piped sound. All but two also ran on `b51cc7ad` | Three rosters are read worse than before. Nothing else is worse |
+
+- **B11 is broken.** [A one-way cut among seven who talk](bugs/one-way-cut-in-a-camp.md) cost one listener 507 ms in `channel_rounds`, on links of 39 ms. It cost 514 ms in `ticket_rounds`, on links of 21 ms, just after a round of stalls.
+  That is the known issue "A bridge is found late". None of the three fixes touches relaying. No other row's verdict changes.
+- **A swap on two rows gets through if the name differs** (new, and no row). Beside `Ann,MED-1,MED` and `Bo,LOG-1,LOG`, the rows `Cy Ng,MED,MED-2` and `CY NG,LOG,MED-2` get cards for the callsigns MED and LOG, with no warning.
+  So do `Cy` and `Cy (spare)`. `b51cc7ad` refused both. The other way round, the sound rows `Cy,MED,CMD-1` and `Cy,MED-2,CMD-1` are now refused.
+- **A long message still loses its middle,** as the README says. With a join 2 s into it, a member heard 41 s of 80, where it had been 23. A newcomer heard nothing of 64 s that a live source had held back from before its join.
 
 ## The checks at `1346fdac` and `29b2d3d5`
 
