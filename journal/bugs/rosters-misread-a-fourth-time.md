@@ -30,3 +30,6 @@ since a real roster may have a BASE who is alone on another channel.
 
 That let one person's swap through if it stood on two rows, and a row of lost channels, as its tester found. Both are refused again. The first mend of that refused two leads, MED and LOG, on a channel of their own, so a swap is now a channel that only one name is on. What stays: a swap whose callsign another row lists as a channel goes unseen, and a
 well-quoted note is refused if its last line has two commas and ends in a comma and a space.
+
+**Still open.** The last check found that those names are compared to the letter. So `Cy Ng` and `CY NG` on two swapped rows pass (`a_swap_on_two_rows_is_seen_however_the_name_is_spelt`, marked), and one person's two sound rows on a channel of their own can be refused.
+Folding the case would mend that example, but not `Cy` beside `Cy (spare)`, which has the same cells as two leads who share a channel. Each of four rules has traded one such roster for another.
