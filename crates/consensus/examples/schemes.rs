@@ -8,7 +8,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use blst::{BLST_ERROR, MultiPoint};
-use muster_link::{Digest, Identity};
+use muster_base::{Digest, Identity};
 
 const TAG: &[u8] = b"BLS_SIG_MUSTER_BENCH";
 const VOTE: &[u8] = &[7; 80];

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_link::{DeviceId, Digest};
+use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::step::Step;

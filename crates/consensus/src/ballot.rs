@@ -4,7 +4,7 @@
 //! key, and perhaps its memory. It can still break a tie in a list of even length, in a ballot that
 //! names its new key: such a ballot is younger than all that its seat's key ever signed.
 
-use muster_link::{Digest, Identity, Signature};
+use muster_base::{Digest, Identity, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::joint::{Joint, Pool, each, set_of};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_link::{DeviceId, Digest};
+use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::ballot::{Answers, BallotAnswer, Quorum};

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId, Digest, Name};
+use muster_base::{CallId, DeviceId, Digest, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;

@@ -3,7 +3,7 @@
 //! Each names its call and the seat or view that it is about, so a replay changes nothing. Judging
 //! one needs only the view, never a clock, a secret or a local opinion.
 
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Signature};
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Signature};
 use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use blst::min_pk::Signature as Point;
 use blst::{BLST_ERROR, MultiPoint};
-use muster_link::{Digest, Signature, wire};
+use muster_base::{Digest, Signature, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::seat_key::{SUITE, Share, is_summed};

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use muster_link::{DeviceId, Digest, Signature};
+use muster_base::{DeviceId, Digest, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::seat_key::SeatSecret;

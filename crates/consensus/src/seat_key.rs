@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use blst::min_pk::{PublicKey, SecretKey};
-use muster_link::{DeviceId, Digest, Identity, Random, Signature, wire};
+use muster_base::{DeviceId, Digest, Identity, Random, Signature, wire};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_link::{DeviceId, Digest};
+use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::joint::{Joint, Pool, each, set_of};

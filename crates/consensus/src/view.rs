@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId, Digest, Incarnation, Name};
+use muster_base::{CallId, DeviceId, Digest, Incarnation, Name};
 use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 

@@ -6,7 +6,7 @@ mod forging;
 
 use std::sync::Arc;
 
-use muster_link::{CallId, Digest, Identity, Random};
+use muster_base::{CallId, Digest, Identity, Random};
 use serde::Serialize;
 
 use crate::ballot::BallotAnswer;

@@ -3,7 +3,7 @@
 //! A voucher is of no use without its device's key, so it is no secret and may be saved. It lets a
 //! peer that has restarted into every relative of its call that has the ticket open.
 
-use muster_link::{DeviceId, Identity, Signature};
+use muster_base::{DeviceId, Identity, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::View;

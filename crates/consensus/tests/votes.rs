@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use blst::min_pk::{AggregateSignature, Signature};
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use muster_consensus::*;
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 
 fn voter(seat: u8, life: u8) -> Voter {
     let mut random = Random::from_seed(Digest::of("life", &(seat, life)).0);

@@ -10,8 +10,8 @@ use std::time::Instant;
 use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
 use mls_rs_crypto_awslc::{AwsLcCryptoProvider, Ecdh};
 use mls_rs_crypto_traits::DhType;
+use muster_base::{DeviceId, Identity, Incarnation, Random};
 use muster_keys::{Epoch, Keyring};
-use muster_link::{DeviceId, Identity, Incarnation, Random};
 
 fn main() {
     for size in [8, 60, 128] {

@@ -10,7 +10,7 @@ use mls_rs::time::MlsTime;
 use mls_rs::{ExtensionList, IdentityProvider};
 use mls_rs_core::error::IntoAnyError;
 use mls_rs_core::identity::MemberValidationContext;
-use muster_link::{DeviceId, Incarnation};
+use muster_base::{DeviceId, Incarnation};
 
 use crate::Holder;
 

@@ -6,7 +6,7 @@
 use mls_rs::CipherSuiteProvider;
 use mls_rs::mls_rs_codec::MlsEncode;
 use mls_rs_core::crypto::{HpkePublicKey, HpkeSecretKey};
-use muster_link::{Digest, Random};
+use muster_base::{Digest, Random};
 use zeroize::Zeroizing;
 
 use crate::suite::Suite;

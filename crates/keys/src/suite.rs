@@ -15,7 +15,7 @@ use mls_rs_crypto_hpke::context::{ContextR, ContextS};
 use mls_rs_crypto_hpke::dhkem::DhKem;
 use mls_rs_crypto_hpke::hpke::Hpke;
 use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
-use muster_link::Random;
+use muster_base::Random;
 use zeroize::Zeroizing;
 
 /// The one cipher suite that Muster speaks.

@@ -4,7 +4,7 @@
 //! commit is left out, and the tree is deflated with that list for a dictionary.
 
 use flate2::{Compress, Compression, Decompress, FlushCompress, FlushDecompress, Status};
-use muster_link::Digest;
+use muster_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{Holder, KeyError, Keying};

@@ -8,7 +8,7 @@ mod net;
 
 use std::time::{Duration, Instant};
 
-use muster_link::ms;
+use muster_base::ms;
 use net::{CALM, FIELD, Net, Packet, Weather};
 
 fn main() {

@@ -166,8 +166,10 @@ impl Indexes {
 
 #[cfg(test)]
 mod tests {
+    use muster_base::Random;
+
     use super::*;
-    use crate::{MAX_MESSAGE, Random};
+    use crate::MAX_MESSAGE;
 
     #[test]
     fn any_count_of_the_fragments_rebuild_the_message() {

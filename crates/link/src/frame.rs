@@ -2,9 +2,8 @@
 
 use std::net::SocketAddr;
 
+use muster_base::{Incarnation, Time};
 use serde::{Deserialize, Serialize};
-
-use crate::{Incarnation, Time};
 
 /// A challenge's random value.
 pub(crate) type Nonce = [u8; 4];

@@ -4,9 +4,11 @@
 
 use std::net::SocketAddr;
 
-use crate::bucket::Bucket;
+use muster_base::Bucket;
+use muster_base::{Time, wire};
+
+use crate::Transmit;
 use crate::datagram::MAX_DATAGRAM;
-use crate::{Time, Transmit, wire};
 
 const HAIL: &[u8] = b"\x2emuster?";
 const REPLY: &[u8] = b"\x2f";

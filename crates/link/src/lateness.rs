@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use crate::frame::Stamp;
 use crate::timers::{CLOCK_DRIFT, DETOUR, RETELL};
-use crate::{Time, ms};
 
 /// The queue is the least wait of this long, and of as long again before. Jitter and an access
 /// point's holding delay some datagrams, but a queue delays them all.

@@ -2,11 +2,11 @@
 
 mod primitives;
 
+use muster_base::{CallId, Digest};
 use snow::{Builder, HandshakeState};
 use zeroize::Zeroizing;
 
 use self::primitives::Seeded;
-use crate::{CallId, Digest};
 
 const PROTOCOL: &str = "Noise_NNpsk0_25519_ChaChaPoly_SHA256";
 /// What Noise adds to each of the two messages: an ephemeral key and an AEAD tag.

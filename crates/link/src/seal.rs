@@ -5,10 +5,11 @@
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use aws_lc_rs::hkdf::{self, HKDF_SHA256, Prk, Salt};
+use muster_base::{Incarnation, Random};
 use zeroize::Zeroizing;
 
+use crate::Aead;
 use crate::datagram::DatagramKind;
-use crate::{Aead, Incarnation, Random};
 
 /// Counters stay below this, so that they encode in six bytes: 139 years at 1,000 a second.
 pub(crate) const COUNTER_LIMIT: u64 = 1 << 42;

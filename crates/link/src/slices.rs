@@ -6,8 +6,10 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use crate::datagram::MAX_DATAGRAM;
-use crate::{Time, Transmit, WIRE_VERSION, ms};
+use crate::{Transmit, WIRE_VERSION};
 
 /// What every path is taken to carry: 576 bytes, less the IPv6 and UDP headers.
 pub(crate) const NARROW: usize = 528;
@@ -76,8 +78,9 @@ impl Slices {
 
 #[cfg(test)]
 mod tests {
+    use muster_base::Random;
+
     use super::*;
-    use crate::Random;
 
     #[test]
     fn slices_of_every_length_join_in_any_order_among_junk() {

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use muster_base::Time;
+
 use crate::timers::{LONE_KNOCKS, LONE_SIGNALS, SOLITUDE};
 
 /// So many peers are tried freely. One answer ends the solitude, as when only the hub has died.

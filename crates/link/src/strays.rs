@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use crate::seal::{SealedDatagram, Tag};
-use crate::{Time, ms};
 
 const LIFETIME: Duration = ms(300);
 const MAX_BYTES: usize = 96 * 1024;

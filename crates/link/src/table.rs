@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use litemap::LiteMap;
+use muster_base::Incarnation;
 
-use crate::Incarnation;
 use crate::frame::Prefix;
 use crate::link::Link;
 use crate::seal::Tag;

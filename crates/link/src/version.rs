@@ -4,8 +4,10 @@
 
 use std::net::SocketAddr;
 
-use crate::bucket::Bucket;
-use crate::{Time, Transmit};
+use muster_base::Bucket;
+use muster_base::Time;
+
+use crate::Transmit;
 
 /// The high half of each datagram's first byte.
 pub const WIRE_VERSION: u8 = 2;

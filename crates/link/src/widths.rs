@@ -10,9 +10,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::bucket::Bucket;
+use muster_base::Bucket;
+use muster_base::{Random, Time, ms};
+
 use crate::slices::{NARROW, cut};
-use crate::{Hail, Random, Time, Transmit, is_media, ms};
+use crate::{Hail, Transmit, is_media};
 
 /// The least time between a path's first two tests. It doubles while they leave it narrow.
 const FIRST_PAUSE: Duration = ms(250);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use muster_link::{Time, ms};
+use muster_base::{Time, ms};
 use muster_membership::SeatIndex;
 
 /// A hold or a release lasts this long at least, so that a person can make sense of it. Only an

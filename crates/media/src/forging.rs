@@ -1,7 +1,7 @@
 //! Bundles that no honest peer sends, for the simulator.
 
+use muster_base::{Identity, Random, wire};
 use muster_keys::EpochSecret;
-use muster_link::{Identity, Random, wire};
 use muster_membership::{SeatIndex, View};
 
 use crate::frame::FrameKey;

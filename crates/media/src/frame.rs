@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
+use muster_base::{Digest, Window};
 use muster_keys::EpochSecret;
-use muster_link::{Digest, Window};
 use muster_membership::{SeatIndex, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 use sframe::frame::{EncryptedFrameView, MediaFrameView, SingleUseCounter};

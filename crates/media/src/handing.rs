@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use muster_base::{Digest, Incarnation, Random, Time, ms};
 use muster_keys::{Borrower, EpochSecret, Lender};
-use muster_link::{Digest, Incarnation, Random, Time, ms};
 
 use crate::frame::{self, Frame, KeyId, Opener, base_key};
 use crate::lanes::Lane;

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use muster_link::Time;
+use muster_base::Time;
 use muster_membership::ViewNumber;
 use serde_bytes::Bytes;
 

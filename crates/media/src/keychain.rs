@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use litemap::LiteMap;
+use muster_base::{DeviceId, Incarnation, Time, ms};
 use muster_keys::{EpochSecret, Holder};
-use muster_link::{DeviceId, Incarnation, Links, Time, ms};
+use muster_link::Links;
 use muster_membership::{View, ViewNumber};
 
 use crate::companions::Companions;

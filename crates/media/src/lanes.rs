@@ -11,8 +11,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{Incarnation, Random, Time, ms};
 use muster_keys::EpochSecret;
-use muster_link::{Incarnation, Random, Time, ms};
 use muster_membership::{View, ViewNumber};
 
 use crate::frame::{KeyId, Sealer, base_key};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use litemap::LiteMap;
-use muster_link::{Incarnation, Time, ms};
+use muster_base::{Incarnation, Time, ms};
 
 /// A forwarder's word may take this much longer than a round trip.
 const PASSING: Duration = ms(120);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_link::Incarnation;
+use muster_base::Incarnation;
 use muster_membership::{Seat, SeatIndex, View};
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_link::{DeviceId, Incarnation, Time, Window, ms};
+use muster_base::{DeviceId, Incarnation, Time, Window, ms};
 
 use crate::frame::PERIOD;
 use crate::packet::{ListenerReport, TalkNotice};

@@ -3,8 +3,8 @@
 //! The outsider shares no cryptography with Muster. Its MLS is `openmls`, its primitives are
 //! RustCrypto's, and its SFrame is written out below from RFC 9605.
 
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random};
 use muster_keys::{Epoch, Holder, Keying, Keyring};
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random};
 use muster_media::{Frame, FrameKey};
 use muster_membership::{Charter, Content, Seat, View, ViewNumber};
 use openmls::prelude::tls_codec::{Deserialize, Serialize};

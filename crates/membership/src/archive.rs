@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use muster_base::{CallId, Digest, wire};
 use muster_consensus::Absentee;
-use muster_link::{CallId, Digest, wire};
 
 use crate::history::{Certified, Chain, History};
 use crate::{View, ViewNumber};

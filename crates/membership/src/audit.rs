@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{DeviceId, wire};
 use muster_consensus::{Act, Change, SignedAct};
-use muster_link::{DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Certified;

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use muster_base::{DeviceId, Incarnation, Retry, Time};
 use muster_consensus::{Canvass, Tally, Warrant};
-use muster_link::{DeviceId, Incarnation, Retry, Time};
 
 use crate::message::Proposed;
 use crate::{Ballot, SeatIndex};

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use muster_base::DeviceId;
 use muster_consensus::{MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS};
-use muster_link::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Absentee, Content, Seat, View, ViewNumber};

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{Digest, Time, ms};
 use muster_consensus::Step;
 use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring, Welcome};
-use muster_link::{Digest, Time, ms};
 
 use crate::history::History;
 use crate::limits::KEYING_BYTES;

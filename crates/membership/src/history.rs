@@ -5,9 +5,9 @@ mod planning;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use muster_base::{CallId, DeviceId, wire};
 pub(crate) use muster_consensus::Certified;
 use muster_consensus::Step;
-use muster_link::{CallId, DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planning::{Leg, continues, is_endorsed};

@@ -33,12 +33,12 @@ pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use membership::{
     Bars, ChannelBars, Estate, Forger, Membership, Opening, Post, Regrouping, Who,
 };
+pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
     Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Say, Seat,
     SeatIndex, SeatKey, Standing, View, ViewNumber, Vote, is_quorum,
 };
-pub use muster_link::{Name, NameError};
 pub use neighbours::Neighbours;
 pub use output::*;
 pub use ticket::{Ticket, TicketError};

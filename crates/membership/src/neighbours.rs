@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_link::DeviceId;
+use muster_base::DeviceId;
 
 /// Addresses to try when no better one is known. It is bounded, and cheap to clone.
 #[derive(Clone, Debug, Default)]

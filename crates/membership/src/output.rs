@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use muster_base::{CallId, DeviceId};
 use muster_consensus::{Motion, PollId};
 use muster_keys::EpochSecret;
-use muster_link::{CallId, DeviceId, Health};
+use muster_link::Health;
 use muster_org::Notice;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +40,7 @@ pub enum Output {
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
     /// Such a relative is said to be in reach, and only a ticket from its people can lead there.
-    Apart(muster_link::CallId),
+    Apart(muster_base::CallId),
 }
 
 /// What media needs to know of views and their keys.
@@ -57,7 +58,7 @@ pub enum KeyEvent {
 
 impl KeyEvent {
     /// Tells `links` what this means for their multicast.
-    pub fn give_to(&self, now: muster_link::Time, links: &mut muster_link::Links) {
+    pub fn give_to(&self, now: muster_base::Time, links: &mut muster_link::Links) {
         match self {
             Self::Certified(view) => links.outdate_group_keys(now, view.number.0),
             Self::Staged(view, secret) | Self::Keyed(view, secret) => {
@@ -348,11 +349,11 @@ pub enum Trace {
     /// This peer holds a key of a view, certified or only proposed.
     Secret(Arc<View>, EpochSecret),
     /// This peer holds a secret that a speaker drew or handed over, for frames of this view.
-    SpeakerSecret(ViewNumber, muster_link::Digest, EpochSecret),
+    SpeakerSecret(ViewNumber, muster_base::Digest, EpochSecret),
     /// Which incarnation this peer is. It follows the first view that the peer has.
-    Incarnation(muster_link::Incarnation),
+    Incarnation(muster_base::Incarnation),
     /// A quorum has agreed that this peer may move to that call.
-    Seconded(muster_link::CallId),
+    Seconded(muster_base::CallId),
     /// A rare path ran.
     Rare(&'static str),
 }

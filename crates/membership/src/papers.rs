@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Digest, Incarnation, Time};
+use muster_base::{DeviceId, Digest, Incarnation, Time};
 use muster_org::{Credential, Mark, Notice, NoticeRange, Notices, Summary};
 use serde::{Deserialize, Serialize};
 

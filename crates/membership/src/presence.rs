@@ -17,9 +17,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use muster_base::{DeviceId, Incarnation, Time};
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
-use muster_link::{Camp, DeviceId, Health, Incarnation, Links, Role, Time};
+use muster_link::{Camp, Health, Links, Role};
 
 pub(crate) use self::bulletin::Bulletin;
 use self::bulletin::{Publisher, Word};

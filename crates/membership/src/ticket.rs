@@ -5,9 +5,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD;
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 pub(crate) use muster_consensus::Print;
 use muster_keys::Holder;
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -289,7 +289,7 @@ mod tests {
     #[test]
     fn a_ticket_of_an_earlier_release_names_its_issuer() {
         let (issuer, other) = (DeviceId([7; 32]), DeviceId([8; 32]));
-        let secret = TicketSecret::new(&mut muster_link::Random::from_seed([1; 32]));
+        let secret = TicketSecret::new(&mut muster_base::Random::from_seed([1; 32]));
         let (holder, issued) = ((issuer, Incarnation([9; 32])), (ViewNumber(1), Print::default()));
         let ticket = Ticket::new(CallId([1; 16]), secret, holder, issued, []);
         let earlier = Ticket { device: start(&issuer.0), ..ticket };

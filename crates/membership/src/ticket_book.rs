@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time};
 use muster_consensus::MAX_TICKETS;
-use muster_link::{DeviceId, Identity, Incarnation, Random, Retry, Time};
 
 use crate::View;
 use crate::ticket::TicketSecret;

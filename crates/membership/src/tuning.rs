@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_link::ms;
+use muster_base::ms;
 
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);

@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use muster_consensus::{
     Ballot, BallotPromise, Canvass, Change, Charter, Content, Mandate, Proposal, Question, Seat,
     Step, Tally, View, ViewNumber, Vote, Voter, Warrant, Warranted,
 };
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 
 use crate::{Model, Rule, Wish};
 

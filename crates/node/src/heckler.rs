@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use muster_base::{Identity, Random};
 use muster_keys::EpochSecret;
-use muster_link::{Camp, Cargo, Forgery, GroupKey, Identity, Random};
+use muster_link::{Camp, Cargo, Forgery, GroupKey};
 use muster_media::forge_bundle;
 use muster_membership::View;
 

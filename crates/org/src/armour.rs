@@ -5,7 +5,7 @@
 //! it do not matter.
 
 use data_encoding::BASE32_NOPAD;
-use muster_link::{Digest, wire};
+use muster_base::{Digest, wire};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;

@@ -5,7 +5,7 @@
 
 use std::str::FromStr;
 
-use muster_link::{Digest, Identity, Name};
+use muster_base::{Digest, Identity, Name};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use muster_link::{Identity, Name};
+use muster_base::{Identity, Name};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 

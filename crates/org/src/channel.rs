@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use muster_link::{Name, NameError};
+use muster_base::{Name, NameError};
 use serde::{Deserialize, Serialize};
 
 /// The most channels on one card. With more, its QR code is too dense to scan from paper.

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use muster_link::{DeviceId, Identity, Name, Signature};
+use muster_base::{DeviceId, Identity, Name, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::pass::{Outline, PURPOSE};

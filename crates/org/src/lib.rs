@@ -27,4 +27,4 @@ pub use register::{Register, RegisterFull};
 pub use secret::Secret;
 
 /// An organisation: the public half of its key. Two of one name are still two.
-pub type OrgId = muster_link::DeviceId;
+pub type OrgId = muster_base::DeviceId;

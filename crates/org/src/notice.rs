@@ -1,6 +1,6 @@
 //! An organisation disowns a device.
 
-use muster_link::{DeviceId, Identity, Name, Signature};
+use muster_base::{DeviceId, Identity, Name, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{Entry, OrgId, PaperError, armour};

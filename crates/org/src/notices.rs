@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_link::DeviceId;
+use muster_base::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Notice;

@@ -1,6 +1,6 @@
 //! A credential cut down to what the door of a channel needs, so that it fits a first packet.
 
-use muster_link::{DeviceId, Digest, Signature};
+use muster_base::{DeviceId, Digest, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{Channel, Entry, MAX_CHANNELS, OrgId};
@@ -55,7 +55,7 @@ fn tag(organisation: OrgId, channel: &Channel) -> ChannelTag {
 
 #[cfg(test)]
 mod tests {
-    use muster_link::wire;
+    use muster_base::wire;
 
     use crate::{Authority, Channel, MAX_CHANNELS, Person};
 

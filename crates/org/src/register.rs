@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
-use muster_link::DeviceId;
+use muster_base::DeviceId;
 use zeroize::Zeroizing;
 
 use crate::{Authority, Card, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person, armour};

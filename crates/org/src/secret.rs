@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use muster_link::Digest;
+use muster_base::Digest;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 

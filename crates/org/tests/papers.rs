@@ -1,6 +1,6 @@
 //! Cards, notices and backups as they arrive: mailed, scanned, cut short and tampered with.
 
-use muster_link::{Random, wire};
+use muster_base::{Random, wire};
 use muster_org::*;
 
 fn authority(seed: u8) -> Authority {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use muster_link::{DeviceId, Digest, Incarnation, Name, Signature, wire};
+use muster_base::{DeviceId, Digest, Incarnation, Name, Signature, wire};
 use serde::Deserialize;
 
 use crate::types::{Ballot, Certified, Change, Charter, Step, View, Vote};

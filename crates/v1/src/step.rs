@@ -1,6 +1,6 @@
 //! From a view to the next. Whether a step was allowed is not judged again: its voters did that.
 
-use muster_link::{DeviceId, Digest};
+use muster_base::{DeviceId, Digest};
 
 use crate::types::{Absentee, Act, Change, Seat, Step, View};
 

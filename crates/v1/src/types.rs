@@ -1,6 +1,6 @@
 //! The layouts.
 
-use muster_link::{CallId, DeviceId, Digest, Incarnation, Name, Signature};
+use muster_base::{CallId, DeviceId, Digest, Incarnation, Name, Signature};
 use muster_org::{Channel, OrgId, Pass};
 use serde::{Deserialize, Serialize};
 

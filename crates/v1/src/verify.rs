@@ -1,6 +1,6 @@
 //! The links of a log, and the signatures that they needed when they were made.
 
-use muster_link::{DeviceId, Signature, wire};
+use muster_base::{DeviceId, Signature, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::types::{Certified, Change, Mandate, Request, Standing, View};

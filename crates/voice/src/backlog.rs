@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use muster_link::{Time, ms};
+use muster_base::{Time, ms};
 
 use crate::{AUDIBLE, BLOCK_TIME, Block, power};
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use muster_link::DeviceId;
+use muster_base::DeviceId;
 use muster_media::Frame;
 
 use crate::jitter::{JitterBuffer, Samples};

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use muster_link::{Time, ms};
+use muster_base::{Time, ms};
 
 use crate::backlog::is_audible;
 use crate::{BLOCK_TIME, Backlog, Block};

@@ -39,7 +39,7 @@ pub const FRAME: usize = 320;
 /// The samples in a block, which is what devices take and give at a time: 10 ms.
 pub const BLOCK: usize = 160;
 /// How long a block lasts.
-pub const BLOCK_TIME: std::time::Duration = muster_link::ms(10);
+pub const BLOCK_TIME: std::time::Duration = muster_base::ms(10);
 /// The power above which there is a sound: -45 dB.
 const AUDIBLE: f32 = 3e-5;
 

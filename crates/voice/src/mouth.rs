@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_link::{CallId, Time, ms};
+use muster_base::{CallId, Time, ms};
 use muster_media::Frame;
 
 use crate::FRAME;

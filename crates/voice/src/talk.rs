@@ -3,7 +3,7 @@
 use std::iter;
 use std::time::Duration;
 
-use muster_link::{CallId, Time, ms};
+use muster_base::{CallId, Time, ms};
 
 /// How long the button can be held: a stuck one must not take over the call.
 pub const PRESS_LIMIT: Duration = ms(60_000);

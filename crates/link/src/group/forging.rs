@@ -1,8 +1,9 @@
 //! Multicast that no honest peer sends, for tests and the simulator.
 
+use muster_base::{CallId, Identity, Incarnation, Random, Time, wire};
+
 use super::{Camp, Cargo, Group, GroupKey};
 use crate::frame::{Cut, LinkFrame, Shard};
-use crate::{CallId, Identity, Incarnation, Random, Time, wire};
 
 /// A datagram for the group, every field of which is its maker's choice.
 #[derive(Clone, Debug)]

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use muster_base::Window;
+use muster_base::{Time, ms};
+
+use crate::MAX_MESSAGE;
 use crate::coding::{Pieces, Shape};
 use crate::datagram::MAX_FRAMES;
 use crate::frame::{Fragment, LinkFrame};
 use crate::seal::COUNTER_LIMIT;
-use crate::window::Window;
-use crate::{MAX_MESSAGE, Time, ms};
 
 /// A pause this long after a fragment means that the missing ones were lost, not overtaken.
 const REORDERING: Duration = ms(15);

@@ -6,11 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::Window;
+use muster_base::{Retry, Time, ms};
+
+use crate::MAX_MESSAGE;
 use crate::coding::{Body, Indexes};
 use crate::frame::{Fragment, LinkFrame};
 use crate::slices::NARROW;
-use crate::window::Window;
-use crate::{MAX_MESSAGE, Retry, Time, ms};
 
 /// A message is given up after this long without progress, or ten timeouts if that is longer.
 const LIFETIME: Duration = ms(3_000);

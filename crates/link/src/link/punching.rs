@@ -7,9 +7,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use super::{Common, Link, Path};
 use crate::frame::{LinkFrame, Pulse};
-use crate::{Time, ms};
 
 /// How many addresses of each sort are named.
 const MAX_MAPPED: usize = 2;

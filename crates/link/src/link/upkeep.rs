@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use super::{Common, Link, Path};
 use crate::frame::Pulse;
-use crate::{Time, ms};
 
 /// A NAT commonly keeps a hole open for 30 s.
 const KEEP_ALIVE: Duration = ms(20_000);

@@ -6,9 +6,11 @@
 
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time, ms};
+
 use super::Links;
+use crate::Camp;
 use crate::table::Slot;
-use crate::{Camp, Incarnation, Time, ms};
 
 /// In bits a second.
 const PACE: u64 = 600_000;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time};
+
 use super::Links;
 use crate::link::Link;
-use crate::{Incarnation, Time};
 
 impl Links {
     /// Says whether the others beat to us, which gives us a larger share of a crowded radio.

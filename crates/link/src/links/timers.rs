@@ -3,8 +3,9 @@
 //! `wake_at` is never later than any link's timeout. Events only pull it forward; a sweep over all
 //! links sets it afresh.
 
+use muster_base::{Time, ms};
+
 use super::Links;
-use crate::{Time, ms};
 
 impl Links {
     /// Runs the timers that are due.

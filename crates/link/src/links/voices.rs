@@ -1,9 +1,9 @@
 //! What presence and media tell each other of each member. The links only keep it for them.
 
+use muster_base::{Incarnation, Time};
 use serde::{Deserialize, Serialize};
 
 use super::Links;
-use crate::{Incarnation, Time};
 
 /// A member's part in the audio.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

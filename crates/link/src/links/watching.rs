@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use super::Links;
 use crate::frame::{Late, LinkFrame, Stamp};
 use crate::link::Path;
 use crate::table::Slot;
 use crate::uplink::Place;
-use crate::{Time, ms};
 
 /// A shorter payload holds no audio.
 pub(super) const LEAST_PAYLOAD: usize = 24;

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time};
+
 use super::Links;
+use crate::Transmit;
 use crate::datagram::IP_OVERHEAD;
 use crate::frame::{LinkFrame, Marked};
 use crate::link::{Link, Path};
 use crate::table::Slot;
 use crate::timers::{CLOCK_DRIFT, WITNESS_SILENCE};
 use crate::uplink::{Burst, Delays, MarkId, TrainSample};
-use crate::{Incarnation, Time, Transmit};
 
 /// They take turns, so that one link's own troubles are not taken for the uplink's.
 const WITNESSES: usize = 2;

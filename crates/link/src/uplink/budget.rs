@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use crate::{Time, ms};
+use muster_base::{Time, ms};
 
 /// A round trip counts as at least the first, and one over the second has crossed a pause.
 const TRIP: [Duration; 2] = [ms(40), ms(600)];

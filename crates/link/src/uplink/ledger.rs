@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{Time, ms};
+use muster_base::{Time, ms};
 
 /// There is an entry for each step in which anything was sent.
 const STEP: Duration = ms(4);

@@ -10,8 +10,9 @@
 
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use super::trains::{Train, Trains};
-use crate::{Time, ms};
 
 /// A higher rate, in bits a second, is no limit.
 const WIDE: f32 = 25e6;

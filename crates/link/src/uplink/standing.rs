@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use crate::timers::{LONG_QUEUE, PASSING_QUEUE, SPARE_FOR};
-use crate::{Time, ms};
 
 /// A queue that is overfed drops. With no more loss than the first for as long as the second, the
 /// route has grown after all.

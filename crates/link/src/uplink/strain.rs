@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use muster_base::Time;
+
 use crate::timers::{
     ALARMS, CROWDING_LASTS, FULL_QUEUE, PASSING_QUEUE, STANDING_QUEUE, UTMOST_STRAIN,
 };
@@ -83,8 +84,9 @@ impl Strain {
 
 #[cfg(test)]
 mod tests {
+    use muster_base::ms;
+
     use super::*;
-    use crate::ms;
 
     #[test]
     fn a_queue_is_feared_more_the_longer_it_stands_and_forgotten_once_it_has_gone() {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::{Time, ms};
+use muster_base::{Time, ms};
 
 const MAX_TRAINS: usize = 40;
 /// So many late trains in a row seldom lose their last mark by chance.

@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
+use muster_base::{Time, ms};
+
 use super::strain::Strain;
 use crate::timers::{DETOUR, FULL_QUEUE, PASSING_QUEUE, SIGNAL_QUEUE};
-use crate::{Time, ms};
 
 /// A round trip that is this much longer than the quickest has met a queue. Under a cap, the second
 /// allows for what pacing itself lets stand, at both ends.

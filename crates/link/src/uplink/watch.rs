@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time};
+
 use super::rate::LEAST_SPREAD;
 use crate::frame::Stamp;
 use crate::timers::WAITS_LAST;
-use crate::{Incarnation, Time};
 
 const MAX_WATCHED: usize = 256;
 const MAX_WAITS: usize = 24;

@@ -1,6 +1,6 @@
 //! What links cost when little happens, in simulated packets and bytes.
 
-use muster_link::ms;
+use muster_base::ms;
 
 use crate::net::{CALM, FIELD, Net};
 

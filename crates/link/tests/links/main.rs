@@ -12,7 +12,7 @@ mod uplink;
 
 use std::time::Duration;
 
-use muster_link::ms;
+use muster_base::ms;
 use net::{Net, Packet};
 
 impl Net {
@@ -40,6 +40,6 @@ impl Net {
 /// A message whose every part differs from every other.
 fn message(length: usize, seed: u8) -> Vec<u8> {
     let mut bytes = vec![0; length];
-    muster_link::Random::from_seed([seed; 32]).fill(&mut bytes);
+    muster_base::Random::from_seed([seed; 32]).fill(&mut bytes);
     bytes
 }

@@ -1,6 +1,7 @@
 //! Reliable messages.
 
-use muster_link::{MAX_MESSAGE, ms};
+use muster_base::ms;
+use muster_link::MAX_MESSAGE;
 
 use crate::message;
 use crate::net::{CALM, FIELD, Net, Weather};

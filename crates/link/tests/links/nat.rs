@@ -1,6 +1,6 @@
 //! Members behind NATs, and one in the open.
 
-use muster_link::ms;
+use muster_base::ms;
 
 use crate::net::{CALM, FIELD, MEMBER, Nat, Net, Weather, address};
 

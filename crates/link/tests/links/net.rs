@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use muster_link::{Health, Incarnation, LinkEvent, Links, Random, Role, Time, ms};
+use muster_base::{Incarnation, Random, Time, ms};
+use muster_link::{Health, LinkEvent, Links, Role};
 
 pub const MEMBER: Role = Role::Member;
 const FRAME: Duration = ms(20);

@@ -1,6 +1,7 @@
 //! Moves, copied datagrams and relays, judged by what the listener hears.
 
-use muster_link::{MAX_MEDIA, Role, is_media, ms};
+use muster_base::ms;
+use muster_link::{MAX_MEDIA, Role, is_media};
 
 use crate::message;
 use crate::net::{CALM, FIELD, MEMBER, Net, Weather, address};

@@ -1,6 +1,7 @@
 //! What counts as a sign of life, and what an unproven address may be sent.
 
-use muster_link::{Incarnation, LinkEvent, Role, ms};
+use muster_base::{Incarnation, ms};
+use muster_link::{LinkEvent, Role};
 
 use crate::message;
 use crate::net::{CALM, MEMBER, Net, address};

@@ -1,6 +1,6 @@
 //! Thin uplinks: finding the cap, pacing behind media, and spreading broadcasts.
 
-use muster_link::ms;
+use muster_base::ms;
 
 use crate::message;
 use crate::net::{FIELD, Net, Weather};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use muster_link::{Incarnation, Time, ms};
+use muster_base::{Incarnation, Time, ms};
 use muster_membership::{SeatIndex, View};
 
 use super::Listening;

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
+use muster_base::{CallId, DeviceId, Digest, Identity, Random, Time, ms};
 use muster_keys::EpochSecret;
-use muster_link::{CallId, DeviceId, Digest, Identity, LinkEvent, Links, Random, Role, Time, ms};
+use muster_link::{LinkEvent, Links, Role};
 use muster_media::{Frame, Media, MediaEvent, Sealed};
 use muster_membership::{Absentee, Charter, Content, KeyEvent, Probe, Seat, View, ViewNumber};
 

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use muster_link::{Role, Time, wire};
+use muster_base::{Time, wire};
+use muster_link::Role;
 use muster_membership::KeyEvent;
 
 use crate::call::Call;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{Random, Time, Transmit, ms};
+use muster_base::{Random, Time, ms};
+use muster_link::Transmit;
 
 const IP_AND_UDP: usize = 28;
 const QUEUE: Duration = ms(200);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use muster_link::wire;
+use muster_base::wire;
 use serde::{Deserialize, Serialize};
 
 use super::{BLIND_STEPS, Certified, Chain, History};

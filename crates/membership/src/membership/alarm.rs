@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
+use muster_base::{Digest, Time};
 use muster_keys::Holder;
-use muster_link::{Digest, Time};
 
 use super::Membership;
 use crate::history::Chain;

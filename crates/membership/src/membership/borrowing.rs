@@ -3,8 +3,8 @@
 //! A member whose commits or Welcome cannot be had needs a new seat, which takes a vote, and so a
 //! quorum. But it has a seat, and with it a right to the key. So it asks, and talks on meanwhile.
 
+use muster_base::Time;
 use muster_keys::{Borrower, Holder};
-use muster_link::Time;
 use serde_bytes::ByteBuf;
 
 use super::Membership;

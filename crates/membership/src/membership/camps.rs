@@ -1,7 +1,7 @@
 //! Keeping downloads off the backhaul between camps, which voice needs.
 
+use muster_base::{Incarnation, Time};
 use muster_keys::Holder;
-use muster_link::{Incarnation, Time};
 
 use super::Membership;
 use crate::View;

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
 use muster_consensus::{Act, Change, MAX_BARRED, Mandate, Question, SignedAct, ViewNumber};
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Signature, Time, wire};
 
 use super::Membership;
 use crate::message::{Flag, Message};

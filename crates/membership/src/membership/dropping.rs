@@ -1,7 +1,7 @@
 //! Dropping the silent. The proposer suspects, and a majority's fresh answers decide.
 
+use muster_base::{DeviceId, Incarnation, Time, ms};
 use muster_consensus::{Query, Silence, SilenceAnswers, Testimony};
-use muster_link::{DeviceId, Incarnation, Time, ms};
 
 use super::Membership;
 use crate::message::{Flag, Message};

@@ -4,7 +4,7 @@
 //! member ranks the others by what the bulletin says. The leader keeps its place while nobody is
 //! fitter, and among equals the senior goes first.
 
-use muster_link::{DeviceId, Time, ms};
+use muster_base::{DeviceId, Time, ms};
 
 use super::Membership;
 use crate::message::Flag;

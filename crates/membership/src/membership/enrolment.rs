@@ -5,8 +5,8 @@
 
 mod twin;
 
+use muster_base::{DeviceId, Incarnation, Time};
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Time};
 use muster_org::{Credential, Mark, Notice, Notices};
 
 use self::twin::Twin;

@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use muster_link::{DeviceId, is_link_local, wire};
+use muster_base::{DeviceId, wire};
+use muster_link::is_link_local;
 
 use super::Membership;
 use crate::message::{Application, Flag};

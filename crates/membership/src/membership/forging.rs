@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use muster_base::{CallId, Digest, Incarnation, Time, ms, wire};
 use muster_consensus::{Claim, Request, Step, Tally, Voter, Warrant, key_package_digest};
-use muster_link::{CallId, Digest, Incarnation, LinkEvent, Role, Time, Transmit, ms, wire};
+use muster_link::{LinkEvent, Role, Transmit};
 use serde_bytes::ByteBuf;
 
 use super::Membership;

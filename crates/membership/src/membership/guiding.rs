@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use muster_base::{Digest, Time, wire};
 use muster_consensus::Step;
 use muster_keys::Holder;
-use muster_link::{Digest, Time, wire};
 
 use super::Membership;
 use crate::limits::MAX_GUESTS;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{DeviceId, Time, ms};
 use muster_consensus::Step;
 use muster_keys::{EpochSecret, Keying, Welcome};
-use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
 use crate::ViewNumber;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use muster_base::{DeviceId, Time, ms};
 use muster_consensus::{Act, Objection, SignedAct};
-use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
 use crate::message::Flag;

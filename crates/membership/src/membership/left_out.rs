@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use muster_link::{Time, ms};
+use muster_base::{Time, ms};
 
 use super::Membership;
 use crate::message::{Answer, Flag};

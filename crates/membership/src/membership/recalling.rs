@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use muster_base::{DeviceId, Digest, Time};
 use muster_consensus::{Change, Mandate, Question, Step};
 use muster_keys::Holder;
-use muster_link::{DeviceId, Digest, Time};
 
 use super::Membership;
 use crate::message::Message;

@@ -3,7 +3,7 @@
 use super::Membership;
 use crate::record::{AfterWrite, RecordItem, Restored};
 use crate::{Event, Output, Trace, View};
-use muster_link::{Time, ms};
+use muster_base::{Time, ms};
 use std::collections::VecDeque;
 use std::sync::Arc;
 

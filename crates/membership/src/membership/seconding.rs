@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use muster_base::{DeviceId, Retry, Time, wire};
 use muster_keys::Holder;
-use muster_link::{DeviceId, Retry, Time, wire};
 
 use super::Membership;
 use crate::message::{Flag, Message};

@@ -1,7 +1,7 @@
 //! Showing, and being shown, that a device has held a ticket.
 
+use muster_base::{DeviceId, Digest, Identity, Time};
 use muster_consensus::Voucher;
-use muster_link::{DeviceId, Digest, Identity, Time};
 
 use super::Membership;
 use crate::message::Answer;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Incarnation, Links, Time, ms, wire};
+use muster_base::{DeviceId, Incarnation, Time, ms, wire};
+use muster_link::Links;
 use serde::{Deserialize, Serialize};
 
 use super::survey::tell_links;

@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use muster_base::{DeviceId, Digest, wire};
 use muster_consensus::{Certified, MAX_BARRED, MAX_TICKETS, Step};
-use muster_link::{DeviceId, Digest, wire};
 
 use super::room::{Room, identity};
 use crate::archive::{Archive, Pages};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use muster_link::wire;
+use muster_base::wire;
 
 use super::room::Room;
 use crate::ViewNumber;

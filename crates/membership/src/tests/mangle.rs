@@ -1,6 +1,6 @@
 //! Faults for bytes. The tests of the whole peer use this file too.
 
-use muster_link::Random;
+use muster_base::Random;
 
 /// `bytes` with one fault, of the kinds that most often still decode.
 pub fn mangle(bytes: &[u8], dice: &mut Random) -> Vec<u8> {

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use muster_link::{Incarnation, wire};
+use muster_base::{Incarnation, wire};
 
 use super::room::{Room, identity};
 use super::{dice, mangle};

@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use muster_base::{CallId, Digest, wire};
 use muster_consensus::Legacy;
-use muster_link::{CallId, Digest, LinkEvent, wire};
+use muster_link::LinkEvent;
 
 use super::dice;
 use super::room::{Room, address, identity, who};

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use muster_base::{DeviceId, Incarnation, Random, wire};
 use muster_consensus::Step;
-use muster_link::{DeviceId, Incarnation, Random, wire};
 
 use super::dice;
 use super::room::Room;

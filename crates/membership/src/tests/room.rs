@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use muster_base::{CallId, Digest, Identity, Incarnation, Random, Time, ms, wire};
 use muster_consensus::{Claim, Request, key_package_digest};
-use muster_link::{
-    CallId, Digest, Identity, Incarnation, LinkEvent, Links, Random, Time, Transmit, ms, wire,
-};
+use muster_link::{LinkEvent, Links, Transmit};
 use serde_bytes::ByteBuf;
 
 use super::dice;
@@ -51,7 +50,7 @@ pub struct Peer {
     /// Each key that it has given to media, staged or not.
     pub secrets: Vec<Vec<u8>>,
     /// Each fork that it has told of, with those who signed twice.
-    pub forks: Vec<(ViewNumber, Vec<muster_link::DeviceId>)>,
+    pub forks: Vec<(ViewNumber, Vec<muster_base::DeviceId>)>,
     /// That of its newest view.
     pub certificate: Option<crate::Certificate>,
     /// Its newest certified key.

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use muster_link::{CallId, DeviceId, Incarnation, Random};
+use muster_base::{CallId, DeviceId, Incarnation, Random};
 
 use super::{dice, mangle};
 use crate::ticket::TicketSecret;

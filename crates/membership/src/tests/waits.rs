@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use muster_link::{Links, Role, Time, ms, wire};
+use muster_base::{Time, ms, wire};
+use muster_link::{Links, Role};
 
 use super::chains::turn_over;
 use super::dice;

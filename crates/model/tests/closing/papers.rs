@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use muster_base::{CallId, Digest, Identity, Incarnation, Name, Signature};
 use muster_consensus::{
     Act, Charter, Claim, Closing, Content, Mandate, Memory, Question, Request, RollEntry, Seat,
     SignedAct, SignedClosing, Signer, SignerSeat, Step, View, ViewNumber, Voucher,
 };
-use muster_link::{CallId, Digest, Identity, Incarnation, Name, Signature};
 
 pub const MOST: usize = 4;
 const CALL: CallId = CallId([1; 16]);

@@ -5,7 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use muster_link::{Hail, LinkEvent, Links, Mismatches, ms};
+use muster_base::ms;
+use muster_link::{Hail, LinkEvent, Links, Mismatches};
 use muster_membership::Membership;
 
 use super::lan::Lan;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId, Time};
+use muster_base::{CallId, DeviceId, Time};
 use muster_media::Earshot;
 use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
 

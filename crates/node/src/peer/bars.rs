@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId};
+use muster_base::{CallId, DeviceId};
 use muster_membership::{Event, Motion, Poll, Seat};
 use serde::{Deserialize, Serialize};
 

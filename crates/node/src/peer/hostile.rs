@@ -10,7 +10,8 @@ mod mangle;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use muster_link::{LinkEvent, Links, Random, Time, ms, wire};
+use muster_base::{Random, Time, ms, wire};
+use muster_link::{LinkEvent, Links};
 
 use self::mangle::mangle;
 use crate::*;
@@ -53,7 +54,7 @@ fn name(peer: usize) -> Name {
 
 impl Site {
     fn new(seed: u64) -> Self {
-        let seed = muster_link::Digest::of("hostile", &seed).0;
+        let seed = muster_base::Digest::of("hostile", &seed).0;
         let (now, peers, disks, sides, flying, overheard, odds, tally) = Default::default();
         let (dice, authority) = (Random::from_seed(seed), Authority::new(name(9), &seed));
         let mut site =
@@ -208,7 +209,7 @@ impl Site {
         }
     }
 
-    fn anybody(&mut self, links: &Links) -> Option<muster_link::Incarnation> {
+    fn anybody(&mut self, links: &Links) -> Option<muster_base::Incarnation> {
         links.peers().nth(self.dice.below(links.peers().count().max(1)))
     }
 

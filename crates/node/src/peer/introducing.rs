@@ -9,7 +9,8 @@ mod session;
 
 use std::net::SocketAddr;
 
-use muster_link::{CallId, LinkEvent, Links, Name, Random, Time, wire};
+use muster_base::{CallId, Name, Random, Time, wire};
+use muster_link::{LinkEvent, Links};
 use muster_org::{Card, Channel, Notice, Notices};
 
 use self::client::Client;

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, Hail, Hails, Mismatches, Time};
+use muster_base::{CallId, DeviceId, Time};
+use muster_link::{Hail, Hails, Mismatches};
 use muster_membership::{Neighbours, Route};
 
 use super::{Action, Peer};

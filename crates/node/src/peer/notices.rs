@@ -73,7 +73,7 @@ impl Peer {
 /// A card with no channels, from the organisation with this number.
 #[cfg(test)]
 pub(super) fn sample_card(organisation: u8, callsign: &str) -> Card {
-    let name: muster_link::Name = callsign.parse().unwrap();
+    let name: muster_base::Name = callsign.parse().unwrap();
     let person =
         muster_org::Person { name: name.clone(), callsign: name.clone(), channels: vec![] };
     muster_org::Authority::new(name, &[organisation; 32]).card(&person, 0)

@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{CallId, Links, Name, Random, Time, ms};
+use muster_base::{CallId, Name, Random, Time, ms};
+use muster_link::Links;
 use muster_membership::{CallStatus, Membership, Ticket};
 use muster_org::Card;
 

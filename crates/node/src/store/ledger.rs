@@ -5,7 +5,7 @@
 
 use std::io;
 
-use muster_link::wire;
+use muster_base::wire;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

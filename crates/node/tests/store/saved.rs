@@ -74,7 +74,7 @@ fn an_upgrade_that_loses_power_at_any_step_leaves_each_call_once() {
 /// A bar of the device that has this in every byte.
 pub fn bar(device: u8) -> Kept {
     // A channel's gate, a device, and that its bar is not lifted.
-    Kept::Bar(muster_link::wire::decode(&[&[7; 16][..], &[device; 32], &[0]].concat()).unwrap())
+    Kept::Bar(muster_base::wire::decode(&[&[7; 16][..], &[device; 32], &[0]].concat()).unwrap())
 }
 
 /// The file with each byte flipped, and cut to each length. Its padding is left alone.

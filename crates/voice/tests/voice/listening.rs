@@ -1,4 +1,4 @@
-use muster_link::DeviceId;
+use muster_base::DeviceId;
 use muster_media::Frame;
 use muster_voice::file::Reader;
 use muster_voice::{

@@ -2,7 +2,7 @@
 
 use std::f32::consts::TAU;
 
-use muster_link::{CallId, DeviceId, Time};
+use muster_base::{CallId, DeviceId, Time};
 use muster_media::Frame;
 use muster_voice::{FRAME, Mouth, RATE};
 

@@ -1,4 +1,4 @@
-use muster_link::{CallId, Time};
+use muster_base::{CallId, Time};
 use muster_voice::{BLOCK, FRAME, FRAME_BYTES, Intake, Microphone, Mouth, Talk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -93,7 +93,7 @@ fn a_stuck_button_lets_go_after_a_minute_however_often_it_repeats() {
 fn an_open_microphone_closes_on_wake_join_or_a_change_of_call() {
     let closers: [fn(&mut Talk); 4] = [
         |talk| assert!(talk.tick(at(110_000))),
-        |talk| talk.set_calls(&[OPS, MEDICS, muster_link::CallId([3; 16])]),
+        |talk| talk.set_calls(&[OPS, MEDICS, muster_base::CallId([3; 16])]),
         |talk| talk.set_calls(&[MEDICS]),
         |talk| talk.select(MEDICS),
     ];

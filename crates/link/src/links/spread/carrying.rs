@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time, ms, wire};
+
 use super::routing::WIDEST_FOR_TREES;
 use crate::frame::{LinkFrame, Shard};
 use crate::table::Slot;
-use crate::{Cargo, Incarnation, Links, Time, Transmit, ms, wire};
+use crate::{Cargo, Links, Transmit};
 
 /// So few are reached without another hop.
 pub(super) const FEW: usize = 8;

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time, ms, wire};
 use zeroize::Zeroizing;
 
 use super::routing::enough;
 use crate::frame::{Cut, LinkFrame, Shard};
 use crate::table::Slot;
-use crate::{Aead, Incarnation, Links, Time, Transmit, ms, wire};
+use crate::{Aead, Links, Transmit};
 
 /// How many each peer passes shards on to.
 pub const BRANCHES: usize = 2;

@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time, ms};
+
 use super::id_of;
 use crate::coding::Pieces;
 use crate::frame::{Cut, LinkFrame, Shard};
 use crate::table::Slot;
-use crate::{Incarnation, LinkEvent, Links, Time, ms};
+use crate::{LinkEvent, Links};
 
 /// How long shards and whole messages are kept.
 const LIFETIME: Duration = ms(3_000);
@@ -297,8 +299,9 @@ impl Links {
 
 #[cfg(test)]
 mod tests {
+    use muster_base::Random;
+
     use super::*;
-    use crate::Random;
 
     const LIAR: Incarnation = Incarnation([0; 32]);
 

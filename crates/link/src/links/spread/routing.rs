@@ -12,12 +12,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{Incarnation, Time, ms};
+
 use super::carrying::FEW;
 use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
+use crate::Links;
 use crate::coding::{RISK_ON_RADIO, Shape};
 use crate::frame::Cut;
 use crate::table::Slot;
-use crate::{Incarnation, Links, Time, ms};
 
 /// What the sender can finish by itself within this long goes down no tree. Among many, where
 /// parity does make up for a dead carrier, a third of it is enough.

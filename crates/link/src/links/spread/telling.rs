@@ -2,9 +2,11 @@
 //!
 //! What crosses is a signed multicast, so its envoy can drop it, but not change or replay it.
 
+use muster_base::{Time, wire};
+
 use crate::frame::LinkFrame;
 use crate::table::Slot;
-use crate::{Cargo, Links, Time, wire};
+use crate::{Cargo, Links};
 
 /// So many say it again, so that one death or loss does not cost a whole camp the message.
 const ENVOYS: usize = 2;

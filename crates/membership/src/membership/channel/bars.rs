@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId, Time};
+use muster_base::{CallId, DeviceId, Time};
 
 use super::Membership;
 use crate::tuning::MOVE_AGAIN;

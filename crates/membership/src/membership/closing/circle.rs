@@ -6,8 +6,9 @@
 
 use std::net::SocketAddr;
 
+use muster_base::{DeviceId, Retry, Time, wire};
 use muster_keys::Holder;
-use muster_link::{BRANCHES, DeviceId, Retry, Time, wire};
+use muster_link::BRANCHES;
 use serde::{Deserialize, Serialize};
 
 use super::{Close, Membership};

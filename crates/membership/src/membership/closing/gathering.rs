@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use muster_base::{DeviceId, Digest, Incarnation, Signature, Time, wire};
 use muster_consensus::{Closing, RollEntry, SignerSeat, Step};
 use muster_keys::{Epoch, Holder};
-use muster_link::{DeviceId, Digest, Incarnation, Signature, Time, wire};
 
 use super::{Close, Membership, Roll, SigningOffer};
 use crate::View;

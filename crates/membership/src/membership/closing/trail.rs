@@ -9,9 +9,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{CallId, DeviceId, Incarnation, Time, ms, wire};
 use muster_consensus::{MAX_ANCESTORS, Request, SignedClosing};
 use muster_keys::Holder;
-use muster_link::{CallId, DeviceId, Haste, Incarnation, Time, ms, wire};
+use muster_link::Haste;
 
 use super::{Close, Membership};
 use crate::history::Leg;

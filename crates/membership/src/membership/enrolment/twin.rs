@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use muster_link::{CallId, Incarnation, Time};
+use muster_base::{CallId, Incarnation, Time};
 
 use crate::{Ending, Event, Membership, Refusal, View, ViewNumber};
 

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
+use muster_base::{Time, ms, wire};
 use muster_consensus::Seats;
-use muster_link::{Time, ms, wire};
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use muster_link::{DeviceId, Incarnation, Time, ms};
+use muster_base::{DeviceId, Incarnation, Time, ms};
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;
@@ -59,7 +59,7 @@ impl Membership {
             && self.round.complaint.poll(now, REPEAT_EVERY, 4 * REPEAT_EVERY, &mut self.random)
         {
             let overdue = Paxos::Overdue(ballot, applicant.map(|it| it.1));
-            let message = muster_link::wire::encode(&Message::Paxos(self.number(), overdue));
+            let message = muster_base::wire::encode(&Message::Paxos(self.number(), overdue));
             self.links.post(now, &proposer, &message);
         }
     }
@@ -77,7 +77,7 @@ impl Membership {
             && self.round.complaint.poll(now, REPEAT_EVERY, 4 * REPEAT_EVERY, &mut self.random)
         {
             let overdue = Message::Paxos(view.number, Paxos::Overdue(Some(ballot), None));
-            self.links.post(now, &leader.voice, &muster_link::wire::encode(&overdue));
+            self.links.post(now, &leader.voice, &muster_base::wire::encode(&overdue));
         }
     }
 

@@ -3,7 +3,7 @@
 //! Its seat would never vote and never be dropped. So where the list would need that vote, the
 //! returner first shows that it can save the newest view.
 
-use muster_link::{DeviceId, Incarnation, Time};
+use muster_base::{DeviceId, Incarnation, Time};
 
 use crate::membership::Membership;
 use crate::message::Flag;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use muster_base::Time;
 use muster_consensus::{Chosen, Step, Tally, Warrant};
-use muster_link::Time;
 
 use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
+use muster_base::{Incarnation, Time};
 use muster_consensus::Tally;
-use muster_link::{Incarnation, Time};
 
 use crate::membership::Membership;
 use crate::membership::election::Election;

@@ -1,6 +1,6 @@
 //! When a thin uplink makes the leader a poor one, though nothing is wrong with it.
 
-use muster_link::Time;
+use muster_base::Time;
 
 use crate::membership::Membership;
 use crate::membership::election::{Election, Handicap};

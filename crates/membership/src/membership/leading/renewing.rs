@@ -8,8 +8,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_base::{Digest, Time, ms};
 use muster_consensus::{Step, Warrant};
-use muster_link::{Digest, Time, ms};
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Digest, Random, Time, Transmit, ms, wire};
+use muster_base::{DeviceId, Digest, Random, Time, ms, wire};
+use muster_link::Transmit;
 use muster_org::{Card, Notice, Notices, Summary};
 
 use super::directory::{MAX_FOUND, SHORTEST_TURN};

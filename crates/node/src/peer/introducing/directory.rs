@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Digest, Knock, Random, Time, Transmit, ms};
+use muster_base::{DeviceId, Digest, Random, Time, ms};
+use muster_link::{Knock, Transmit};
 use muster_org::{Card, Notice, Notices};
 
 use super::session::{

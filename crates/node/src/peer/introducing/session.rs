@@ -6,7 +6,8 @@
 
 use std::net::SocketAddr;
 
-use muster_link::{Aead, DeviceId, Digest, Random, Signature, wire};
+use muster_base::{DeviceId, Digest, Random, Signature, wire};
+use muster_link::Aead;
 use muster_org::{Card, Notice, Notices, Pass, Summary};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! Getting onto a standing channel.
 
-use muster_link::{CallId, Time};
+use muster_base::{CallId, Time};
 use muster_membership::{CommandError, Membership, Opening};
 
 use crate::{Channel, Peer};

@@ -4,7 +4,7 @@
 //! fork, the microphone waits for a press. The call's record says so, and so does that of every
 //! relative that the peer enters meanwhile, so neither a move nor a restart ends the wait.
 
-use muster_link::{CallId, Time};
+use muster_base::{CallId, Time};
 use muster_membership::Event;
 
 use super::Cause;

@@ -1,6 +1,6 @@
 //! What relatives take over from each other, and which of them a restart goes on in.
 
-use muster_link::{CallId, Time};
+use muster_base::{CallId, Time};
 use muster_membership::{Estate, Membership};
 
 use super::Part;

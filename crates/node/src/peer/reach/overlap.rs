@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, Time, Window, ms};
+use muster_base::{CallId, DeviceId, Time, Window, ms};
 use muster_media::Life;
 
 use crate::Peer;
@@ -90,7 +90,7 @@ impl Peer {
 
 #[cfg(test)]
 mod tests {
-    use muster_link::ms;
+    use muster_base::ms;
 
     use super::*;
 

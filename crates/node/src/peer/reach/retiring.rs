@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use muster_link::{CallId, Time, ms};
+use muster_base::{CallId, Time, ms};
 use muster_membership::{Ending, Event};
 
 use super::{Cause, PATIENCE, Part, Since};

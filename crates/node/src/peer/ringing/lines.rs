@@ -8,8 +8,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, Incarnation, LinkEvent, Links, Random, Role, Signature};
-use muster_link::{Time, ms, wire};
+use muster_base::{CallId, DeviceId, Incarnation, Random, Signature};
+use muster_base::{Time, ms, wire};
+use muster_link::{LinkEvent, Links, Role};
 use muster_membership::Ticket;
 use muster_org::{Card, Credential, Notice, Notices, Pass};
 use serde::{Deserialize, Serialize};

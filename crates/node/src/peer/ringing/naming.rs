@@ -1,6 +1,6 @@
 //! Whom a typed name means. People type part of a name, and leave out what their keyboard lacks.
 
-use muster_link::Name;
+use muster_base::Name;
 use muster_org::Credential;
 
 /// Of a longer name, only so many words can be rung by themselves: each costs every knock a try.

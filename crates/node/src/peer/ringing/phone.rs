@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, Incarnation, Name, Random, Time, ms};
+use muster_base::{CallId, DeviceId, Incarnation, Name, Random, Time, ms};
 use muster_org::{Card, Credential};
 
 use super::Direction::{self, Incoming, Outgoing};

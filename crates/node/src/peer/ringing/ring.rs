@@ -1,6 +1,6 @@
 //! What a person is told of a ring.
 
-use muster_link::{CallId, Name};
+use muster_base::{CallId, Name};
 use muster_org::Credential;
 use serde::{Deserialize, Serialize};
 

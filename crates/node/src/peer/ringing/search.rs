@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{Time, ms};
+use muster_base::{Time, ms};
 
 /// Knocks a second, unless the uplink is known to be capped: about 1.6 Mbit/s.
 const RATE: u32 = 500;

@@ -27,7 +27,8 @@ impl<const BURST: usize, const PER_SECOND: usize> Bucket<BURST, PER_SECOND> {
         enough
     }
 
-    pub(crate) fn refund(&mut self, now: Time, tokens: usize) {
+    /// Gives back `tokens` that were taken.
+    pub fn refund(&mut self, now: Time, tokens: usize) {
         self.full_at = now + (self.full_at - now).saturating_sub(Self::time_to_gain(tokens));
     }
 
@@ -37,19 +38,23 @@ impl<const BURST: usize, const PER_SECOND: usize> Bucket<BURST, PER_SECOND> {
 }
 
 /// A bucket for each source. Full ones are not kept, so the rate of all takings bounds its size.
-pub(crate) struct Buckets<K, const BURST: usize, const PER_SECOND: usize>(
+pub struct Buckets<K, const BURST: usize, const PER_SECOND: usize>(
     BTreeMap<K, Bucket<BURST, PER_SECOND>>,
 );
 
-impl<K: Ord, const BURST: usize, const PER_SECOND: usize> Buckets<K, BURST, PER_SECOND> {
-    pub fn new() -> Self {
+impl<K, const BURST: usize, const PER_SECOND: usize> Default for Buckets<K, BURST, PER_SECOND> {
+    fn default() -> Self {
         Self(BTreeMap::new())
     }
+}
 
+impl<K: Ord, const BURST: usize, const PER_SECOND: usize> Buckets<K, BURST, PER_SECOND> {
+    /// How many tokens `source` holds.
     pub fn level(&self, now: Time, source: &K) -> usize {
         self.0.get(source).map_or(BURST, |bucket| bucket.level(now))
     }
 
+    /// Takes `tokens` from `source`, if they are all there.
     pub fn take(&mut self, now: Time, source: K, tokens: usize) {
         self.0.retain(|_, bucket| now < bucket.full_at);
         self.0.entry(source).or_default().take(now, tokens);

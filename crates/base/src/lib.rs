@@ -1,0 +1,21 @@
+//! What every layer of Muster is made of: names, signatures, time, randomness and the encoding.
+//! Nothing here does I/O, reads a clock or knows how bytes travel.
+
+mod bucket;
+mod identity;
+mod ids;
+mod name;
+mod random;
+mod retry;
+mod time;
+mod window;
+pub mod wire;
+
+pub use bucket::{Bucket, Buckets};
+pub use identity::{Identity, Signature};
+pub use ids::{CallId, DeviceId, Digest, Incarnation};
+pub use name::{Name, NameError};
+pub use random::Random;
+pub use retry::Retry;
+pub use time::{Time, ms};
+pub use window::Window;
