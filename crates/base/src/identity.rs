@@ -7,7 +7,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{DeviceId, wire};
+use crate::{DeviceId, is_good_signature, wire};
 
 /// A signing key. Clones share one copy of the secret.
 #[derive(Clone)]
@@ -39,7 +39,10 @@ impl Identity {
 
     /// Signs `purpose`, a zero byte and the encoded `value`.
     pub fn sign<T: Serialize + ?Sized>(&self, purpose: &str, value: &T) -> Signature {
-        let signature = self.0.pair.sign(&wire::encode_for(purpose, value));
+        let message = wire::encode_for(purpose, value);
+        let signature = self.0.pair.sign(&message);
+        // No other peer of this thread need check it.
+        is_good_signature(&self.device().0, &message, signature.as_ref(), || true);
         Signature(signature.as_ref().try_into().expect("64-byte signature"))
     }
 }
@@ -59,7 +62,8 @@ impl DeviceId {
         signature: &Signature,
     ) -> bool {
         let key = UnparsedPublicKey::new(&ED25519, &self.0);
-        key.verify(&wire::encode_for(purpose, value), &signature.0).is_ok()
+        let (message, signature) = (wire::encode_for(purpose, value), &signature.0);
+        is_good_signature(&self.0, &message, signature, || key.verify(&message, signature).is_ok())
     }
 }
 

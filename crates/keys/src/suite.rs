@@ -15,7 +15,7 @@ use mls_rs_crypto_hpke::context::{ContextR, ContextS};
 use mls_rs_crypto_hpke::dhkem::DhKem;
 use mls_rs_crypto_hpke::hpke::Hpke;
 use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
-use muster_base::Random;
+use muster_base::{Random, is_good_signature};
 use zeroize::Zeroizing;
 
 /// The one cipher suite that Muster speaks.
@@ -130,6 +130,12 @@ impl CipherSuiteProvider for Suite {
         Err(AwsLcCryptoError::CryptoError)
     }
 
+    fn verify(&self, key: &SignaturePublicKey, signature: &[u8], data: &[u8]) -> Result<()> {
+        let check = || self.plain().verify(key, signature, data).is_ok();
+        let is_good = is_good_signature(key, data, signature, check);
+        is_good.then_some(()).ok_or(AwsLcCryptoError::InvalidSignature)
+    }
+
     forward! { plain:
         fn cipher_suite() -> CipherSuite;
         fn hash(data: &[u8]) -> Result<Vec<u8>>;
@@ -156,7 +162,6 @@ impl CipherSuiteProvider for Suite {
         fn kem_public_key_validate(key: &HpkePublicKey) -> Result<()>;
         fn signature_key_derive_public(key: &SignatureSecretKey) -> Result<SignaturePublicKey>;
         fn sign(key: &SignatureSecretKey, data: &[u8]) -> Result<Vec<u8>>;
-        fn verify(key: &SignaturePublicKey, signature: &[u8], data: &[u8]) -> Result<()>;
     }
 }
 

@@ -1,0 +1,86 @@
+//! Signatures that have been found good, so that a thread need not check them again.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
+
+use serde_bytes::Bytes;
+
+use crate::Digest;
+
+/// How many Ed25519 signatures the peers of one thread remember.
+const SHARED: usize = 1 << 16;
+
+thread_local!(static SIGNATURES: RefCell<Option<Proven>> = const { RefCell::new(None) });
+
+/// The latest claims that have proved true. A claim is the hash of all that its check reads.
+pub struct Proven {
+    most: usize,
+    claims: BTreeSet<Digest>,
+    oldest_first: VecDeque<Digest>,
+}
+
+impl Proven {
+    /// Remembers the `most` recent claims.
+    pub const fn new(most: usize) -> Self {
+        Self { most, claims: BTreeSet::new(), oldest_first: VecDeque::new() }
+    }
+
+    /// Whether `claim` is true. Unless it is known to be, `check` decides.
+    pub fn holds(&mut self, claim: Digest, check: impl FnOnce() -> bool) -> bool {
+        let holds = self.claims.contains(&claim) || check();
+        if holds && self.claims.insert(claim) {
+            self.oldest_first.push_back(claim);
+            let excess = self.oldest_first.len().saturating_sub(self.most);
+            self.oldest_first.drain(..excess).for_each(|old| _ = self.claims.remove(&old));
+        }
+        holds
+    }
+}
+
+// Saves the simulator about a third of its time. Off, because a real peer has a thread to itself and
+// would only pay for the hashing. Turn it on where one thread runs many peers. See
+// journal/a-quicker-lab.md.
+/// From now on this thread checks no Ed25519 signature that it has lately made or found good.
+pub fn share_signature_checks() {
+    SIGNATURES.with_borrow_mut(|shared| _ = shared.get_or_insert(Proven::new(SHARED)));
+}
+
+/// What `check` says of an Ed25519 signature, unless [this thread knows](share_signature_checks).
+pub fn is_good_signature(
+    key: &[u8],
+    message: &[u8],
+    signature: &[u8],
+    check: impl FnOnce() -> bool,
+) -> bool {
+    let claim = || Digest::of("muster signature", &[key, message, signature].map(Bytes::new));
+    SIGNATURES.with_borrow_mut(|shared| match shared {
+        Some(proven) => proven.holds(claim(), check),
+        None => check(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn only_the_latest_true_claims_go_unchecked() {
+        let (mut proven, claim) = (Proven::new(2), |it| Digest([it; 32]));
+        assert!(!proven.holds(claim(0), || false));
+        assert!((1..=3).all(|it| proven.holds(claim(it), || true)));
+        let known = [0, 1, 2, 3].map(|it| proven.holds(claim(it), || false));
+        assert_eq!(known, [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_shared_check_vouches_for_no_other_key_value_or_signature() {
+        share_signature_checks();
+        let [ana, ben] = [1, 2].map(|it| Identity::from_seed(&[it; 32]));
+        let (one, two) = (ana.sign("test", &1), ana.sign("test", &2));
+        assert!(ana.device().signed("test", &1, &one));
+        assert!(!ben.device().signed("test", &1, &one));
+        assert!(!ana.device().signed("other", &1, &one));
+        assert!(!ana.device().signed("test", &1, &two));
+    }
+}
