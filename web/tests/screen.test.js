@@ -220,7 +220,7 @@ test("whoever is left out of a frozen call is told, regroups and is heard", asyn
   }
 });
 
-test("a newcomer's second try can be answered by somebody who answered the first", async (t) => {
+test("a newcomer's second try replaces the first, and its answer", async (t) => {
   const ana = await new Peer(t, "Ana").start("call", "--ask");
   /** @param {Peer} peer @returns {(boolean | null)[]} */
   const answers = (peer) =>
@@ -229,16 +229,28 @@ test("a newcomer's second try can be answered by somebody who answered the first
   await eventually("Ana is asked", () => answers(ana).includes(null));
   ana.ask("vote", "yes");
   await eventually("Ben is seated", () => ben.ask("status").calls[0]?.phase === "live");
+  const cy = await ana.invite("Cy");
+  for (const voter of [ana, ben]) {
+    await eventually("it is asked", () => answers(voter).includes(null));
+    voter.ask("vote", "yes");
+  }
+  await eventually("Cy is seated", () => cy.ask("status").calls[0]?.phase === "live");
   const page = await ben.page();
   const max = await ana.invite("Max");
   await eventually("Ben is asked", () => answers(ben).includes(null));
-  ben.ask("vote", "yes");
+  ben.ask("vote", "no");
+  await sees(page, "You said no.");
   max.child?.kill("SIGKILL");
   await eventually("Max has gone", () => max.child?.signalCode);
   await max.start("join", ana.ask("invite").ticket);
   await eventually("Ben is asked again", () => answers(ben).includes(null));
-  await page.locator("#questions .yes:visible").waitFor();
-  assert.equal(answers(ben).length, 2, "the first try has not lapsed");
+  await vote(page, "Yes");
+  await page.locator("#questions .yes:visible").waitFor({ state: "hidden" });
+  assert.match(
+    await page.innerText("#questions"),
+    /^Let Max\S+ into [^?]+\?[^?]+You said yes\.\s*$/,
+  );
+  assert.deepEqual(answers(ben), [true]);
 });
 
 test("an answer counts for its own question, of two about one device", async (t) => {
