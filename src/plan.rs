@@ -68,9 +68,12 @@ impl PeerCommand {
             Self::Invite { cancel: true, named } => order(named.into(), CallRequest::CancelTickets),
             Self::Expel { name, target } => order(target, CallRequest::Expel(name.join(" "))),
             Self::Vote { answer: None, target, .. } => order(target, CallRequest::ListPolls),
-            Self::Vote { answer: Some(answer), name, to, target } => {
+            Self::Vote { answer: Some(answer), name, to, question, target } => {
                 let about = (!name.is_empty()).then(|| name.join(" "));
-                order(target, CallRequest::Vote { yes: answer == YesOrNo::Yes, about, to })
+                order(
+                    target,
+                    CallRequest::Vote { yes: answer == YesOrNo::Yes, about, to, question },
+                )
             }
             Self::Talk { urgent: false, named } => order(named.into(), CallRequest::Talk),
             Self::Talk { urgent: true, named } => order(named.into(), CallRequest::Urgent),

@@ -2,7 +2,7 @@
 //!
 //! Ids are hex. A `call` field holds the call's id.
 
-use muster_node::{CallId, DeviceId, Kind, Motion, Phase, Poll};
+use muster_node::{Kind, Motion, Phase};
 use serde::{Deserialize, Serialize};
 
 use crate::doctor::Check;
@@ -233,6 +233,8 @@ pub enum HowEnded {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollReport {
+    /// What an answer names it by. It is this peer's own, and is given once in a run.
+    pub number: u32,
     pub motion: MotionReport,
     pub name: String,
     pub device: String,
@@ -242,6 +244,8 @@ pub struct PollReport {
     pub no: usize,
     pub needed: usize,
     pub mine: Option<bool>,
+    /// Whether the device gave that answer by itself, as for a revoked card.
+    pub unasked: bool,
     /// Whether it is about this device, which then has no say.
     pub about_me: bool,
     /// None while the question is open.
@@ -401,15 +405,19 @@ impl From<Phase> for PhaseReport {
     }
 }
 
+impl ViewReport {
+    pub fn name_of(&self, device: &str) -> Option<&str> {
+        Some(&self.members[self.devices.iter().position(|id| id == device)?])
+    }
+}
+
 impl CallState {
     /// Sentences on those who can hear, and should not or are not listed.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let unlisted = (!self.unlisted.is_empty()).then(|| {
             format!("{} can still hear you, from outside the list.", self.unlisted.join(", "))
         });
-        self.vetting
-            .warnings(self.view.members.len(), self.phase != PhaseReport::Live)
-            .chain(unlisted)
+        self.vetting.warnings(&self.view, self.phase != PhaseReport::Live).chain(unlisted)
     }
 
     /// Whether a member is in touch, or at least hears or is heard, as for a while after it has moved on.
@@ -429,23 +437,5 @@ impl CallState {
     pub fn heard(&self) -> Option<Heard> {
         let of = self.view.members.len().saturating_sub(1) + self.unlisted.len();
         self.heard_by.map(|by| Heard { by, of })
-    }
-}
-
-impl PollReport {
-    pub fn new(call: CallId, poll: &Poll, me: DeviceId, subject: String) -> Self {
-        Self {
-            motion: poll.motion.into(),
-            name: poll.name.to_string(),
-            device: poll.subject.to_string(),
-            subject,
-            yes: poll.yes,
-            no: poll.no,
-            needed: poll.needed,
-            mine: poll.mine,
-            about_me: poll.subject == me,
-            carried: poll.outcome,
-            call: call.to_string(),
-        }
     }
 }

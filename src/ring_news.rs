@@ -1,8 +1,6 @@
 //! A ring as people and scripts are told of it.
 
-use std::time::Duration;
-
-use muster_node::{Direction, Miss, Ring, RingError, RingId, RingState};
+use muster_node::{Direction, Miss, Name, Ring, RingError, RingId, RingState};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Reason};
@@ -69,6 +67,15 @@ impl RingNews {
         }
     }
 
+    /// Says why nobody was found: the name fits the revoked card of `callsign`.
+    pub fn blame_revocation(&mut self, callsign: &Name) {
+        self.message = format!(
+            "cannot reach \"{}\": the card of {callsign} has been revoked, and no device with a new \
+             one answers",
+            self.name
+        );
+    }
+
     /// Whether it waits for this person's answer.
     pub fn is_answerable(&self) -> bool {
         (self.direction, self.state) == (Direction::Incoming, RingProgress::Ringing)
@@ -106,12 +113,6 @@ impl RingNews {
 }
 
 impl MissedRing {
-    pub fn new(ring: &Ring, age: Duration) -> Option<Self> {
-        let who = ring.who.as_ref()?;
-        let (name, callsign) = (who.name.to_string(), who.callsign.to_string());
-        Some(Self { name, callsign, seconds_ago: age.as_secs() })
-    }
-
     pub fn words(&self) -> String {
         let age = match self.seconds_ago / 60 {
             0 => "just now".into(),
@@ -122,10 +123,10 @@ impl MissedRing {
     }
 }
 
-/// How the command that waited for `ring` fails, if it does.
-pub fn failure(ring: &Ring) -> Option<Failure> {
+/// Why the command that waited for `ring` fails, if it does.
+pub fn reason(ring: &Ring) -> Option<Reason> {
     let RingState::Missed(miss) = &ring.state else { return None };
-    Some(classify(miss).1.because(message(ring)))
+    Some(classify(miss).1)
 }
 
 impl From<RingError> for Failure {

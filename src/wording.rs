@@ -60,7 +60,7 @@ impl Narrator {
                 return Some(polls.iter().map(question).collect::<Vec<_>>().join("\n"));
             }
             Report::Enrolment(news) => return Some(news.to_string()),
-            Report::Overheard { by, call } => (call, by.warning()),
+            Report::Overheard { by, call } => (call, by.warning(None)),
             Report::Withheld { barred, call } if barred.is_empty() => {
                 (call, "Your microphone works again.".into())
             }
@@ -258,15 +258,19 @@ fn question(poll: &PollReport) -> String {
         None if poll.about_me || poll.mine.is_some() => tally,
         // The id, unlike the name, is safe to paste into a shell.
         None => format!(
-            "{tally} To answer: muster vote --call {:.8} --to {verb} yes|no {:.8}",
-            poll.call, poll.device
+            "{tally} To answer: muster vote --call {:.8} --question {} --to {verb} yes|no {:.8}",
+            poll.call, poll.number, poll.device
         ),
     }
 }
 
 pub fn tally(poll: &PollReport) -> String {
     let PollReport { yes, no, needed, .. } = poll;
-    let mine = poll.mine.map_or("", |yes| if yes { " You said yes." } else { " You said no." });
+    let mine = match poll.mine.map(|yes| if yes { "yes" } else { "no" }) {
+        Some(answer) if poll.unasked => format!(" Your device said {answer} by itself."),
+        Some(answer) => format!(" You said {answer}."),
+        None => String::new(),
+    };
     format!("{yes} yes, {no} no, {needed} needed.{mine}")
 }
 

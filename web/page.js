@@ -174,18 +174,16 @@ function drawStatus(own, calls) {
 
 /** The votes of all calls, first those that wait for an answer. @param {Call[]} calls */
 function drawQuestions(calls) {
-  const all = calls.flatMap((call) => call.questions.map((ask) => ({ ...ask, call: call.id })));
-  all.sort((one, other) => Number(other.answerable) - Number(one.answerable));
-  const key = (/** @type {Ask & {call: string}} */ { call, id, to }) => call + id + to;
+  const all = calls.flatMap((call) => call.questions);
+  all.sort((a, b) => Number(b.answerable) - Number(a.answerable) || a.number - b.number);
+  const key = (/** @type {Ask} */ { number }) => String(number);
   const ids = all.map(key).join();
   if (ids !== questions.ids) {
     questions = { ids, since: performance.now() };
     find(document, "#questions").scrollTop = 0;
     if (all[0]?.answerable) hideInvitation();
   }
-  // Each try of a newcomer is a vote of its own, and they share a card.
-  const shown = all.filter((ask, at) => all.findIndex((other) => key(other) === key(ask)) === at);
-  drawList(find(document, "#questions"), "question", shown, key, drawQuestion);
+  drawList(find(document, "#questions"), "question", all, key, drawQuestion);
 }
 
 /** @param {HTMLElement} section @param {Call} call @param {boolean} own @param {boolean} several */
@@ -230,8 +228,8 @@ function drawCall(section, call, own, several) {
   drawPeople(section, call, send);
 }
 
-/** @param {HTMLElement} card @param {Ask & {call: string}} ask */
-function drawQuestion(card, { call, id, to, question, tally, answerable }) {
+/** @param {HTMLElement} card @param {Ask} ask */
+function drawQuestion(card, { number, question, tally, answerable }) {
   card.ariaLabel = question;
   write(find(card, "strong"), question);
   write(find(card, "span"), tally);
@@ -240,7 +238,7 @@ function drawQuestion(card, { call, id, to, question, tally, answerable }) {
     button.hidden = !answerable;
     button.onclick = () => {
       if (performance.now() - questions.since <= READING_MS) return;
-      send({ order: [call, { vote: { yes, about: id, to } }] });
+      send({ vote: { number, yes } });
     };
   }
 }

@@ -75,8 +75,7 @@ export interface Person {
 }
 
 export interface Ask {
-  id: string;
-  to: "admit" | "expel";
+  number: number;
   question: string;
   tally: string;
   answerable: boolean;
@@ -90,13 +89,7 @@ export interface Invitation {
 
 export type Word = { scene: Scene } | { invitation: Invitation } | { problem: string };
 
-export type Order =
-  | "urgent"
-  | "invite"
-  | "leave"
-  | "regroup"
-  | { expel: string }
-  | { vote: { yes: boolean; about: string; to: Ask["to"] } };
+export type Order = "urgent" | "invite" | "leave" | "regroup" | { expel: string };
 
 export type Act =
   | "press"
@@ -106,6 +99,7 @@ export type Act =
   | "start"
   | { ticket: string }
   | { choose: string }
+  | { vote: { number: number; yes: boolean } }
   | { join: string }
   | { open_channel: string }
   | { ring: string }

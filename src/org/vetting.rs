@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::news::{CardHolder, Disowned};
 use crate::names::{label_among, tag};
+use crate::report::ViewReport;
 
 /// Unlike a view, it is this peer's own: each checks against its own card.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,16 +63,16 @@ impl Vetting {
     }
 
     /// What to tell people about each member that should not be one.
-    pub fn warnings(&self, members: usize, cut_off: bool) -> impl Iterator<Item = String> {
-        let why = match (cut_off, members) {
-            (true, _) => "This side is cut off, so it cannot remove it.",
+    pub fn warnings(&self, view: &ViewReport, cut_off: bool) -> impl Iterator<Item = String> {
+        let why = match (cut_off, view.members.len()) {
+            (true, _) => "This side is cut off, so only a regroup removes it.",
             (_, 2) => "A call of two cannot remove it: hang up.",
             _ => "It stays until a majority votes it out.",
         };
         let barred = self.barred.iter().map(|name| Self::withheld_from(name));
         self.revoked
             .iter()
-            .map(Disowned::warning)
+            .map(|one| one.warning(view.name_of(&one.device)))
             .chain(barred)
             .map(move |it| format!("{it} {why}"))
     }
@@ -88,10 +89,10 @@ impl Vetting {
 }
 
 impl Disowned {
-    pub fn warning(&self) -> String {
-        format!(
-            "The revoked device {} can still hear this call.",
-            tag(&self.callsign, &self.device)
-        )
+    /// `listed` is what the call's list has for it.
+    pub fn warning(&self, listed: Option<&str>) -> String {
+        let Self { callsign, device, .. } = self;
+        let name = listed.map_or(tag(callsign, device), |name| format!("of {name} ({callsign})"));
+        format!("The revoked device {name} can still hear this call.")
     }
 }

@@ -91,8 +91,8 @@ impl Button {
         Self::useless("In no call", "Muted")
     }
 
-    pub fn on_a_silent_channel() -> Self {
-        Self::useless("Muted", "The chosen channel has no call yet")
+    pub fn on_a_silent_channel(name: Option<&str>) -> Self {
+        Self::useless("Muted", &format!("{} has no call yet", name.unwrap_or("The chosen channel")))
     }
 
     fn useless(headline: &str, detail: &str) -> Self {

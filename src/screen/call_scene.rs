@@ -62,9 +62,8 @@ pub struct MemberRow {
 /// An open vote.
 #[derive(Clone, PartialEq, Serialize)]
 pub struct Ask {
-    /// The subject's. With `to`, it is what to give to `Order::Vote`.
-    pub id: String,
-    pub to: MotionReport,
+    /// What an answer names it by.
+    pub number: u32,
     pub question: String,
     pub tally: String,
     pub answerable: bool,
@@ -135,6 +134,7 @@ fn standing(call: &CallState, voice: Audibility) -> Banner {
     const FROZEN: &str = "Nobody can join or be removed.";
     let (reached, count) = (call.reached(), call.view.members.len());
     let alone = match &call.unlisted[..] {
+        [] if !call.vetting.revoked.is_empty() => "Only a revoked device may hear you.",
         [] => "Nobody can hear you.",
         _ => "Nobody on the list can hear you.",
     };
@@ -260,13 +260,7 @@ fn ask(poll: &PollReport, call: &str) -> Ask {
         MotionReport::Expel => format!("Expel {subject} from {call}?"),
     };
     let answerable = poll.mine.is_none() && !poll.about_me;
-    Ask {
-        id: poll.device.clone(),
-        to: poll.motion,
-        question,
-        tally: wording::tally(poll),
-        answerable,
-    }
+    Ask { number: poll.number, question, tally: wording::tally(poll), answerable }
 }
 
 fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {

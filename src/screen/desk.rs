@@ -81,9 +81,14 @@ impl Desk {
 }
 
 impl RingScene {
-    pub fn new(news: &RingNews) -> Self {
+    /// `urgent` is whether this device is making an urgent press.
+    pub fn new(news: &RingNews, urgent: bool) -> Self {
         let detail = match (news.state, news.direction) {
             (RingProgress::Looking, _) => "Asking the devices in reach.",
+            (RingProgress::Ringing, Direction::Incoming) if urgent => {
+                "The name is verified. Answering ends your urgent press."
+            }
+            _ if urgent => "Your microphone stays with your urgent press.",
             (RingProgress::Ringing, Direction::Outgoing) => {
                 "Your microphone opens when they answer."
             }
@@ -107,7 +112,12 @@ impl RingScene {
 }
 
 /// What a peer that is in no call is there for.
-pub fn standby(desk: Option<&Desk>) -> Banner {
+pub fn standby(desk: Option<&Desk>, revoked: bool) -> Banner {
+    if revoked {
+        let detail = "Those who know that keep this device off their channels, and cannot ring it. \
+                      Ask for a new card.";
+        return Banner::new(Mood::Bad, "Card revoked", detail);
+    }
     let waits = |desk: &Desk| desk.channels.iter().any(|tile| tile.place == ChannelPlace::Waiting);
     let detail = match desk {
         Some(desk) if waits(desk) => {

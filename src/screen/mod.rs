@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use muster_node::{Handle, Opening, Time};
-use muster_voice::{Talk, Tone};
+use muster_voice::{Microphone, Talk, Tone};
 use serde::{Deserialize, Serialize};
 
 use self::button::Button;
@@ -56,6 +56,11 @@ enum Gesture {
     /// Talk on the call with this id.
     Choose(String),
     Order(String, CallRequest),
+    /// Answer the question that was shown under this number.
+    Vote {
+        number: u32,
+        yes: bool,
+    },
     /// Start a call that people join by ticket.
     Start,
     /// Join with the ticket in this text.
@@ -138,7 +143,11 @@ impl Screens {
         }
         let urgent = call.is_some_and(|call| call.urgent.contains(&glance.device));
         let button = match call {
-            None if chosen.is_some() && glance.ring.is_none() => Button::on_a_silent_channel(),
+            None if chosen.is_some() && glance.ring.is_none() => {
+                let id = chosen.map(|id| id.to_string());
+                let channel = glance.channels.iter().flatten().find(|it| it.call == id);
+                Button::on_a_silent_channel(channel.map(|it| it.channel.as_str()))
+            }
             None => Button::without_call(),
             Some(_) if !sound.has_microphone() => Button::without_microphone(microphone, urgent),
             Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
@@ -154,6 +163,8 @@ impl Screens {
     fn act(&self, act: Gesture) -> Result<Option<Invitation>, Failure> {
         let now = muster_node::now();
         match act {
+            // Letting go would end the urgent press, which needs no button.
+            Gesture::Press if self.is_urgent() => {}
             Gesture::Press => self.go_live(now, Talk::press),
             Gesture::Release => self.talk(Talk::release),
             Gesture::Open => self.go_live(now, Talk::open),
@@ -167,6 +178,11 @@ impl Screens {
             }
             Gesture::Order(call, order) => {
                 return self.ask(ControlRequest::Order { call: Some(call), order });
+            }
+            Gesture::Vote { number, yes } => {
+                let order =
+                    CallRequest::Vote { yes, about: None, to: None, question: Some(number) };
+                return self.ask(ControlRequest::Order { call: None, order });
             }
             // Only a page with no call offers it, so this one was sent before the page knew better.
             Gesture::Start if !self.session.call(Session::glance)?.calls.is_empty() => {}
@@ -201,6 +217,12 @@ impl Screens {
                 self.session.post(move |session, cx| session.press(cx, call, now));
             }
         });
+    }
+
+    /// An ordinary press finds the microphone closed, and so does not wait for the peer.
+    fn is_urgent(&self) -> bool {
+        self.sound.as_ref().is_some_and(|sound| sound.talk().microphone() == Microphone::Open)
+            && self.session.call(|session, _| session.is_urgent()) == Ok(true)
     }
 
     fn talk(&self, change: impl FnOnce(&mut Talk)) {

@@ -7,6 +7,7 @@ use super::button::Button;
 use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
 use crate::failure::Failure;
+use crate::names::sort;
 use crate::report::{CallState, MotionReport, Report};
 use crate::session::Glance;
 use crate::wording::{self, sentence, without_commands};
@@ -65,16 +66,14 @@ impl Scene {
         let desk = Desk::new(glance, &calls);
         let unwritable = glance.calls.iter().any(|(_, call)| !call.writable);
         faults.extend(unwritable.then(|| wording::UNWRITABLE.to_owned()));
-        for (_, call) in &glance.calls {
-            faults.extend(call.warnings().map(|warning| format!("{}: {warning}", title(call))));
-        }
+        faults.extend(warnings(glance, chosen));
         faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
         Self {
             me: glance.name.clone(),
-            button,
             alarm: alarm(&calls, glance),
-            ring: glance.ring.as_ref().map(RingScene::new),
-            standby: calls.is_empty().then(|| desk::standby(desk.as_ref())),
+            ring: glance.ring.as_ref().map(|ring| RingScene::new(ring, button.urgent)),
+            button,
+            standby: calls.is_empty().then(|| desk::standby(desk.as_ref(), glance.revoked)),
             desk,
             calls,
             sound: true,
@@ -109,6 +108,28 @@ impl Banner {
     pub fn new(mood: Mood, headline: impl Into<String>, detail: impl Into<String>) -> Self {
         Self { mood, headline: headline.into(), detail: detail.into() }
     }
+}
+
+/// One notice for each warning, however many calls have it. The chosen call comes first.
+fn warnings(glance: &Glance, chosen: Option<CallId>) -> impl Iterator<Item = String> {
+    let mut calls = Vec::from_iter(&glance.calls);
+    sort(&mut calls, |(_, call)| &call.view.call_name);
+    calls.sort_by_key(|(id, _)| Some(*id) != chosen);
+    let mut warnings = Vec::<(String, Vec<String>)>::new();
+    for (_, call) in calls {
+        for warning in call.warnings() {
+            match warnings.iter_mut().find(|(known, _)| *known == warning) {
+                Some((_, titles)) => titles.push(title(call)),
+                None => warnings.push((warning, vec![title(call)])),
+            }
+        }
+    }
+    warnings.into_iter().map(|(warning, titles)| match &titles[..] {
+        [first, rest @ ..] if rest.len() > 3 => {
+            format!("{first} and {} other calls: {warning}", rest.len())
+        }
+        _ => format!("{}: {warning}", titles.join(", ")),
+    })
 }
 
 fn alarm(calls: &[CallScene], glance: &Glance) -> Option<String> {

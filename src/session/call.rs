@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Channel, Context, DeviceId, Motion, Name, Phase, Poll, Refusal, Time, View,
+    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Refusal, Time, View,
 };
 
 use super::hearing::SpeakerCounts;
+use super::questions::Questions;
 use super::safety::Milestones;
 use crate::names::{self, label};
 use crate::org::Vetting;
-use crate::report::{CallState, HowEnded, PollReport, ViewReport};
+use crate::report::{CallState, HowEnded, ViewReport};
 
 /// How long a hang-up waits for the others to record it. With the exit, it is under 3 s.
 pub const HANG_UP: Duration = Duration::from_millis(2_700);
@@ -38,8 +39,6 @@ pub struct ShownCall {
     pub overheard_by: Vec<DeviceId>,
     /// The barred members for whom the person has been told that the microphone is closed.
     pub withheld_from: Vec<String>,
-    /// How the subject of each open vote was last cited.
-    pub subjects: BTreeMap<DeviceId, String>,
     /// Whether people come in by ticket, so that each new one is printed unasked.
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
@@ -94,7 +93,6 @@ impl ShownCall {
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
             withheld_from: Vec::new(),
-            subjects: BTreeMap::new(),
             invites: false,
             owes_ticket: false,
             cancelling: false,
@@ -166,40 +164,14 @@ impl ShownCall {
         status.refusal.filter(|_| now - since >= patience)
     }
 
-    pub fn question(&self, cx: &Context, id: CallId, poll: &Poll, me: DeviceId) -> PollReport {
-        let subject = match self.view.as_deref().filter(|view| view.seat(&poll.subject).is_some()) {
-            Some(view) => Vetting::new(cx.peer, id)
-                .cite(&label(view, &poll.subject), &poll.subject.to_string()),
-            None => names::tag(&poll.name, poll.subject),
-        };
-        PollReport::new(id, poll, me, subject)
-    }
-
-    /// News of a vote. Once it is carried, its subject's card no longer counts, so the result
-    /// names the subject as the question did.
-    pub fn follow_vote(
-        &mut self,
-        cx: &Context,
-        id: CallId,
-        poll: &Poll,
-        me: DeviceId,
-    ) -> PollReport {
-        let asked = self.subjects.remove(&poll.subject);
-        if poll.outcome == Some(true) && poll.motion == Motion::Expel {
-            let subject = asked.unwrap_or_else(|| names::tag(&poll.name, poll.subject));
-            return PollReport::new(id, poll, me, subject);
-        }
-        let report = self.question(cx, id, poll, me);
-        self.subjects
-            .extend(poll.outcome.is_none().then(|| (poll.subject, report.subject.clone())));
-        report
-    }
-
-    pub fn state(&self, cx: &Context, status: &CallStatus, me: DeviceId) -> CallState {
+    pub fn state(&self, cx: &Context, status: &CallStatus, questions: &Questions) -> CallState {
+        let me = cx.peer.device();
         let view = status.view.as_deref();
+        // After a restart, only the saved view names a call that has not seated the peer again.
+        let saved = || cx.peer.newest_views().find(|view| view.call() == status.call);
         let unseated = || ViewReport {
             call: status.call.to_string(),
-            call_name: self.title().to_owned(),
+            call_name: saved().map_or(self.title().to_owned(), |it| it.charter.name.to_string()),
             ..ViewReport::default()
         };
         let names = |view: &View, devices: &mut dyn Iterator<Item = &_>| -> Vec<String> {
@@ -249,11 +221,7 @@ impl ShownCall {
                 cx.peer.not_following(cx.now, status.call).iter().map(DeviceId::to_string),
             ),
             safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
-            polls: status
-                .polls
-                .iter()
-                .map(|poll| self.question(cx, status.call, poll, me))
-                .collect(),
+            polls: questions.list(cx, status),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,

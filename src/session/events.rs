@@ -60,6 +60,7 @@ impl Session {
             Event::View(view) => {
                 let was_spare = entry.stage == CallStage::Spare;
                 entry.install(view.clone());
+                self.is_disowned &= view.charter.channel.is_none() || view.seats.len() == 1;
                 if was_spare && entry.is_shown() && entry.muted {
                     self.audience.announce(Report::Microphone { open: false, call });
                 }
@@ -80,7 +81,12 @@ impl Session {
             // The others end the attempt, and are reported as its failure.
             Event::Refused(_) if matches!(entry.stage, CallStage::Joining(_)) => return,
             Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
-            Event::Poll(poll) => Report::Poll(entry.follow_vote(cx, id, &poll, self.device)),
+            Event::Poll(poll) => {
+                match self.questions.follow(cx, id, entry.view.as_deref(), &poll) {
+                    Some(report) => Report::Poll(report),
+                    None => return,
+                }
+            }
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
             }
@@ -158,6 +164,7 @@ impl Session {
         else {
             return;
         };
+        self.is_disowned |= refusal == Some(Refusal::Revoked);
         let (failure, channel) = (refusal.map(Failure::from), call.channel.clone());
         if std::mem::replace(&mut call.stage, CallStage::Over) != CallStage::Spare {
             self.audience.end(id, call.title(), how, failure.as_ref());

@@ -33,6 +33,11 @@ impl Session {
         cx.peer.set_urgent(id, false);
     }
 
+    /// Whether this peer's own urgent press is under way.
+    pub fn is_urgent(&self) -> bool {
+        self.calls.iter().any(|(id, call)| call.urgent_until.is_some() && self.is_live(*id))
+    }
+
     /// A frame of this peer's urgent press has gone out. Only now is there a press to tell of.
     pub(super) fn handle_urgent_sent(&mut self, cx: &mut Context, id: CallId) {
         if self.calls.get_mut(&id).is_some_and(|call| std::mem::take(&mut call.is_urgent_unsent)) {

@@ -19,6 +19,8 @@ pub struct Glance {
     pub calls: Vec<(CallId, CallState)>,
     /// None without a card.
     pub channels: Option<Vec<ChannelState>>,
+    /// Whether the card is known, or said, to be revoked.
+    pub revoked: bool,
     pub ring: Option<RingNews>,
     pub missed: Vec<MissedRing>,
     /// What has lately happened and left no trace in `calls`.
@@ -29,7 +31,7 @@ impl Session {
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
         let state = |status: &CallStatus| {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
-            let mut state = call.state(cx, status, self.device);
+            let mut state = call.state(cx, status, &self.questions);
             if let Some(other) = call.partner(self.device) {
                 state.view.call_name = other.to_string();
             }
@@ -40,8 +42,9 @@ impl Session {
             device: self.device.to_string(),
             calls: cx.peer.status(cx.now).iter().filter_map(state).collect(),
             channels: self.channels(cx),
+            revoked: self.is_disowned || cx.peer.notices().revokes(&self.device),
             ring: cx.peer.current_ring().map(RingNews::new),
-            missed: self.rings.missed(cx.now),
+            missed: self.standby.desk.missed(cx.now),
             news: self.audience.news(),
         }
     }
@@ -67,10 +70,10 @@ impl Session {
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
             channels: self.channels(cx).unwrap_or_default(),
             ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
-            missed: self.rings.missed(cx.now),
+            missed: self.standby.desk.missed(cx.now),
             calls: calls
                 .iter()
-                .map(|status| self.calls[&status.call].state(cx, status, self.device))
+                .map(|status| self.calls[&status.call].state(cx, status, &self.questions))
                 .collect(),
         })
     }

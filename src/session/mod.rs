@@ -7,12 +7,14 @@
 mod audience;
 mod call;
 mod channels;
+mod desk;
 mod events;
 mod floor;
 mod glance;
 mod hearing;
 mod network;
 mod orders;
+mod questions;
 mod request;
 mod review;
 mod rings;
@@ -35,6 +37,7 @@ use self::audience::Readers;
 pub use self::audience::Subscriber;
 use self::call::{CallStage, ShownCall};
 pub use self::glance::Glance;
+use self::questions::Questions;
 pub use self::request::{CallRequest, ControlRequest};
 pub use self::rings::Dial;
 use self::rings::Rings;
@@ -77,6 +80,9 @@ pub struct Session {
     is_stopping: bool,
     standby: Standby,
     rings: Rings,
+    questions: Questions,
+    /// Whether somebody has refused this device's card as revoked, and no channel has seated it since.
+    is_disowned: bool,
     /// How the call that ended last went wrong.
     failure: Option<Failure>,
     log: LogKeeper,
@@ -132,6 +138,8 @@ impl Session {
             is_stopping: false,
             standby,
             rings: Rings::default(),
+            questions: Questions::default(),
+            is_disowned: false,
             failure: None,
             log,
             finished,

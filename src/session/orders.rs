@@ -50,12 +50,13 @@ impl Session {
                 let device = find("member", &name, &seated.chain(absent).collect::<Vec<_>>())?;
                 let id = cx.peer.expel(now, call, device)?;
                 status.polls.iter().filter(|poll| poll.id == id).try_for_each(unanswered)?;
+                self.questions.note_motion(call, id, device);
                 ControlReply::Later(call, Until::Counted(device, now + PATIENCE))
             }
             CallRequest::ListPolls => {
                 ControlReply::Now(self.polls(cx, std::slice::from_ref(status)))
             }
-            CallRequest::Vote { yes, about, to } => {
+            CallRequest::Vote { yes, about, to, .. } => {
                 let poll = pick_poll(status, about, to)?;
                 if poll.subject == self.device {
                     return Err(Reason::NotPossible
@@ -65,6 +66,7 @@ impl Session {
                 for asked in status.polls.iter().filter(|it| it.mine.is_none() && is_same(it, poll))
                 {
                     cx.peer.vote(now, call, asked.id, yes)?;
+                    self.questions.note_answer(call, asked.id);
                 }
                 ControlReply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
@@ -117,12 +119,12 @@ impl Session {
     }
 
     pub(super) fn polls(&mut self, cx: &mut Context, calls: &[CallStatus]) -> Report {
-        let polls = calls.iter().flat_map(|status| status.polls.iter().map(|it| (status.call, it)));
-        let polls = polls.map(|(id, poll)| self.calls[&id].question(cx, id, poll, self.device));
+        let polls = calls.iter().flat_map(|status| self.questions.list(cx, status));
         Report::Polls { polls: polls.collect() }
     }
 
-    /// The call that `--call` names, or else the only one in which `order` makes sense.
+    /// The call that `--call` names, or else the only one in which `order` makes sense. For an
+    /// answer that names its question, it has only that one.
     pub(super) fn pick(
         &self,
         cx: &mut Context,
@@ -130,6 +132,16 @@ impl Session {
         order: Option<&CallRequest>,
     ) -> Result<CallStatus, Failure> {
         let mut calls = self.open_calls(cx);
+        if let Some(CallRequest::Vote { question: Some(number), .. }) = order {
+            let shown = self.questions.find(*number);
+            calls.retain_mut(|CallStatus { call, polls, .. }| {
+                polls.retain(|poll| Some((*call, poll.id)) == shown);
+                !polls.is_empty()
+            });
+            if calls.is_empty() {
+                return Err(Reason::NotPossible.because(format!("question {number} is not open")));
+            }
+        }
         let title = |status: &CallStatus| (self.calls[&status.call].title(), status.call);
         match name {
             Some(name) => {
@@ -226,7 +238,7 @@ fn pick_subject(
     })
 }
 
-/// Each try of a newcomer opens a vote, and nobody can tell which of them is still waited for.
+/// A command that gives no number names a device, and so answers each try that it has open.
 fn is_same(one: &Poll, other: &Poll) -> bool {
     (one.motion, one.subject, &one.name) == (other.motion, other.subject, &other.name)
 }

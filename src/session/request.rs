@@ -56,6 +56,8 @@ pub enum CallRequest {
         about: Option<String>,
         /// One device can be knocking while its expulsion is asked for.
         to: Option<MotionReport>,
+        /// The number under which it was shown. No other question then takes the answer.
+        question: Option<u32>,
     },
     Talk,
     /// Talk, as an urgent press.

@@ -34,7 +34,9 @@ impl Session {
         self.review_fallback(cx, &statuses);
         self.review_stopgap(cx);
         self.update_sound(&statuses);
+        self.review_desk(cx);
         self.review_talk(cx);
+        self.questions.review(cx.now, &statuses);
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();

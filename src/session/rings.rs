@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Context, Direction, Miss, Name, Ring, RingError, RingId, RingState, Time,
+    CallId, Context, Direction, Miss, Name, Notice, Ring, RingError, RingId, RingState, Time,
 };
 use muster_voice::{Microphone, Tone};
 use serde::{Deserialize, Serialize};
@@ -12,10 +12,9 @@ use super::call::{CallStage, ShownCall};
 use super::{Session, Subscriber};
 use crate::failure::Failure;
 use crate::report::{HowEnded, Report};
-use crate::ring_news::{self, MissedRing, RingNews};
+use crate::ring_news::{self, RingNews};
 
 const TONE_EVERY: Duration = Duration::from_secs(2);
-const MAX_MISSED: usize = 8;
 
 /// What a person does about ringing. A screen names the ring that it showed.
 #[derive(Serialize, Deserialize)]
@@ -36,18 +35,12 @@ pub struct Rings {
     waiters: Vec<(RingId, bool, Subscriber)>,
     /// The call of a ring that is answered, until both are in it.
     connecting: Option<(RingId, CallId)>,
-    /// One for each person, newest first.
-    missed: Vec<(Time, Ring)>,
     tone_at: Time,
     /// A ring whose page has been closed.
     deserted: Option<RingId>,
 }
 
 impl Rings {
-    pub fn missed(&self, now: Time) -> Vec<MissedRing> {
-        self.missed.iter().filter_map(|(at, ring)| MissedRing::new(ring, now - *at)).collect()
-    }
-
     /// Whether the last news of a ring has yet to be told.
     pub fn is_awaited(&self) -> bool {
         !self.waiters.is_empty()
@@ -55,19 +48,6 @@ impl Rings {
 
     pub fn is_connecting(&self, call: CallId) -> bool {
         self.connecting.is_some_and(|(_, connecting)| connecting == call)
-    }
-
-    fn note(&mut self, now: Time, ring: &Ring) {
-        let missed = match (&ring.state, ring.direction) {
-            (RingState::Missed(miss), Direction::Incoming) => *miss != Miss::Declined,
-            (RingState::Answered(_), _) => false,
-            _ => return,
-        };
-        self.missed.retain(|(_, earlier)| earlier.who != ring.who);
-        if missed {
-            self.missed.insert(0, (now, ring.clone()));
-            self.missed.truncate(MAX_MISSED);
-        }
     }
 }
 
@@ -91,7 +71,7 @@ impl Session {
             Dial::Cancel if !matches!(current, Some((_, Direction::Outgoing))) => return Ok(()),
             Dial::Decline(_) | Dial::Cancel => (cx.peer.end_ring(cx.now)?, false),
             Dial::ClearMissed => {
-                self.rings.missed.clear();
+                self.standby.desk.clear_missed();
                 return Ok(());
             }
         };
@@ -108,7 +88,13 @@ impl Session {
 
     pub(super) fn handle_ring(&mut self, cx: &mut Context, ring: Ring) {
         self.next_review = self.next_review.map(|_| cx.now);
-        let failure = ring_news::failure(&ring);
+        let mut news = RingNews::new(&ring);
+        if matches!(ring.state, RingState::Missed(Miss::Unreachable { .. })) {
+            revoked_callsign(cx, &ring.name).iter().for_each(|it| news.blame_revocation(it));
+        }
+        let failure = ring_news::reason(&ring).map(|reason| reason.because(&news.message));
+        // The other person's answer must not end a call for help.
+        let keeps_microphone = self.is_urgent() && ring.direction == Direction::Outgoing;
         let connecting = self.rings.connecting.take_if(|(id, _)| *id == ring.id);
         match ring.state {
             RingState::Looking => {}
@@ -118,9 +104,11 @@ impl Session {
                     .insert(call, ShownCall { muted: true, ..ShownCall::new(CallStage::Wanted) });
                 self.rings.connecting = Some((ring.id, call));
                 // What is said from now on is meant for one person.
-                let talk = self.sound.iter().map(|sound| sound.talk());
+                let talk =
+                    self.sound.iter().filter(|_| !keeps_microphone).map(|sound| sound.talk());
                 talk.filter(|it| it.microphone() == Microphone::Open).for_each(|mut it| it.mute());
             }
+            RingState::Answered(_) if self.is_urgent() => {}
             RingState::Answered(call) if self.rings.deserted == Some(ring.id) => {
                 self.choose(cx, call);
                 self.mute(call);
@@ -139,8 +127,11 @@ impl Session {
                 }
             }
         }
-        self.rings.note(cx.now, &ring);
-        let news = Report::Ring(RingNews::new(&ring));
+        if let Some(who) = ring.who.as_ref().filter(|_| ring.state.is_final()) {
+            let is_missed = news.is_miss() && !news.is_failure() && !news.is_own_doing();
+            self.standby.desk.note_ring(cx.now, who, is_missed);
+        }
+        let news = Report::Ring(news);
         self.rings.waiters.retain_mut(|(id, wants_call, sink)| {
             if *id == ring.id {
                 sink.send(news.clone());
@@ -176,4 +167,18 @@ impl Session {
             });
         }
     }
+}
+
+/// That of a revoked card which `typed` fits: by its callsign, or by words of the name that a call
+/// has had for its device.
+fn revoked_callsign(cx: &Context, typed: &Name) -> Option<Name> {
+    let (typed, views) = (Name::plain(typed.as_str()), Vec::from_iter(cx.peer.newest_views()));
+    let fits = |Notice { device, callsign, .. }: &&Notice| {
+        let seated = views.iter().filter_map(|view| Some(&view.seat(device)?.name));
+        let gone = views.iter().filter_map(|view| Some(&view.absentee(device)?.name));
+        let mut titles = seated.chain(gone).map(|name| Name::plain(&format!("{name} {callsign}")));
+        Name::plain(callsign.as_str()) == typed
+            || titles.any(|it| typed.split(' ').all(|word| it.split(' ').any(|own| own == word)))
+    };
+    cx.peer.notices().iter().find(fits).map(|notice| notice.callsign.clone())
 }

@@ -12,6 +12,7 @@ use muster_node::{
 
 use super::Session;
 use super::call::{CallStage, ShownCall};
+use super::desk::KeptDesk;
 use crate::failure::Failure;
 use crate::report::{ChannelPlace, ChannelState, Report};
 
@@ -29,6 +30,7 @@ pub struct Standby {
     asked: BTreeMap<Channel, (Time, Duration)>,
     /// Whether the disk has yet to be given [`Self::left`].
     changed: bool,
+    pub(super) desk: KeptDesk,
 }
 
 impl Standby {
@@ -59,12 +61,13 @@ impl Standby {
                     .collect()
             }
         };
-        Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
+        let desk = KeptDesk::new(home.path(), damaged);
+        Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false, desk }
     }
 
-    /// Empties the list of a home that passes to somebody else.
+    /// Empties the list and the desk of a home that passes to somebody else.
     pub fn forget(home: &Path) -> io::Result<()> {
-        keep(home, "")
+        keep(home, "").and_then(|()| KeptDesk::forget(home))
     }
 
     /// Has the list saved, if it has changed.

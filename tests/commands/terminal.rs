@@ -170,29 +170,53 @@ fn the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit() {
     let size = Winsize { ws_row: 4, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 };
     tcsetwinsize(&window.keys, size).unwrap();
     window.devices[0].ask(&["expel", "Cat"]);
-    window.shows("y: yes   n: no");
+    window.shows("y1: yes   n1: no");
 }
 
 #[test]
 fn a_question_that_waits_in_a_terminals_buffer_takes_no_answer() {
-    muster_known::issue("A hung terminal can answer an unseen question", "was answered", || {
-        let mut window = Window::open("");
-        let cat = Device::new("Cat");
-        let _cats = cat.join(&window.devices[0].invite(&[]));
-        window.shows("3 in the call");
-        window.devices[0].ask(&["expel", "Cat"]);
-        // Nothing reads the screen from here on.
-        for _ in 0..20 {
-            std::thread::sleep(std::time::Duration::from_millis(500));
-            window.types("y");
-            let status = window.devices[0].ask(&["status"]);
-            assert_eq!(
-                status["calls"][0]["members"].as_array().unwrap().len(),
-                3,
-                "it was answered"
-            );
-        }
-    });
+    let mut window = Window::open("");
+    let cat = Device::new("Cat");
+    let _cats = cat.join(&window.devices[0].invite(&[]));
+    window.shows("3 in the call");
+    window.devices[0].ask(&["expel", "Cat"]);
+    window.shows("y1: yes");
+    // Nothing reads the screen from here on, so it goes on showing the first question.
+    window.devices[1].ask(&["vote", "no"]);
+    window.anns.until("poll", |poll| poll["carried"] == false);
+    window.devices[0].ask(&["expel", "Cat"]);
+    let bobs_vote = |bob: &Device| bob.ask(&["vote"])["polls"][0].get("mine").cloned();
+    eventually(|| bobs_vote(&window.devices[1]));
+    for keys in ["y", "y1", "n1", "y", "y12"] {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        window.types(keys);
+    }
+    window.shows("y12 has answered nothing");
+    assert_eq!(bobs_vote(&window.devices[1]), Some(serde_json::Value::Null), "it was answered");
+    let stale = window.devices[1].run(&["vote", "yes", "--question", "1"]).fails(3, "not_possible");
+    assert_eq!(stale, "question 1 is not open");
+
+    window.types("y2");
+    window.anns.until("poll", |poll| poll["carried"] == true);
+}
+
+#[test]
+fn a_hang_up_that_is_typed_again_at_a_hung_terminal_ends_one_call() {
+    let mut window = Window::open("");
+    window.devices[1].ask(&["call", "--add", "--call", "Other"]);
+    window.shows("Other");
+    // The terminal's buffer takes each frame, and nobody sees it.
+    window.types("hy");
+    window.anns.view_of(&["Ann"]);
+    window.types_unseen("hy");
+    assert_eq!(window.devices[1].ask(&["status"])["calls"][0]["call_name"], "Other");
+
+    window.types("q");
+    window.shows("h: hang up");
+    window.types("h");
+    window.shows("Hang up Other?   y2: yes");
+    window.types("y2");
+    assert_eq!(window.bobs.exit(), 0);
 }
 
 #[test]

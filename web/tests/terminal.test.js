@@ -46,9 +46,8 @@ test("the terminal shows the call, takes its keys, and is restored by Ctrl-C", a
   assert.equal(terminal.modes(), "alternate 1, cursor 0");
 
   const ben = await new Peer(t, "Ben").start("join", ticket, "--audio=synthetic");
-  await terminal.shows(/Let Ben#\w+ into Ana's call\? .* y: yes/);
-  await sleep(800);
-  terminal.type("Y");
+  await terminal.shows(/Let Ben#\w+ into Ana's call\? .* y1: yes/);
+  terminal.type("Y", "1");
   await terminal.shows(/Listening only\. 2 in the call/);
   terminal.type("s");
   await terminal.shows(new RegExp(ben.ask("status").calls[0].safety_codes[0].code));
@@ -129,13 +128,16 @@ test("a terminal that is up opens a channel, rings, and answers", async (t) => {
   terminal.type("1", "y");
   await terminal.shows(/2 in the call/);
   spawn(MUSTER, ["ring", "A-1", `--home=${ben.home}`]);
-  await terminal.shows(/Ben Okafor \(B-2\) is ringing[\s\S]*a: answer {3}d: decline/);
-  await sleep(800);
-  terminal.type("a");
+  await terminal.shows(/Ben Okafor \(B-2\) is ringing[\s\S]*a2: answer {3}d2: decline/);
+  terminal.type("d", "1");
+  await terminal.shows(/d1 has answered nothing/);
+  terminal.type("a", "2");
   await eventually("both are in", () => ben.ask("status").calls[1]?.members.length === 2);
   ben.ask("leave");
   await terminal.shows(/The other person hung up/);
-  terminal.type("h", "y");
+  terminal.type("h");
+  const [, keys = ""] = await terminal.shows(/Leave MED-1\? +(y\d+): yes/);
+  terminal.type(keys);
   await terminal.shows(/1 MED-1: Not joined/);
   terminal.type("C-c");
   await terminal.shows(/status 0\s+restored/);

@@ -64,12 +64,15 @@ impl Rows {
         }
         if let Some(ring) = &scene.ring {
             self.banner(&ring.banner);
-            let answer = if ring.answerable { "a: answer   " } else { "" };
-            let keys = format!("{answer}d: {}", ring.refusal.to_lowercase());
-            self.text(
-                if matches!(view.sheet, Sheet::None) { &keys } else { "First press Esc" },
-                bold(),
-            );
+            let (number, refusal) = (ring.id.0, ring.refusal.to_lowercase());
+            let keys = match view.sheet {
+                Sheet::None | Sheet::Answer(_) if ring.answerable => {
+                    format!("a{number}: answer   d{number}: {refusal}")
+                }
+                Sheet::None | Sheet::Answer(_) => format!("d{number}: {refusal}"),
+                _ => "First press Esc".into(),
+            };
+            self.text(&keys, bold());
             self.gap();
         }
         match &view.sheet {
@@ -103,8 +106,9 @@ impl Rows {
     fn foot(&mut self, view: &TerminalView, scene: &Scene) {
         let several = if scene.calls.len() > 1 { "  Tab: next call" } else { "" };
         // What `y` answers stands here, since the calls may not all fit.
-        if let Some((_, ask)) = view.question().filter(|_| matches!(view.sheet, Sheet::None)) {
-            self.text(&format!("{} {}   y: yes   n: no", ask.question, ask.tally), bold());
+        if let (Some(ask), Sheet::None | Sheet::Answer(_)) = (view.question(), &view.sheet) {
+            let Ask { question, tally, number, .. } = ask;
+            self.text(&format!("{question} {tally}   y{number}: yes   n{number}: no"), bold());
         }
         if !view.message.is_empty() {
             self.text(&view.message, bold());
@@ -135,8 +139,13 @@ impl Rows {
                 self.text(&format!("Callsign or whole name: {name}_"), bold().reverse());
                 self.text("Enter: ring   Esc: back", ContentStyle::new());
             }
-            Sheet::Confirm(question, _) => {
-                self.text(&format!("{question}   y: yes   any other key: no"), bold().reverse());
+            Sheet::Confirm(question, number, _) => {
+                let number = number.map(|number| number.to_string()).unwrap_or_default();
+                let keys = format!("y{number}: yes   any other key: no");
+                self.text(&format!("{question}   {keys}"), bold().reverse());
+            }
+            Sheet::Answer(answer) => {
+                self.text(&format!("{}   Esc: back", answer.words()), bold().reverse());
             }
             _ => self.text("Hold Space: talk   any other key: back", ContentStyle::new()),
         }
@@ -154,7 +163,7 @@ impl Rows {
         self.rows.extend(tiles.chunks(columns).map(<[_]>::concat));
         if !desk.missed.is_empty() {
             let missed: Vec<_> = desk.missed.iter().map(|missed| missed.text.as_str()).collect();
-            self.text(&format!("Missed: {}   d: clear", missed.join("; ")), bold());
+            self.text(&format!("Missed: {}   m: clear", missed.join("; ")), bold());
         }
         self.gap();
     }
@@ -167,7 +176,7 @@ impl Rows {
             self.text(&format!("{regroup}   {key}: regroup"), bold());
         }
         // More than a few would leave no room for the people.
-        let current = view.question().map(|(_, ask)| ask);
+        let current = view.question();
         let is_current = |ask: &Ask| current.is_some_and(|current| std::ptr::eq(current, ask));
         for ask in call.questions.iter().take(3).filter(|ask| !is_current(ask)) {
             self.text(&format!("{} {}", ask.question, ask.tally), bold());

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use crossterm::event::KeyCode;
 
+use super::answer::{Answer, Offer};
 use crate::report::ChannelPlace;
 use crate::screen::button::Switch;
 use crate::screen::call_scene::{Ask, CallScene, MemberRow};
@@ -19,8 +20,6 @@ use crate::wording::sentence;
 /// first repeat, and each later one, may take before the key counts as let go.
 const FIRST_REPEAT: Duration = Duration::from_millis(750);
 const NEXT_REPEAT: Duration = Duration::from_millis(250);
-/// A question that has just come up takes no answer: the key was meant for the one before.
-const READING: Duration = Duration::from_millis(700);
 /// Somebody in a panic types `u` and `y` on and on. They mean nothing until a rest this long.
 const PANIC: Duration = Duration::from_secs(1);
 /// More than any name, and less than a screen.
@@ -39,26 +38,8 @@ pub struct TerminalView {
     held_until: Option<Instant>,
     /// When an urgent press was made, or its keys last typed in a run since.
     panicked_at: Option<Instant>,
-    /// The hang-up that was last confirmed.
-    left: Option<Sight>,
-    rung: Prompt,
-    asked: Prompt,
-}
-
-/// The ring or the question that is up.
-#[derive(Default)]
-struct Prompt(Option<(String, Sight)>);
-
-/// Something new on the screen. The person cannot see it until the terminal has taken it.
-struct Sight {
-    came_at: Instant,
-    drawn_at: Option<Instant>,
-}
-
-/// The terminal has taken the view `as_of` that time.
-pub struct Drawn {
-    pub as_of: Instant,
-    pub at: Instant,
+    /// The call that the keys last acted on, and how many calls have had that place.
+    turn: (String, u32),
 }
 
 /// What covers the calls.
@@ -66,8 +47,9 @@ pub enum Sheet {
     None,
     Invitation(Invitation),
     SafetyCodes(CallScene),
-    /// A question, and what `y` does.
-    Confirm(String, Gesture),
+    /// A question, the number that must follow its `y`, and what that does.
+    Confirm(String, Option<u32>, Gesture),
+    Answer(Answer),
     /// A channel that has no call: its name, and the id of the search for one.
     Channel(String, String),
     /// The name that is being typed, to ring.
@@ -85,9 +67,7 @@ impl TerminalView {
             first_invitation: None,
             held_until: None,
             panicked_at: None,
-            left: None,
-            rung: Prompt::default(),
-            asked: Prompt::default(),
+            turn: Default::default(),
         }
     }
 
@@ -109,24 +89,14 @@ impl TerminalView {
         {
             self.sheet = Sheet::None;
         }
-        self.rung.show(now, self.ring().map(|ring| format!("{:?}", ring.id)));
-        // Keys that were meant for a sheet must not fall through to a vote.
-        let question = self.question().filter(|_| matches!(self.sheet, Sheet::None));
-        self.asked.show(now, question.map(|(_, ask)| ask.question.clone()));
+        if let Some(call) = self.call().filter(|call| call.id != self.turn.0) {
+            self.turn = (call.id.clone(), self.turn.1 + 1);
+        }
         let lonely = self.call().filter(|call| call.wants_company).map(|call| call.id.clone());
         self.first_invitation.take_if(|(call, _)| Some(&*call) != lonely.as_ref());
         if let Some(call) = lonely.filter(|_| self.first_invitation.is_none()) {
             let invitation = self.screens.act(Gesture::Order(call.clone(), CallRequest::Invite));
             self.first_invitation = invitation.ok().flatten().map(|invitation| (call, invitation));
-        }
-    }
-
-    pub fn note_drawn(&mut self, frame: &Drawn) {
-        let prompts = [&mut self.rung, &mut self.asked].into_iter().flat_map(|it| &mut it.0);
-        for sight in prompts.map(|(_, sight)| sight).chain(&mut self.left) {
-            if sight.came_at <= frame.as_of {
-                sight.drawn_at.get_or_insert(frame.at);
-            }
         }
     }
 
@@ -160,23 +130,28 @@ impl TerminalView {
         }
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {
-            Sheet::None => self.handle_desk_key(now, key),
+            Sheet::None => self.handle_desk_key(key),
+            Sheet::Answer(mut answer) => match key.as_char().filter(char::is_ascii_digit) {
+                Some(digit) => match answer.push(digit) {
+                    Some(act) => self.act(act),
+                    None => self.sheet = Sheet::Answer(answer),
+                },
+                None => self.handle_desk_key(key),
+            },
             // Somebody in danger does not look at the screen first.
-            _ if key == KeyCode::Char('u') => self.handle_command(now, key),
+            _ if key == KeyCode::Char('u') => self.handle_command(key),
             Sheet::Channel(name, call) => match key {
                 KeyCode::Char('y') => self.act(Gesture::OpenChannel(name)),
                 KeyCode::Char('h') => self.act(Gesture::Order(call, CallRequest::Leave)),
                 _ => {}
             },
-            Sheet::Confirm(_, act) if key == KeyCode::Char('y') => {
+            Sheet::Confirm(question, Some(number), act) if key == KeyCode::Char('y') => {
+                self.sheet = Sheet::Answer(Answer::new('y', Some(Offer { question, number, act })));
+            }
+            Sheet::Confirm(_, None, act) if key == KeyCode::Char('y') => {
                 let is_urgent = matches!(act, Gesture::Order(_, CallRequest::Urgent));
                 self.panicked_at = is_urgent.then_some(now);
-                // One that follows at once was typed again on a screen that lags, for the same call.
-                let is_repeat = matches!(act, Gesture::Order(_, CallRequest::Leave))
-                    && self.left.replace(Sight::new(now)).is_some_and(|last| !last.is_read(now));
-                if !is_repeat {
-                    self.act(act)
-                }
+                self.act(act)
             }
             _ => {}
         }
@@ -215,11 +190,10 @@ impl TerminalView {
         calls.iter().find(|call| call.chosen).or(calls.first())
     }
 
-    /// The question that `y` and `n` answer, in whichever call it is.
-    pub fn question(&self) -> Option<(&CallScene, &Ask)> {
-        let calls = self.scene.as_ref()?.calls.iter();
-        let mut asks = calls.flat_map(|call| call.questions.iter().map(move |ask| (call, ask)));
-        asks.find(|(_, ask)| ask.answerable)
+    /// The oldest question that waits for an answer, in whichever call it is.
+    pub fn question(&self) -> Option<&Ask> {
+        let asks = self.scene.as_ref()?.calls.iter().flat_map(|call| &call.questions);
+        asks.filter(|ask| ask.answerable).min_by_key(|ask| ask.number)
     }
 
     pub fn picked(&self) -> Option<&MemberRow> {
@@ -230,19 +204,27 @@ impl TerminalView {
         self.scene.as_ref()?.ring.as_ref()
     }
 
+    /// What an answer that begins with `letter` can do now.
+    fn offer(&self, letter: char) -> Option<Offer> {
+        if let 'y' | 'n' = letter {
+            let Ask { number, question, .. } = self.question()?.clone();
+            let act = Gesture::Vote { number, yes: letter == 'y' };
+            return Some(Offer { question, number, act });
+        }
+        let ring = self.ring().filter(|ring| ring.answerable || letter == 'd')?;
+        let dial = if letter == 'a' { Dial::Answer } else { Dial::Decline };
+        let question = format!("{}.", ring.banner.headline);
+        Some(Offer { question, number: ring.id.0, act: Gesture::Dial(dial(Some(ring.id))) })
+    }
+
     /// The keys that need no call.
-    fn handle_desk_key(&mut self, now: Instant, key: KeyCode) {
+    fn handle_desk_key(&mut self, key: KeyCode) {
         let desk = self.scene.as_ref().and_then(|scene| scene.desk.as_ref());
-        let ring = self.ring().map(|ring| ring.id);
         match (key, desk) {
-            (KeyCode::Char('a' | 'd'), _) if ring.is_some() && !self.rung.is_read(now) => {}
-            (KeyCode::Char('a'), _) if ring.is_some() => {
-                self.act(Gesture::Dial(Dial::Answer(ring)))
+            (KeyCode::Char(letter @ ('y' | 'n' | 'a' | 'd')), _) => {
+                self.sheet = Sheet::Answer(Answer::new(letter, self.offer(letter)))
             }
-            (KeyCode::Char('d'), _) if ring.is_some() => {
-                self.act(Gesture::Dial(Dial::Decline(ring)))
-            }
-            (KeyCode::Char('d'), Some(_)) => self.act(Gesture::Dial(Dial::ClearMissed)),
+            (KeyCode::Char('m'), Some(_)) => self.act(Gesture::Dial(Dial::ClearMissed)),
             (KeyCode::Char('c'), Some(_)) => self.sheet = Sheet::Dial(String::new()),
             (KeyCode::Char(digit @ '1'..='9'), Some(desk)) => {
                 let Some(tile) = desk.channels.get(digit as usize - '1' as usize) else { return };
@@ -256,13 +238,15 @@ impl TerminalView {
                 let opened = self.screens.open_page().map(|()| "Opening the page.".into());
                 self.message = opened.unwrap_or_else(|failure| sentence(&failure.message));
             }
-            _ => self.handle_command(now, key),
+            _ => self.handle_command(key),
         }
     }
 
-    fn handle_command(&mut self, now: Instant, key: KeyCode) {
+    fn handle_command(&mut self, key: KeyCode) {
         let Some(call) = self.call().cloned() else { return };
         let order = |order| Gesture::Order(call.id.clone(), order);
+        // Until there has been a second call, no key can have been meant for another.
+        let number = Some(self.turn.1).filter(|turn| *turn > 1);
         match key {
             KeyCode::Char('o') => {
                 self.act(if self.is_open() { Gesture::Mute } else { Gesture::Open })
@@ -272,7 +256,7 @@ impl TerminalView {
             }
             KeyCode::Char('u') => {
                 let question = format!("Make an urgent press on {}?", call.name);
-                self.sheet = Sheet::Confirm(question, order(CallRequest::Urgent));
+                self.sheet = Sheet::Confirm(question, None, order(CallRequest::Urgent));
             }
             KeyCode::Tab => {
                 let calls = self.scene.iter().flat_map(|scene| &scene.calls);
@@ -288,31 +272,24 @@ impl TerminalView {
                 let next = at.map_or(0, |at| (at + step) % count);
                 self.picked = call.people.get(next).map(|person| person.id.clone());
             }
-            KeyCode::Char(answer @ ('y' | 'n')) => {
-                if let Some((call, ask)) = self.question().filter(|_| self.asked.is_read(now)) {
-                    let vote = CallRequest::Vote {
-                        yes: answer == 'y',
-                        about: Some(ask.id.clone()),
-                        to: Some(ask.to),
-                    };
-                    self.act(Gesture::Order(call.id.clone(), vote));
-                }
-            }
             KeyCode::Char('x') => match self.picked() {
                 Some(person) => {
                     let question = format!("Ask the members to expel {} for good?", person.cited);
-                    self.sheet =
-                        Sheet::Confirm(question, order(CallRequest::Expel(person.id.clone())));
+                    self.sheet = Sheet::Confirm(
+                        question,
+                        number,
+                        order(CallRequest::Expel(person.id.clone())),
+                    );
                 }
                 None => self.message = "First pick somebody with the arrow keys.".into(),
             },
             KeyCode::Char('r') => {
                 let question = format!("Regroup {} in a new call?", call.name);
-                self.sheet = Sheet::Confirm(question, order(CallRequest::Regroup));
+                self.sheet = Sheet::Confirm(question, number, order(CallRequest::Regroup));
             }
             KeyCode::Char('h') => {
                 let question = format!("{} {}?", call.leaving.verb, call.name);
-                self.sheet = Sheet::Confirm(question, order(CallRequest::Leave));
+                self.sheet = Sheet::Confirm(question, number, order(CallRequest::Leave));
             }
             KeyCode::Char('i') => self.act(order(CallRequest::Invite)),
             KeyCode::Char('s') => self.sheet = Sheet::SafetyCodes(call),
@@ -335,27 +312,5 @@ impl TerminalView {
             Ok(Some(invitation)) => self.sheet = Sheet::Invitation(invitation),
             Err(failure) => self.message = sentence(&failure.message),
         }
-    }
-}
-
-impl Prompt {
-    fn show(&mut self, now: Instant, text: Option<String>) {
-        if text.as_ref() != self.0.as_ref().map(|(shown, _)| shown) {
-            self.0 = text.map(|text| (text, Sight::new(now)));
-        }
-    }
-
-    fn is_read(&self, now: Instant) -> bool {
-        self.0.as_ref().is_some_and(|(_, sight)| sight.is_read(now))
-    }
-}
-
-impl Sight {
-    fn new(now: Instant) -> Self {
-        Self { came_at: now, drawn_at: None }
-    }
-
-    fn is_read(&self, now: Instant) -> bool {
-        self.drawn_at.is_some_and(|at| now >= at + READING)
     }
 }

@@ -1,0 +1,129 @@
+//! What the person finds as they left it after a restart: the button's channel, and who was missed.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use jiff::Timestamp;
+use muster_node::{
+    CallId, Channel, Context, Credential, DamagedSetting, Time, read_setting, reserve_setting,
+    save_setting,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Session;
+use crate::ring_news::MissedRing;
+
+/// The setting, which holds [`Notes`] as JSON.
+const DESK: &str = "desk";
+const MAX_MISSED: usize = 8;
+
+pub struct KeptDesk {
+    home: PathBuf,
+    notes: Notes,
+    /// What the disk has been given.
+    saved: Notes,
+    /// The last call of the noted channel that the button was put on.
+    placed: Option<CallId>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Notes {
+    /// None while the button is on a call by ticket.
+    channel: Option<Channel>,
+    /// One for each person, newest first.
+    missed: Vec<Caller>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Caller {
+    name: String,
+    callsign: String,
+    time: Timestamp,
+    /// The same by the peer's clock, which nobody sets, and which a restart loses.
+    #[serde(skip)]
+    at: Option<Time>,
+}
+
+impl KeptDesk {
+    pub fn new(home: &Path, damaged: &mut Vec<DamagedSetting>) -> Self {
+        let text = read_setting(home, DESK).map_err(|damage| damaged.push(damage)).ok().flatten();
+        let notes: Notes = text.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default();
+        Self { home: home.to_owned(), saved: notes.clone(), notes, placed: None }
+    }
+
+    pub fn forget(home: &Path) -> io::Result<()> {
+        save_setting(home, DESK, "{}")
+    }
+
+    pub fn missed(&self, now: Time) -> Vec<MissedRing> {
+        let ring = |Caller { name, callsign, time, at }: Caller| {
+            let by_wall = Timestamp::now().duration_since(time).as_secs().try_into().unwrap_or(0);
+            MissedRing {
+                name,
+                callsign,
+                seconds_ago: at.map_or(by_wall, |at| (now - at).as_secs()),
+            }
+        };
+        self.notes.missed.iter().cloned().map(ring).collect()
+    }
+
+    /// Notes how the latest ring with `who` has ended.
+    pub fn note_ring(&mut self, now: Time, who: &Credential, is_missed: bool) {
+        let (name, callsign) = (who.name.to_string(), who.callsign.to_string());
+        let missed = &mut self.notes.missed;
+        missed.retain(|earlier| earlier.callsign != callsign);
+        if is_missed {
+            missed.insert(0, Caller { name, callsign, time: Timestamp::now(), at: Some(now) });
+            missed.truncate(MAX_MISSED);
+        }
+    }
+
+    pub fn clear_missed(&mut self) {
+        self.notes.missed.clear();
+    }
+
+    fn save(&mut self, cx: &mut Context) {
+        if self.saved != self.notes {
+            self.saved.clone_from(&self.notes);
+            let text = serde_json::to_string(&self.notes).expect("it is only text");
+            let home = self.home.clone();
+            cx.keep(DESK, move || {
+                save_setting(&home, DESK, &text).inspect(|()| _ = reserve_setting(&home, DESK))
+            });
+        }
+    }
+}
+
+impl Session {
+    pub(super) fn review_desk(&mut self, cx: &mut Context) {
+        if self.stays_up && !self.is_gateway() {
+            self.keep_button(cx);
+        }
+        self.standby.desk.save(cx);
+    }
+
+    /// Channels come back in any order, and the first takes the button. So the button is put on
+    /// each new call of the noted channel, and any other move of it is noted.
+    fn keep_button(&mut self, cx: &mut Context) {
+        let selected = self.sound.as_ref().and_then(|sound| sound.talk().selected());
+        let Some(call) = selected.and_then(|id| self.calls.get(&id)).filter(|it| !it.rung) else {
+            return;
+        };
+        let channel = call.channel.clone();
+        let noted = self.standby.desk.notes.channel.as_ref();
+        let (is_there, wanted) = (noted == channel.as_ref(), noted.and_then(|it| self.on(it)));
+        let wanted = wanted.map(|(id, _)| *id);
+        let desk = &mut self.standby.desk;
+        match wanted.filter(|id| !is_there && desk.placed != Some(*id)) {
+            Some(id) => {
+                desk.placed = Some(id);
+                self.choose(cx, id);
+            }
+            None => {
+                let placed = channel.as_ref().and_then(|it| self.on(it)).map(|(id, _)| *id);
+                (self.standby.desk.notes.channel, self.standby.desk.placed) = (channel, placed);
+            }
+        }
+    }
+}
