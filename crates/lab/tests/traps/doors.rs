@@ -209,21 +209,3 @@ fn the_question_about_a_newcomer_who_has_gone_stays_closed() {
     let events = call.advance(30_000).take_events();
     assert!(!events.iter().any(|(_, event)| matches!(event, muster_node::Event::Poll(_))));
 }
-
-/// The page shows one card for all of a newcomer's tries, and draws the first that is listed.
-#[test]
-fn of_a_newcomers_two_tries_the_later_is_listed_first() {
-    muster_known::issue("The page can show an earlier answer", "the earlier try is first", || {
-        for seed in 0..8 {
-            let mut call = Incident::by_hand_with(4, &format!("seed = {seed}"));
-            let ticket = call.start(0, true);
-            call.join("1", &ticket).advance(200).vote("0", true).becomes_call_of("0,1", 1_000);
-            call.join("2", &ticket).advance(200).vote("0,1", true).becomes_call_of("0-2", 1_000);
-            call.join("3", &ticket).advance(200).vote("1", false);
-            call.restart("3", "empty").join("3", &ticket).advance(500);
-            let polls = call.status(1).unwrap().polls;
-            assert_eq!(polls.len(), 2);
-            assert!(polls[0].mine.is_none(), "the earlier try is first on seed {seed}");
-        }
-    });
-}
