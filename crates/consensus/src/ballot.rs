@@ -7,7 +7,7 @@
 use muster_base::{Digest, Identity, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::joint::{Joint, Pool, each, set_of};
+use crate::joint::{Joint, Pool};
 use crate::seat_key::{Share, SingleKey};
 use crate::{Say, SeatIndex, Seats, Standing, View, is_quorum};
 
@@ -102,9 +102,9 @@ fn breaks_tie<T: Default + Serialize>(
 /// Whether these are a quorum, if the `expelled` count for nothing.
 fn suffice(view: &View, sure: Seats, tie: Option<SeatIndex>, expelled: Seats) -> bool {
     let voices = |seats: Seats, standing| {
-        each(seats & !expelled).map(move |_| Say { standing, doubted: false })
+        (seats - expelled).iter().map(move |_| Say { standing, doubted: false })
     };
-    let tie = voices(set_of(tie) & !sure, Standing::Restarted);
+    let tie = voices(Seats::from_iter(tie) - sure, Standing::Restarted);
     is_quorum(view.seats.len(), voices(sure, Standing::Sure).chain(tie))
 }
 
@@ -137,12 +137,12 @@ impl<T: Clone + Default + Ord + Serialize> Answers<T> {
     }
 
     pub fn seats(&self) -> Seats {
-        self.sure.seats() | set_of(self.tie.map(|(who, _)| who.seat))
+        self.sure.seats() | Seats::from_iter(self.tie.map(|(who, _)| who.seat))
     }
 
     /// Whether they would be a quorum with a sure answer from `seat`.
     pub fn suffice_with(&self, view: &View, seat: SeatIndex) -> bool {
-        suffice(view, self.sure.seats() | set_of([seat]), self.tie.map(|(who, _)| who.seat), 0)
+        suffice(view, self.sure.seats().with(seat), self.tie.map(|(who, _)| who.seat), Seats::NONE)
     }
 
     /// The quorum that they make without the seats that are `left_out`, if any.
@@ -150,9 +150,9 @@ impl<T: Clone + Default + Ord + Serialize> Answers<T> {
         let tie = self.tie.map(|(who, _)| who.seat);
         let sure = self.sure.seal(view, |pool| {
             let out = left_out(pool);
-            suffice(view, pool.seats(), tie, out).then(|| pool.seats() & !out)
+            suffice(view, pool.seats(), tie, out).then(|| pool.seats() - out)
         })?;
-        let tie = self.tie.filter(|_| !suffice(view, sure.seats(), None, 0));
+        let tie = self.tie.filter(|_| !suffice(view, sure.seats(), None, Seats::NONE));
         Some(Quorum { sure, tie })
     }
 
@@ -164,7 +164,7 @@ impl<T: Clone + Default + Ord + Serialize> Answers<T> {
 
 impl<T: Default + Ord + Serialize> Quorum<T> {
     pub fn seats(&self) -> Seats {
-        self.sure.seats() | set_of(self.tie.map(|(who, _)| who.seat))
+        self.sure.seats() | Seats::from_iter(self.tie.map(|(who, _)| who.seat))
     }
 
     /// Whether it would be one without the `expelled`, if its signatures are good.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ballot::{Answers, BallotAnswer, Quorum};
 use crate::certificate::expelled;
-use crate::joint::{Pool, set_of};
+use crate::joint::Pool;
 use crate::{Ballot, SeatIndex, Seats, Step, View};
 
 /// A member's last vote: the ballot, and the hash of the view voted for.
@@ -63,7 +63,7 @@ impl Promises {
 
     /// Whether they are a quorum without `device`, and so allow a view that expels it.
     pub fn suffice_without(&self, view: &View, device: &DeviceId) -> bool {
-        self.0.suffices(view, set_of(view.index(device)))
+        self.0.suffices(view, Seats::from_iter(view.index(device)))
     }
 
     fn may_be_chosen(&self) -> Option<Digest> {
@@ -110,7 +110,7 @@ impl Canvass {
     /// A quorum's promises, once there are enough `without` those whom the proposer would expel.
     /// With them comes the step that may have been chosen, if there is one: it must be finished.
     pub fn conclude(&mut self, without: &[DeviceId]) -> Option<(Promises, Option<Arc<Step>>)> {
-        let without = set_of(without.iter().filter_map(|device| self.view.index(device)));
+        let without = Seats::from_iter(without.iter().filter_map(|device| self.view.index(device)));
         let left_out =
             |pool: &Pool<LastVote>| without | unfit(&self.view, pool, without, &self.reported);
         let promises = Promises(Box::new(self.promises.seal(&self.view, left_out)?));
@@ -130,21 +130,21 @@ fn unfit(
     without: Seats,
     steps: &BTreeMap<Digest, Arc<Step>>,
 ) -> Seats {
-    let expels = |hash| set_of(steps[&hash].expelled().filter_map(|device| view.index(&device)));
-    let heard = pool.sayings().filter(|(seat, _)| without >> seat & 1 == 0);
+    let expels =
+        |hash| Seats::from_iter(steps[&hash].expelled().filter_map(|device| view.index(&device)));
+    let heard = pool.sayings().filter(|(seat, _)| !without.contains(*seat));
     let mut reports: Vec<_> = heard.map(|(seat, report)| (*report, seat)).collect();
     reports.sort_unstable();
-    let among = |seats: Seats, seat: SeatIndex| seats >> seat & 1 == 1;
     // Whoever an earlier step expels casts no doubt itself, so two members who each voted to expel
     // the other do not cancel out.
-    let mut doubted = 0;
+    let mut doubted = Seats::NONE;
     for (report, seat) in &reports {
-        if let Some(hash) = value(*report).filter(|_| !among(doubted, *seat)) {
+        if let Some(hash) = value(*report).filter(|_| !doubted.contains(*seat)) {
             doubted |= expels(hash);
         }
     }
-    let trusted = reports.iter().rfind(|(_, seat)| !among(doubted, *seat)).and_then(|it| it.0);
+    let trusted = reports.iter().rfind(|(_, seat)| !doubted.contains(*seat)).and_then(|it| it.0);
     let overrules = |report: LastVote| report > trusted && value(report) != value(trusted);
-    set_of(reports.iter().filter(|(report, _)| overrules(*report)).map(|(_, seat)| *seat))
-        | value(trusted).map_or(0, expels)
+    Seats::from_iter(reports.iter().filter(|(report, _)| overrules(*report)).map(|(_, seat)| *seat))
+        | value(trusted).map_or(Seats::NONE, expels)
 }

@@ -6,7 +6,6 @@ use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::ballot::{Answers, BallotAnswer, Quorum};
-use crate::joint::{each, set_of};
 use crate::{Ballot, SeatIndex, Seats, Step, View};
 
 /// A view that a quorum of the view before it voted for. Only a checked certificate makes one.
@@ -53,11 +52,11 @@ pub(crate) fn vote_topic(next: &View, ballot: Ballot) -> Digest {
 /// The seats whose votes for `next` count for nothing, because it expels them.
 pub(crate) fn expelled(view: &View, next: &View) -> Seats {
     let new_bars = next.barred.iter().skip(view.barred.len());
-    set_of(new_bars.filter_map(|device| view.index(device)))
+    Seats::from_iter(new_bars.filter_map(|device| view.index(device)))
 }
 
 fn devices(view: &View, seats: Seats) -> impl Iterator<Item = DeviceId> {
-    each(seats).filter_map(|seat| Some(view.at(seat)?.device))
+    seats.of(view).map(|(_, seat)| seat.device)
 }
 
 impl Chosen {
@@ -105,7 +104,7 @@ impl Certificate {
 
     /// How many voted.
     pub fn votes(&self) -> u32 {
-        self.votes.seats().count_ones()
+        self.votes.seats().len() as u32
     }
 
     /// The members of `view` who voted.
@@ -116,8 +115,8 @@ impl Certificate {
     /// The seats of `own` whose very keys are among these votes of `view`. Anybody can make up a
     /// view that lists their devices, so only the keys show that they have built on it.
     pub fn endorsers(&self, view: &View, own: &View) -> Seats {
-        let voters = each(self.votes.sure.seats()).filter_map(|seat| view.at(seat));
-        set_of(voters.filter_map(|voter| {
+        let voters = self.votes.sure.seats().of(view);
+        Seats::from_iter(voters.filter_map(|(_, voter)| {
             own.index(&voter.device).filter(|at| own.seats[usize::from(*at)].key == voter.key)
         }))
     }

@@ -14,14 +14,11 @@ use muster_base::{Digest, Signature, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::seat_key::{SUITE, Share, is_summed};
-use crate::{SeatIndex, View};
+use crate::{SeatIndex, Seats, View};
 
 const WEIGHT_BITS: usize = 128;
 /// How many good sums are remembered.
 const REMEMBERED: usize = 32;
-
-/// Some seats of one view: bit `i` stands for seat `i`.
-pub type Seats = u128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Joint<T> {
@@ -51,25 +48,17 @@ struct ShareEntry<T> {
     checked: bool,
 }
 
-pub(crate) fn each(seats: Seats) -> impl Iterator<Item = SeatIndex> {
-    (0..Seats::BITS as SeatIndex).filter(move |seat| seats >> seat & 1 == 1)
-}
-
-pub(crate) fn set_of(seats: impl IntoIterator<Item = SeatIndex>) -> Seats {
-    seats.into_iter().fold(0, |all, seat| all | Seats::checked_shl(1, seat.into()).unwrap_or(0))
-}
-
 impl<T: Ord + Serialize> Joint<T> {
     pub fn seats(&self) -> Seats {
-        self.groups.iter().fold(0, |all, (_, seats)| all | seats)
+        self.groups.iter().fold(Seats::NONE, |all, (_, seats)| all | *seats)
     }
 
     /// Whether all the seats exist, none counts twice, and each signed what it is shown to say.
     pub fn is_signed(&self, view: &View, topic: Digest) -> bool {
-        let count: usize = self.groups.iter().map(|(_, seats)| seats.count_ones() as usize).sum();
+        let count: usize = self.groups.iter().map(|(_, seats)| seats.len()).sum();
         let sound = count > 0
-            && each(self.seats()).filter(|seat| view.at(*seat).is_some()).count() == count
-            && self.groups.iter().all(|(_, seats)| *seats != 0)
+            && self.seats().of(view).count() == count
+            && self.groups.iter().all(|(_, seats)| !seats.is_empty())
             && self.groups.is_sorted_by(|one, next| one.0 < next.0);
         match &self.proof {
             Proof::Each(signatures) if sound && !is_summed(view) && signatures.len() == count => {
@@ -87,13 +76,13 @@ impl<T: Ord + Serialize> Joint<T> {
     }
 
     fn sayings(&self) -> impl Iterator<Item = (SeatIndex, &T)> {
-        self.groups.iter().flat_map(|(says, seats)| each(*seats).map(move |seat| (seat, says)))
+        self.groups.iter().flat_map(|(says, seats)| seats.iter().map(move |seat| (seat, says)))
     }
 
     fn check_sum(&self, view: &View, topic: Digest, sum: &[u8]) -> Option<BLST_ERROR> {
         let (mut keys, mut messages) = (Vec::new(), Vec::new());
         for (says, seats) in &self.groups {
-            let points = each(*seats).map(|seat| view.seats[usize::from(seat)].key.point());
+            let points = seats.iter().map(|seat| view.seats[usize::from(seat)].key.point());
             let points: Vec<_> = points.collect::<Option<_>>()?;
             keys.push(points.mult(&weights(view, *seats), WEIGHT_BITS).to_public_key());
             messages.push(wire::encode(&(topic, says)));
@@ -108,7 +97,7 @@ impl<T: Ord + Serialize> Joint<T> {
 /// the set of its own seats whose weights cancel an honest one's.
 fn weights(view: &View, seats: Seats) -> Vec<u8> {
     let weight = |seat| Digest::of("muster weight", &(view.hash(), seats, seat)).0;
-    each(seats).flat_map(|seat| weight(seat).into_iter().take(WEIGHT_BITS / 8)).collect()
+    seats.iter().flat_map(|seat| weight(seat).into_iter().take(WEIGHT_BITS / 8)).collect()
 }
 
 /// A sum takes a millisecond or two to check, and is often seen again: in a proposal that is
@@ -152,7 +141,7 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
     }
 
     pub fn seats(&self) -> Seats {
-        set_of(self.entries.keys().copied())
+        self.entries.keys().copied().collect()
     }
 
     /// Joins the shares of the seats that `choose` picks. Any that prove forged are thrown out,
@@ -182,12 +171,12 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
 
     fn join(&self, view: &View, seats: Seats) -> Option<Joint<T>> {
         let mut groups = BTreeMap::<T, Seats>::new();
-        for seat in each(seats) {
-            *groups.entry(self.entries[&seat].says.clone()).or_default() |= 1 << seat;
+        for seat in seats.iter() {
+            groups.entry(self.entries[&seat].says.clone()).or_default().insert(seat);
         }
         let share = |seat| self.entries[&seat].share;
-        let signers = groups.values().flat_map(|seats| each(*seats));
-        let proof = if is_summed(view) && seats != 0 {
+        let signers = groups.values().flat_map(|seats| seats.iter());
+        let proof = if is_summed(view) && !seats.is_empty() {
             let points: Vec<_> = signers.map(|it| share(it).point()).collect::<Option<_>>()?;
             let weights: Vec<_> = groups.values().flat_map(|seats| weights(view, *seats)).collect();
             Proof::Sum(points.mult(&weights, WEIGHT_BITS).to_signature().compress())

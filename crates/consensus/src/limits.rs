@@ -1,6 +1,6 @@
 //! Limits that decide whether a view is valid. They must be the same on every peer.
 
-/// The most members of one call.
+/// The most members of one call. No encoding depends on it, on the wire or on disk.
 pub const MAX_MEMBERS: usize = 128;
 /// The most devices that one call can bar.
 pub const MAX_BARRED: usize = 1_024;

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::joint::{Joint, Pool, each, set_of};
-use crate::limits::SILENCE_VIEWS;
+use crate::joint::{Joint, Pool};
+use crate::limits::{MAX_MEMBERS, SILENCE_VIEWS};
 use crate::seat_key::{Share, SingleKey};
-use crate::{View, ViewNumber};
+use crate::{Seats, View, ViewNumber};
 
 /// The leader asks: which of these can you not reach?
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +24,8 @@ pub struct Query {
 /// One member's answer to a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
-    /// Bit `i` is set if suspect `i` is silent.
-    pub(crate) silent: u128,
+    /// Who is silent, by their places among the suspects.
+    pub(crate) silent: Seats,
     pub(crate) share: Share,
 }
 
@@ -33,7 +33,7 @@ pub struct Testimony {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Silence {
     query: Query,
-    witnesses: Joint<u128>,
+    witnesses: Joint<Seats>,
 }
 
 /// The answers so far. They outlive the view, in which seats have their numbers.
@@ -52,11 +52,11 @@ impl Query {
     }
 
     /// The seated suspects whom a majority of `view` found silent, given each witness's answer.
-    fn dropped(&self, view: &View, answers: impl Iterator<Item = u128>) -> Vec<DeviceId> {
+    fn dropped(&self, view: &View, answers: impl Iterator<Item = Seats>) -> Vec<DeviceId> {
         let answers: Vec<_> = answers.collect();
         let fresh = view.number.0.checked_sub(self.basis.0).is_some_and(|age| age <= SILENCE_VIEWS);
-        let dropped = self.suspects.iter().zip(0..u128::BITS).filter(|(suspect, bit)| {
-            let agree = answers.iter().filter(|silent| *silent >> bit & 1 == 1);
+        let dropped = self.suspects.iter().take(MAX_MEMBERS).zip(0..).filter(|(suspect, at)| {
+            let agree = answers.iter().filter(|silent| silent.contains(*at));
             let seated = view.seat(suspect).is_some_and(|seat| seat.since <= self.basis);
             fresh && seated && agree.count() >= view.majority()
         });
@@ -68,7 +68,7 @@ impl Silence {
     /// Whom it drops from `view`.
     pub fn dropped(&self, view: &View) -> Vec<DeviceId> {
         let groups = self.witnesses.groups.iter().take(view.seats.len());
-        self.query.dropped(view, groups.flat_map(|(silent, seats)| each(*seats).map(|_| *silent)))
+        self.query.dropped(view, groups.flat_map(|(silent, seats)| seats.iter().map(|_| *silent)))
     }
 
     pub(crate) fn is_signed(&self, view: &View) -> bool {
@@ -127,10 +127,9 @@ impl SilenceAnswers {
             let by_first = |count| query.dropped(view, first(count).map(|(_, silent)| *silent));
             let all = Some(by_first(usize::MAX)).filter(|dropped| !dropped.is_empty())?;
             let count = if by_first(view.majority()) == all { view.majority() } else { usize::MAX };
-            Some(set_of(first(count).map(|(seat, _)| seat)))
+            Some(first(count).map(|(seat, _)| seat).collect())
         });
-        let kept: Vec<_> =
-            each(pool.seats()).map(|it| view.seats[usize::from(it)].key.single).collect();
+        let kept: Vec<_> = pool.seats().of(view).map(|(_, seat)| seat.key.single).collect();
         self.answers.retain(|key, _| kept.contains(key));
         Some(Silence { query: query.clone(), witnesses: witnesses? })
     }

@@ -32,7 +32,7 @@ impl fmt::Display for ViewNumber {
 }
 
 /// A position in one view's list of seats.
-pub type SeatIndex = u8;
+pub type SeatIndex = u16;
 
 /// A view that has passed [`View::check`], and its hash. It is encoded as its [`Content`] alone, so the two always agree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -234,7 +234,7 @@ impl View {
 
     /// Whether these seats are more than half.
     pub fn is_majority(&self, seats: Seats) -> bool {
-        seats.count_ones() as usize >= self.majority()
+        seats.len() >= self.majority()
     }
 
     /// The fewest members who are more than half.

@@ -14,8 +14,8 @@ use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
 use crate::seat_key::SeatSecret;
 use crate::{
-    Accepted, Acceptor, Ballot, BallotPromise, Handover, Proposal, Query, SeatIndex, SeatKey, Step,
-    Testimony, TieBreaker, View, ViewNumber, Vote, Warrant, Warranted,
+    Accepted, Acceptor, Ballot, BallotPromise, Handover, Proposal, Query, SeatIndex, SeatKey,
+    Seats, Step, Testimony, TieBreaker, View, ViewNumber, Vote, Warrant, Warranted,
 };
 
 /// Promises, votes and proposes in one view at a time, and never goes back to one that it has left.
@@ -155,7 +155,7 @@ impl Voter {
     }
 
     /// Answers a query, if we hold a seat. Bit `i` of `silent` is set if suspect `i` is.
-    pub fn testify(&self, query: &Query, silent: u128) -> Option<Testimony> {
+    pub fn testify(&self, query: &Query, silent: Seats) -> Option<Testimony> {
         let (view, ..) = self.place().filter(|(.., sure)| *sure)?;
         Some(Testimony { silent, share: self.secret.share(view, (query.topic(view), &silent)) })
     }

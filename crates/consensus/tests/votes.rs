@@ -56,7 +56,7 @@ fn a_takeover_that_drops_a_member_of_sixty_takes_a_few_hundred_bytes() {
         (SilenceAnswers::new(query.clone()), Canvass::new(view.clone(), ballot));
     for (voter, seat) in voters[..31].iter_mut().zip(&view.seats) {
         assert!(hearing.finding(&view).is_none() && canvass.conclude(&[]).is_none());
-        hearing.add(&view, &seat.device, voter.testify(&query, 1).unwrap());
+        hearing.add(&view, &seat.device, voter.testify(&query, Seats::NONE.with(0)).unwrap());
         canvass.add(voter.promise(ballot).unwrap(), None);
     }
     let step = step(&view, vec![Change::Drop(hearing.finding(&view).unwrap())]);
@@ -163,7 +163,7 @@ fn votes_in_a_made_up_view_endorse_nothing_for_the_devices_that_it_lists() {
     let mut tally = Tally::new(forged.clone(), zero, step).unwrap();
     let chosen = thieves.iter_mut().find_map(|it| tally.add(it.vote(&warranted)?)).unwrap();
     let endorsers = |known| chosen.certified().certificate.endorsers(&forged, known);
-    assert_eq!((endorsers(&forged), endorsers(&own)), (0b11, 0));
+    assert_eq!((endorsers(&forged), endorsers(&own)), (Seats::from_iter([0, 1]), Seats::NONE));
 }
 
 #[test]

@@ -2,11 +2,10 @@
 
 use muster_base::{Identity, Random, wire};
 use muster_keys::EpochSecret;
-use muster_membership::{SeatIndex, View};
+use muster_membership::{SeatIndex, Seats, View};
 
 use crate::frame::FrameKey;
 use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, TalkNotice};
-use crate::seats::Seats;
 
 /// A packet with a frame in the name of `seat`, as any holder of `secret` can seal one. It is said
 /// to be its sender's own, or a repair, or is signed by `forger` and to be passed on to everybody.

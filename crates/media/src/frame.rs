@@ -1,13 +1,13 @@
 //! Frames, and their encryption with SFrame (RFC 9605).
 //!
-//! The key id is the view's number followed by a byte for the speaker's seat, and SFrame derives a
+//! The key id is the view's number followed by the low byte of the speaker's seat, and SFrame derives a
 //! key for each id. The counter is the frame's sequence number, which so travels only once.
 
 use std::time::Duration;
 
 use muster_base::{Digest, Window};
 use muster_keys::EpochSecret;
-use muster_membership::{SeatIndex, View, ViewNumber};
+use muster_membership::{MAX_MEMBERS, SeatIndex, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 use sframe::frame::{EncryptedFrameView, MediaFrameView, SingleUseCounter};
 use sframe::header::SframeHeader;
@@ -120,8 +120,9 @@ impl Header {
     pub fn read(sframe: &[u8]) -> Option<Self> {
         let header = SframeHeader::deserialize(sframe).ok()?;
         let id = header.key_id();
-        let (view, seat) = (ViewNumber((id >> 8) as u32), id as SeatIndex);
-        let key = KeyId { view, seat, draw: (id >> 40).try_into().ok()? };
+        let seat = SeatIndex::from_le_bytes([id as u8, (id >> 56) as u8]);
+        let seat = (usize::from(seat) < MAX_MEMBERS).then_some(seat)?;
+        let key = KeyId { view: ViewNumber((id >> 8) as u32), seat, draw: (id >> 40) as u16 };
         Some(Self { key, sequence: header.counter().try_into().ok()? })
     }
 }
@@ -137,9 +138,11 @@ impl KeyId {
     }
 }
 
+/// SFrame leaves out an id's leading zeros. So the seat's high byte comes first, where it mostly costs nothing.
 impl From<KeyId> for u64 {
     fn from(KeyId { view, seat, draw }: KeyId) -> Self {
-        u64::from(draw) << 40 | u64::from(view.0) << 8 | u64::from(seat)
+        let [low, high] = seat.to_le_bytes().map(u64::from);
+        high << 56 | u64::from(draw) << 40 | u64::from(view.0) << 8 | low
     }
 }
 

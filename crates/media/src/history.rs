@@ -6,14 +6,13 @@
 use std::collections::VecDeque;
 
 use muster_base::Time;
-use muster_membership::ViewNumber;
+use muster_membership::{Seats, ViewNumber};
 use serde_bytes::Bytes;
 
 use crate::early::KEEP;
 use crate::frame::{Frame, KeyId};
 use crate::media::{MediaContext, MediaEvent, Sealed};
 use crate::packet::MAX_BUNDLE;
-use crate::seats::Seats;
 
 /// The most frames that are remembered.
 const MAX_HISTORY: usize = 24;
@@ -88,7 +87,7 @@ impl RecentFrames {
         wanted: impl Fn(usize, &PastFrame) -> bool,
     ) -> Vec<&Bytes> {
         let Some(lane) = cx.lanes.get_mut(key) else { return Vec::new() };
-        lane.listeners = lane.listeners.union(seats);
+        lane.listeners |= seats;
         // Any seat of the key's view may come to be handed that key.
         let newest_seat = lane.view.seats.iter().map(|seat| seat.since).max();
         let wanted = |at, it: &PastFrame| {
@@ -133,7 +132,7 @@ fn seal(cx: &mut MediaContext, frame: &Frame, key: KeyId, seats: Seats) -> Optio
         true => sealer.seal_unchecked(sequence & !1, &frame.payload),
         false => sframe,
     };
-    lane.listeners = lane.listeners.union(seats);
+    lane.listeners |= seats;
     if cx.probe.trace {
         let drawn = MediaEvent::Secret(key.view, lane.view.hash(), lane.secret.clone());
         cx.events.extend((key.draw > 0 && fresh).then_some(drawn));

@@ -10,11 +10,10 @@ use litemap::LiteMap;
 use muster_base::{DeviceId, Incarnation, Time, ms};
 use muster_keys::{EpochSecret, Holder};
 use muster_link::Links;
-use muster_membership::{View, ViewNumber};
+use muster_membership::{Seats, View, ViewNumber};
 
 use crate::companions::Companions;
 use crate::frame::{Frame, FrameKey, KeyId};
-use crate::seats::Seats;
 
 /// How long after the first newer certificate a key is erased.
 const KEEP_OUTDATED: Duration = ms(3_000);

@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use muster_base::{Incarnation, Random, Time, ms};
 use muster_keys::EpochSecret;
-use muster_membership::{View, ViewNumber};
+use muster_membership::{Seats, View, ViewNumber};
 
 use crate::frame::{KeyId, Sealer, base_key};
-use crate::seats::Seats;
 
 /// How long a closed lane's secret is kept, for listeners who have its frames and lack its key.
 const KEEP_CLOSED: Duration = ms(500);

@@ -95,7 +95,7 @@ impl Call {
         let key = FrameKey::new(&view, &self.epoch.secret());
         let mut frames = Vec::new();
         for seat in 0..view.seats.len() as u8 {
-            let mut sealer = key.sealer(seat);
+            let mut sealer = key.sealer(seat.into());
             for sequence in [0, 7, 8, 256, 70_000, 1 << 31] {
                 let frame = Frame { sequence, payload: format!("{seat} says {sequence}").into() };
                 frames.push((view.hash(), sealer.seal(&frame).unwrap(), frame.payload));

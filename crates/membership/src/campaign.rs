@@ -7,7 +7,7 @@ use muster_base::{DeviceId, Incarnation, Retry, Time};
 use muster_consensus::{Canvass, Tally, Warrant};
 
 use crate::message::Proposed;
-use crate::{Ballot, SeatIndex};
+use crate::{Ballot, SeatIndex, Seats};
 
 /// How far our own ballot has come.
 pub(crate) enum Campaign {
@@ -29,7 +29,7 @@ pub(crate) struct Effort {
     pub began_at: Time,
     pub sent_at: Time,
     /// Who had answered when we last looked.
-    pub answered: muster_consensus::Seats,
+    pub answered: Seats,
     pub retry: Retry,
     pub outbid_at: Option<Time>,
     /// Those who have promised a higher ballot.
@@ -76,7 +76,7 @@ impl Effort {
             ballot,
             began_at: now,
             sent_at: now,
-            answered: 0,
+            answered: Seats::NONE,
             retry,
             outbid_at,
             refusers,

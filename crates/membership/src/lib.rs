@@ -37,7 +37,7 @@ pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
     Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Say, Seat,
-    SeatIndex, SeatKey, Standing, View, ViewNumber, Vote, is_quorum,
+    SeatIndex, SeatKey, Seats, Standing, View, ViewNumber, Vote, is_quorum,
 };
 pub use neighbours::Neighbours;
 pub use output::*;

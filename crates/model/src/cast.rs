@@ -115,7 +115,8 @@ fn step(view: &View, wish: Wish, mark: u8) -> Arc<Step> {
         let subject = &view.seats[usize::from(out)];
         let question = Question::expel(subject.device, subject.name.clone(), 0);
         let others = (0..view.seats.len() as u8).filter(|seat| *seat != out);
-        let yeses = others.map(|seat| (seat, question.answer(view.call(), true, &identity(seat))));
+        let yeses =
+            others.map(|seat| (seat.into(), question.answer(view.call(), true, &identity(seat))));
         changes.push(Change::Expel(Mandate { yeses: yeses.collect(), question }));
         leader = identity(u8::from(out == 0)).device();
     }
@@ -167,7 +168,7 @@ impl Cast {
     }
 
     pub fn expels(&self, proposal: Id) -> Option<u8> {
-        self.view.index(self.next_view(proposal).barred.first()?)
+        self.view.index(self.next_view(proposal).barred.first()?).map(|seat| seat as u8)
     }
 
     /// Whether `votes` make a certificate that a peer would install.
@@ -200,7 +201,9 @@ impl Cast {
                 let vote = voter.vote(&cast.proposals.get(proposal).2)?;
                 Some(cast.votes.put(wire::encode(&vote), vote))
             }),
-            Call::HandOver(id, heir) => self.act(id, |_, voter| voter.hand_over(heir).map(|_| 0)),
+            Call::HandOver(id, heir) => {
+                self.act(id, |_, voter| voter.hand_over(heir.into()).map(|_| 0))
+            }
             Call::Propose(id, ballot, ref promises, leader) => {
                 let own =
                     if leader.is_some() { self.wishes.len() - 2 } else { ballot.round as usize };

@@ -129,10 +129,14 @@ impl State {
             let real = self.handed_over.then(|| cast.start(0, 0, None));
             let forged = hostile.iter().filter(|(seat, _)| *seat == 0).map(|it| it.1);
             for leader in forged.chain(real) {
-                self.propose(cast, Ballot::zero(heir), Vec::new(), Some(leader), &mut steps);
+                self.propose(cast, Ballot::zero(heir.into()), Vec::new(), Some(leader), &mut steps);
                 for &(_, forger) in hostile.iter().filter(|(seat, _)| *seat == heir) {
-                    let call =
-                        Call::ForgeProposals(forger, Ballot::zero(heir), vec![], Some(leader));
+                    let call = Call::ForgeProposals(
+                        forger,
+                        Ballot::zero(heir.into()),
+                        vec![],
+                        Some(leader),
+                    );
                     proposals.extend(cast.call(call).iter().map(|it| (0, it.1)));
                 }
             }
@@ -166,6 +170,7 @@ impl State {
             names.remove(&None);
         }
         let proposer = model.rounds[round as usize].0;
+        let proposer = proposer.into();
         names.into_iter().map(|tie_breaker| Ballot { round, proposer, tie_breaker }).collect()
     }
 
@@ -198,9 +203,9 @@ impl State {
         for &(voter, proposal) in
             cast.call(Call::Propose(proposer, ballot, promises, leader)).iter()
         {
-            let mut next = self.after(ballot.proposer, voter);
+            let mut next = self.after(ballot.proposer as u8, voter);
             next.proposals.insert((ballot.round, proposal));
-            steps.push(((ballot.proposer, Act::Propose(ballot.round)), next));
+            steps.push(((ballot.proposer as u8, Act::Propose(ballot.round)), next));
         }
     }
 

@@ -35,7 +35,7 @@ impl Heckler {
         let (view, secret) = &keys[keys.len() - 1 - age];
         let (own, seats) =
             (view.index(&identity.device()).expect("it is seated"), view.seats.len());
-        let victim = ((usize::from(own) + 1 + random.below(seats - 1)) % seats) as u8;
+        let victim = ((usize::from(own) + 1 + random.below(seats - 1)) % seats) as u16;
         let (cargo, payload) = match random.below(3) {
             0 => (Cargo::Frames, Forgery::frames(random)),
             _ => (Cargo::Media, forge_bundle((view, secret), victim, identity, random)),

@@ -148,7 +148,7 @@ fn is_withheld(
             _ => None,
         })
     };
-    let seat = view.view.index(&case.cast[listener].device);
+    let seat = view.view.index(&case.cast[listener].device).and_then(|it| u8::try_from(it).ok());
     lane.key_id >> DRAW_SHIFT > 0
         && !lane.audiences.iter().any(|(seats, _)| seat.is_none_or(|it| seats.contains(&it)))
         && !drawn_keys(listener).any(|held| drawn_keys(speaker).any(|own| own == held))

@@ -16,7 +16,7 @@ const TRAFFIC_US: u64 = 100_000;
 const SAMPLE_EVERY: u32 = 128;
 /// A view and its certificate are kept whole by those who made them, and by the members in this
 /// many senior seats. The others keep their hashes.
-const WITNESSES: u8 = 3;
+const WITNESSES: u16 = 3;
 /// How many lanes, and how many views already written, are remembered for each call.
 const RECENT: usize = 8;
 
@@ -57,7 +57,7 @@ struct RecordedStream {
 
 struct RecordedLane {
     key: (u32, u64),
-    audience: Vec<u8>,
+    audience: Vec<u16>,
     id: usize,
     sequence: u32,
     counter: u64,
@@ -263,7 +263,9 @@ impl<S: Sink> Recorder<S> {
         let lane = &mut lanes[at];
         if lane.audience != sealed.to {
             lane.audience.clone_from(&sealed.to);
-            self.out.put(&RecordEntry::Audience { lane: lane.id, seats: &sealed.to });
+            let byte = |seat: &u16| u8::try_from(*seat).expect("no scenario has a larger call");
+            let seats: Vec<_> = sealed.to.iter().map(byte).collect();
+            self.out.put(&RecordEntry::Audience { lane: lane.id, seats: &seats });
         }
         self.out.put(&RecordEntry::Sealed {
             lane: lane.id,

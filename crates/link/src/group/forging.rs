@@ -9,7 +9,7 @@ use crate::frame::{Cut, LinkFrame, Shard};
 #[derive(Clone, Debug)]
 pub struct Forgery {
     /// The seat that it claims to be from.
-    pub seat: u8,
+    pub seat: u16,
     /// At least 1. A high one would make a listener pass over all that this seat really sends.
     pub counter: u64,
     /// The camp that it claims to be from.

@@ -6,13 +6,12 @@
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
-use muster_membership::{SeatIndex, View};
+use muster_membership::{SeatIndex, Seats, View};
 
 use super::Listening;
 use crate::frame::{KeyId, PERIOD};
 use crate::media::MediaContext;
 use crate::packet::{Item, ListenerReport};
-use crate::seats::Seats;
 use crate::stream::Stream;
 
 /// When a multicast stalls, only the members in so many seats after its speaker's complain at once.

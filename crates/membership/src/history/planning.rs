@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{BLIND_STEPS, Certified, Chain, History};
 use crate::changes::ViewDiff;
 use crate::limits::BATCH_BYTES;
-use crate::{View, ViewNumber};
+use crate::{Seats, View, ViewNumber};
 
 /// The most certificates that are gathered for one jump.
 const PROOF_STEPS: usize = 16;
@@ -72,12 +72,12 @@ pub(crate) fn continues(later: &View, known: &View) -> bool {
 /// Whether a majority of `known` has voted on top of `base` in the first of `steps`. Anybody can make
 /// a chain among keys of their own, so only a certificate that claims a new voter of ours is checked.
 pub(crate) fn is_endorsed(base: &View, steps: &[Arc<Certified>], known: &View) -> bool {
-    let (mut reached, mut voters) = (None, 0);
+    let (mut reached, mut voters) = (None, Seats::NONE);
     for certified in steps.iter().take(BATCH_STEPS).take_while(|_| continues(base, known)) {
         let view = reached.as_ref().unwrap_or(base);
         let Some(next) = certified.step.apply(view) else { break };
-        let new = certified.certificate.endorsers(view, known) & !voters;
-        if new != 0 && !certified.certificate.certifies(view, &next) {
+        let new = certified.certificate.endorsers(view, known) - voters;
+        if !new.is_empty() && !certified.certificate.certifies(view, &next) {
             break;
         }
         (reached, voters) = (Some(next), voters | new);
@@ -156,15 +156,16 @@ impl History {
             self.entries.partition_point(|it| it.view.number <= known.number || stays(&it.view));
         let voters = |at: usize| {
             let made_by = self.entries[at + 1].made_by.as_ref();
-            made_by.map_or(0, |it| it.certificate.endorsers(&self.entries[at].view, known))
+            made_by
+                .map_or(Seats::NONE, |it| it.certificate.endorsers(&self.entries[at].view, known))
         };
         let mut window = std::collections::VecDeque::new();
         for base in (start..able.min(end)).rev() {
             window.truncate(PROOF_STEPS - 1);
             window.push_front(voters(base));
-            let mut gathered = 0;
+            let mut gathered = Seats::NONE;
             let enough = window.iter().position(|voters| {
-                gathered |= voters;
+                gathered |= *voters;
                 known.is_majority(gathered)
             });
             if let Some(steps) = enough {

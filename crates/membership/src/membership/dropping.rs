@@ -7,7 +7,7 @@ use super::Membership;
 use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::tuning::{BUSY_TICK, DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};
-use crate::{Standing, Trace, View};
+use crate::{MAX_MEMBERS, Standing, Trace, View};
 
 /// A query of ours that is still fresh, and the answers so far.
 pub(super) struct Inquiry {
@@ -81,8 +81,8 @@ impl Membership {
                     || it.status.is(Flag::Retired)
             })
         };
-        let bits = query.suspects.iter().zip(0..u128::BITS).filter(|(it, _)| is_silent(it));
-        let silent = bits.fold(0, |silent, (_, bit)| silent | 1 << bit);
+        let suspects = query.suspects.iter().take(MAX_MEMBERS).zip(0..);
+        let silent = suspects.filter(|(it, _)| is_silent(it)).map(|(_, at)| at).collect();
         if let Some(testimony) = self.voter.testify(query, silent) {
             self.send(now, asker, Message::Testimony(query.nonce, testimony));
         }

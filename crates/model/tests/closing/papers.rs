@@ -107,7 +107,7 @@ impl Papers {
         let mut changes: Vec<_> = entrants.map(request).collect();
         let question = Question::expel(last.device(), name(), 0);
         let yeses = (0..self.members - 1)
-            .map(|who| (who as u8, question.answer(CALL, true, &self.devices[who])));
+            .map(|who| (who as u16, question.answer(CALL, true, &self.devices[who])));
         changes.extend(match self.change {
             Change::Release => {
                 Some(Real::Notice(SignedAct::new(CALL, Act::Leave(ViewNumber(1)), last)))

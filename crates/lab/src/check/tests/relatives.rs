@@ -46,11 +46,11 @@ fn talk_elsewhere(
         let secret = EpochSecret(SECRET.into());
         story.act(3000, peer, Action::Trace(RELATIVE, Trace::Secret(view.clone(), secret)));
     }
-    say(story, &view, 1, &Vec::from_iter(0..members.len() as u8));
+    say(story, &view, 1, &Vec::from_iter(0..members.len() as u16));
 }
 
 /// Peer 0 seals a frame under a `view` of the relative, for the seats `to`.
-fn say(story: &mut Story, view: &View, key_id: u64, to: &[u8]) {
+fn say(story: &mut Story, view: &View, key_id: u64, to: &[u16]) {
     let sequence = next_sequence(&story.log.devices[0], ms(3100));
     let Action::Sealed(_, mut frame) = story.seal(0, view, sequence, 0) else { unreachable!() };
     let key = SframeKey::of_view(&SECRET, &view.hash(), key_id);
@@ -134,7 +134,7 @@ fn a_microphone_that_is_cut_off_may_follow_a_move_that_it_and_its_calls_quorum_b
 
 #[test]
 fn a_view_that_seats_the_barred_may_name_only_a_drawn_key_that_is_kept_from_them() {
-    let leaks = |draw: u64, to: &[u8], keyed: &[PeerIndex]| {
+    let leaks = |draw: u64, to: &[u16], keyed: &[PeerIndex]| {
         let mut story = Story::new(5, 4000);
         let old = story.last();
         story.expel(1400, 4, &[0, 1, 2]);

@@ -252,7 +252,7 @@ impl Story {
     /// The first restarted voter breaks the tie. Any others sign as though they held their seats.
     fn certify(&self, view: &View, change: &Change) -> format::Certificate {
         let (before, new_key) = (self.last(), Identity::from_seed(&[99; 32]));
-        let seat = |peer: &PeerIndex| before.index(&self.log.devices[*peer]).unwrap();
+        let seat = |peer: &PeerIndex| before.index(&self.log.devices[*peer]).unwrap() as u8;
         let restarted: Vec<_> = change.standings.iter().map(|(peer, _)| seat(peer)).collect();
         let (key, tie) = (new_key.device().0, restarted.first().copied());
         let ballot =
@@ -292,7 +292,7 @@ impl Story {
         let key_id = u64::from(view.number.0) << 8 | speaker as u64;
         let key = SframeKey::of_view(&self.secret(view), &view.hash(), key_id);
         let sframe = key.seal(key_id, counter.into(), &self.frame(speaker, sequence).payload);
-        let to = (0..view.seats.len() as u8).collect();
+        let to = (0..view.seats.len() as u16).collect();
         Action::Sealed(CALL, Sealed { view: view.number, sequence, to, sframe })
     }
 

@@ -22,7 +22,7 @@ const MARGIN: f32 = 0.2;
 impl Membership {
     /// Sends every member, this one too, something that may be taken from whoever passes it on.
     pub(in crate::membership) fn broadcast(&mut self, now: Time, message: Message) {
-        self.ask(now, 0, &message);
+        self.ask(now, Seats::NONE, &message);
         self.send(now, self.me.1, message);
     }
 
@@ -30,10 +30,10 @@ impl Membership {
     pub(super) fn ask(&mut self, now: Time, answered: Seats, message: &Message) {
         let Some(view) = self.view().cloned() else { return };
         let mut to = Vec::new();
-        for (index, (reach, seat)) in self.presence.seats().iter().zip(&view.seats).enumerate() {
+        for ((reach, seat), index) in self.presence.seats().iter().zip(&view.seats).zip(0..) {
             // A stand-in still sends audio to those whom it has yet to hear, and may have lost half.
             let may_hear = reach.in_touch || view.seats.len() <= 2 * FEW;
-            if answered >> index & 1 == 0 && reach.voice != self.me.1 && may_hear {
+            if !answered.contains(index) && reach.voice != self.me.1 && may_hear {
                 to.push(reach.voice);
                 // An entrant's key is on its way, and it keeps what comes before that.
                 if reach.status.is(Flag::Keyless) && reach.status.view > seat.since {
@@ -95,12 +95,11 @@ impl Membership {
         }
         effort.sent_at = now;
         let seats = self.presence.seats().iter().zip(0..);
-        let absent =
-            seats.fold(0, |all: Seats, (seat, at)| all | Seats::from(!seat.in_touch) << at);
+        let absent = seats.filter(|(seat, _)| !seat.in_touch).map(|(_, at)| at).collect();
         let message = Message::Paxos(view.number, paxos);
         self.ask(now, answered | absent, &message);
         // Our own disk may have been full.
-        if view.index(&self.me.0).is_some_and(|own| answered >> own & 1 == 0) {
+        if view.index(&self.me.0).is_some_and(|own| !answered.contains(own)) {
             self.send(now, self.me.1, message);
         }
     }

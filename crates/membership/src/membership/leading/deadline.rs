@@ -102,7 +102,7 @@ impl Membership {
     pub(super) fn notice_choking(&mut self, now: Time) {
         if let Campaign::Proposing(effort, _, tally) = &self.round.campaign {
             let waited = (now - effort.began_at).min(self.presence.quorate_for(now));
-            let ignored = tally.answered().count_ones() <= 1 && effort.refusers.is_empty();
+            let ignored = tally.answered().len() <= 1 && effort.refusers.is_empty();
             self.round.choked |= ignored && waited > 2 * self.deadline();
         }
     }

@@ -8,7 +8,7 @@ use muster_consensus::{Chosen, Step, Tally, Warrant};
 use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;
 use crate::message::{Message, Paxos, Proposed};
-use crate::{Ballot, Trace, View, Vote};
+use crate::{Ballot, Seats, Trace, View, Vote};
 
 impl Membership {
     pub(super) fn propose(
@@ -70,7 +70,7 @@ impl Membership {
                 self.send(now, claim.incarnation, message.clone());
             }
         }
-        self.ask(now, 0, &message);
+        self.ask(now, Seats::NONE, &message);
         self.install(now, chosen);
         self.settle(now, &Vec::new());
     }
