@@ -114,7 +114,7 @@ impl Peer {
             let due = self.ringing.deserted.get(&status.call).map_or(due, |old| due.min(*old));
             (Some(status.call) != connecting).then_some((status.call, due))
         };
-        let deserted = self.rung_calls().filter(|call| !call.has_company());
+        let deserted = self.rung_calls().filter(|call| !self.can_talk_in(now, call));
         self.ringing.deserted = deserted.map(|call| call.status(now)).filter_map(ends_at).collect();
         let over: Vec<_> = self.ringing.deserted.extract_if(.., |_, due| *due <= now).collect();
         over.iter().for_each(|(call, _)| _ = self.leave(now, *call));
@@ -127,8 +127,14 @@ impl Peer {
         calls.filter(rung)
     }
 
-    fn is_in_rung_call(&self) -> bool {
-        self.rung_calls().any(Membership::has_company)
+    fn is_in_rung_call(&self, now: Time) -> bool {
+        self.rung_calls().any(|call| self.can_talk_in(now, call))
+    }
+
+    /// Whether anybody is there to talk with. Two who were dropped together have no seats, and still hear
+    /// each other.
+    fn can_talk_in(&self, now: Time, call: &Membership) -> bool {
+        call.has_company() || !self.listeners(now, call.call()).is_empty()
     }
 
     /// Those of all who are verified in any call.

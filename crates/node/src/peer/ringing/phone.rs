@@ -253,7 +253,7 @@ impl Phone {
         }
         peer.remember(who.device, open.address);
         self.callsigns.insert(who.callsign.clone());
-        let busy = self.current.is_some() || peer.is_in_rung_call();
+        let busy = self.current.is_some() || peer.is_in_rung_call(now);
         let state = if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing };
         let ring = self.new_ring(Incoming, who.name.clone(), Some(who), RingState::Ringing);
         // A ring that finds us busy is current only for as long as it takes to end it.
