@@ -5,7 +5,7 @@
 use std::fmt::{Arguments, Write as _};
 use std::sync::Arc;
 
-use muster_node::{Action, CallId, Event, Poll, Time, Trace, View, Write};
+use muster_node::{Action, CallId, Digest, Event, Poll, Time, Trace, View, Write};
 
 use crate::director::{Directive, Stage};
 use crate::network::Packet;
@@ -110,11 +110,18 @@ impl Timeline {
                 let what = format!("seals frame {} under view {}", sealed.sequence, sealed.view);
                 (Detail::Packets, call, what)
             }
-            Action::Save(call, Write::Append(entry)) => {
-                (Detail::Peers, call, format!("appends {} bytes", entry.len()))
-            }
+            Action::Save(call, Write::Append(entry)) => (
+                Detail::Peers,
+                call,
+                format!("appends {} bytes, hash {:?}", entry.len(), hash(entry)),
+            ),
             Action::Save(call, Write::Replace(entry)) => {
-                (Detail::Peers, call, format!("replaces its record with {} bytes", entry.len()))
+                let (length, hash) = (entry.len(), hash(entry));
+                (
+                    Detail::Peers,
+                    call,
+                    format!("replaces its record with {length} bytes, hash {hash:?}"),
+                )
             }
             Action::Forget(call) => (Detail::Views, call, "forgets the call".into()),
             Action::Event(call, Event::View(view)) => {
@@ -143,7 +150,10 @@ impl Timeline {
                 now,
                 packet.sender,
                 None,
-                format_args!("sends {to} {length} bytes, kind {kind}"),
+                format_args!(
+                    "sends {to} {length} bytes, kind {kind}, hash {:?}",
+                    hash(&packet.bytes)
+                ),
             );
         }
     }
@@ -220,6 +230,11 @@ fn describe_trace(trace: &Trace) -> (Detail, String) {
 
 fn describe_poll(Poll { motion, name, yes, no, needed, outcome, .. }: &Poll) -> String {
     format!("{motion:?} {name}: {yes} of {needed} yes, {no} no, carried: {outcome:?}")
+}
+
+/// Tells equal bytes from different ones, so that two equal timelines are of the same run.
+fn hash(bytes: &[u8]) -> Digest {
+    Digest::of("muster timeline", bytes)
 }
 
 fn short(view: &View) -> String {
