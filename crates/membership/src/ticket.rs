@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 use crate::{View, ViewNumber};
 
 const PREFIX: &str = "MUSTER";
-const VERSION: u8 = b'2';
+const VERSION: u8 = b'3';
 /// One text message.
 const MAX_CHARS: usize = 160;
 /// Two, for a host on so many networks that one cannot name them all.
@@ -60,7 +60,7 @@ pub(crate) struct TicketSecret([u8; 16]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TicketError {
     /// No ticket starts anywhere in the text.
-    #[error("this is not a ticket: a ticket starts with \"muster2\"")]
+    #[error("this is not a ticket: a ticket starts with \"muster3\"")]
     Missing,
     /// The checksum fails.
     #[error("the ticket is damaged or cut short: ask for it again")]
@@ -189,9 +189,8 @@ impl Ticket {
         incarnation.0.starts_with(&self.incarnation)
     }
 
-    /// A ticket of an earlier release has the start of the key. That makes no mark easier to match.
     pub(crate) fn is_by(&self, device: &DeviceId) -> bool {
-        [mark(&self.secret, device), start(&device.0)].contains(&self.device)
+        mark(&self.secret, device) == self.device
     }
 
     pub(crate) fn leads_to(&self, address: SocketAddr) -> bool {

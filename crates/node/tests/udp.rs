@@ -75,7 +75,7 @@ fn a_port_in_use_is_refused() {
 fn audio_waits_in_a_lane_of_its_own() {
     let (mut udp, address) = open("127.0.0.1:0");
     let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
-    for first in [UNHURRIED[0], UNHURRIED[1], 0x21] {
+    for first in [UNHURRIED[0], UNHURRIED[1], 0x31] {
         sender.send_to(&[first], address).unwrap();
     }
     let (mut prompt, lanes) = (Vec::new(), Urgencies { prompt: true, unhurried: false });
@@ -83,7 +83,7 @@ fn audio_waits_in_a_lane_of_its_own() {
         std::thread::sleep(std::time::Duration::from_millis(5));
         udp.receive(Time::default(), lanes, &mut |_, _, bytes| prompt.push(bytes[0]));
     }
-    assert_eq!(prompt, [0x21]);
+    assert_eq!(prompt, [0x31]);
     let rest: Vec<_> = receive(&mut udp, 2).iter().map(|(_, bytes)| bytes[0]).collect();
     assert_eq!(rest, UNHURRIED);
 }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The first byte of these datagrams.
-const KIND: u8 = 0x2b;
+const KIND: u8 = 0x3b;
 const PURPOSE: &str = "muster introduction";
 
 /// Stands for a channel or a name. Only those who have a channel's secret can work out its tag.
