@@ -6,10 +6,10 @@ from network import Datagram
 from scene import Scene
 
 MDNS = "224.0.0.251"
-MEDIA = b"\x20"
-GROUP = b"\x25"
+MEDIA = b"\x30"
+GROUP = b"\x35"
 FRAME_BYTES = 80
-SEALED = (MEDIA, b"\x21", b"\x24")
+SEALED = (MEDIA, b"\x31", b"\x34")
 
 
 def check_wire(scene: Scene, datagrams: list[Datagram]) -> None:
