@@ -27,12 +27,14 @@ fn a_mark_needs_its_line() {
 }
 
 #[test]
-fn each_line_has_a_mark() {
+fn each_line_has_a_directed_test() {
     let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let code: String =
         ["checks", "crates", "src", "tests"].map(|it| code_in(&root.join(it))).concat();
     for title in titles() {
-        assert!(code.contains(&format!("\"{title}\"")), "no test shows {title:?}");
+        let quoted = format!("\"{title}\"");
+        let is_directed = |(at, _)| !code[..at].trim_end().ends_with("may_show(");
+        assert!(code.match_indices(&quoted).any(is_directed), "no test must show {title:?}");
     }
 }
 

@@ -1,8 +1,5 @@
 //! Relatives that do not come together.
 
-use muster_lab::scenario::Scenario;
-use muster_lab::sim::{Options, Sim};
-
 found! {
     closed_for_good;
     no_chain_in_a_frozen_call;
@@ -24,17 +21,15 @@ found! {
     press_opens_a_call;
     bar_while_frames_wait;
     stale_regroup;
-    retired_call_seats_the_barred: "Two who move together lose each other", "seed 5 breaks time";
+    retired_call_seats_the_barred:
+        may_show("Two who move together lose each other", [Gap], 3.5..=5.5);
     thief_poses_as_a_remote_ancestor;
     thief_poses_as_a_call_left_by_a_merge;
 }
 
-/// The mark above is for a gap on another seed, which has nothing to do with the bar.
+/// The mark above is for a gap on other seeds, which has nothing to do with the bar.
 #[test]
 fn nobody_talks_in_a_call_that_seats_anew_whom_its_successor_bars() {
-    let file =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/retired_call_seats_the_barred.toml");
-    let scenario = Scenario::load(file.as_ref(), None).unwrap();
-    let report = Sim::new(scenario, Options::default()).run().check();
+    let report = crate::play(crate::load("retired_call_seats_the_barred", None));
     assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");
 }

@@ -10,7 +10,7 @@ found! {
     co_movers_2;
     co_movers_3;
     co_movers_unseated_third_1;
-    co_movers_unseated_third_2: "Two who move together lose each other", "breaks time";
+    co_movers_unseated_third_2: shows("Two who move together lose each other", [Gap], 4.4..=7.6);
     move_together;
     dropped_in_two_views;
     unheard_group;
@@ -24,7 +24,7 @@ found! {
     narrow_frames;
     bridged_turns;
     bridged_large;
-    bridged_camp: "A bridge is found late", "breaks time";
+    bridged_camp: shows("A bridge is found late", [BridgedGap], 2.2..=20.0);
     back_as_the_leave_is_voted;
     one_way_at_a_press;
     cut_in_a_breath;

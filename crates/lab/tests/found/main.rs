@@ -1,65 +1,71 @@
 //! Scenarios that once showed a fault. Each is the file of its test's name, and must keep every
 //! promise and bound on its own seed and on eight others, since a change of timing deals new luck.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
-use muster_lab::report::Promise;
+use muster_lab::report::RunReport;
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Options, Sim};
+use rayon::prelude::*;
 
-/// One test for each name. After a colon come the title and reason of its [`muster_known::issue`].
+use crate::marks::Mark;
+
+/// One test for each name. After a colon come its [`marks`].
 macro_rules! found {
-    ($($name:ident $(: $title:expr, $reason:expr)?;)*) => {$(
+    ($($name:ident $(: $($kind:ident($title:expr, [$($symptom:ident),+], $during:expr)),+)?;)*) => {$(
         #[test]
         fn $name() {
-            found!(@play $name $(, $title, $reason)?);
+            crate::holds_on_nine_seeds(stringify!($name), &[$($(
+                crate::marks::$kind($title, &[$(crate::marks::Symptom::$symptom),+], $during)
+            ),+)?]);
         }
     )*};
-    (@play $name:ident) => { crate::holds_on_nine_seeds(stringify!($name)) };
-    (@play $name:ident, $title:expr, $reason:expr) => {
-        muster_known::issue($title, $reason, || found!(@play $name))
-    };
 }
 
 mod apart;
 mod gaps;
 mod lab;
+mod marks;
 mod radios;
 mod stuck;
 mod thin;
 mod told;
 mod waiting;
 
-fn holds_on_nine_seeds(name: &str) {
+fn holds_on_nine_seeds(name: &str, marks: &[Mark]) {
+    let titles = muster_known::titles();
+    for Mark { title, .. } in marks {
+        assert!(titles.iter().any(|it| it == title), "the README has no known issue {title:?}");
+    }
+    let seeds: BTreeSet<_> = (1..=8).chain([load(name, None).seed]).collect();
+    let faults: Vec<_> = (seeds.into_par_iter())
+        .filter_map(|seed| {
+            let report = play(load(name, Some(seed)));
+            Some(format!("seed {seed}: {}\n{report}", fault(&report, marks)?))
+        })
+        .collect();
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+fn load(name: &str, seed: Option<u64>) -> Scenario {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/found/{name}.toml"));
-    // A mark must not hide a worse fault on a later seed, but large calls take too long for that.
-    let mut failures = Vec::new();
-    for seed in [None].into_iter().chain((1..=8).map(Some)) {
-        let scenario = Scenario::load(&file, seed).unwrap();
-        let (seed, is_large) = (scenario.seed, scenario.peers > 12);
-        let report = Sim::new(scenario, Options::default()).run().check();
-        // The worst comes first, so that no mark for a lesser fault hides it.
-        let is_slow = |promise| matches!(promise, Promise::Time | Promise::Progress);
-        let is_safe = report.violations.iter().all(|it| is_slow(it.promise));
-        if !is_safe {
-            // A mark could find its words in the report.
-            eprintln!("{report}");
-            panic!("seed {seed} is unsafe");
-        }
-        let faults = [
-            (report.broke(Promise::Progress), "breaks progress"),
-            (report.broke(Promise::Time) && !report.broke(Promise::Progress), "breaks time"),
-            (!report.failures.is_empty(), "ends unchecked"),
-            (!report.missed.is_empty(), "misses a bound"),
-        ];
-        let Some(rank) = faults.iter().position(|it| it.0) else { continue };
-        let faults: Vec<_> = faults.iter().filter(|it| it.0).map(|it| it.1).collect();
-        failures.push((rank, format!("seed {seed} {}: {report}", faults.join(" and "))));
-        if is_large {
-            break;
-        }
+    Scenario::load(&file, seed).unwrap()
+}
+
+fn play(scenario: Scenario) -> RunReport {
+    Sim::new(scenario, Options::default()).run().check()
+}
+
+fn fault(report: &RunReport, marks: &[Mark]) -> Option<String> {
+    let violations = &report.violations;
+    if let Some(it) = violations.iter().find(|it| !marks.iter().any(|mark| mark.excuses(it))) {
+        return Some(format!("no mark excuses {:?}: {}", it.promise, it.detail));
     }
-    if let Some((_, worst)) = failures.iter().min_by_key(|(rank, _)| *rank) {
-        panic!("{worst}");
+    if !report.failures.is_empty() || !report.missed.is_empty() {
+        return Some("it ends unchecked, or misses a bound".into());
     }
+    let is_shown = |mark: &Mark| violations.iter().any(|it| mark.excuses(it));
+    let mended = marks.iter().find(|mark| mark.is_directed && !is_shown(mark))?;
+    Some(format!("{:?} does not show. If that is so on every seed, remove the mark", mended.title))
 }

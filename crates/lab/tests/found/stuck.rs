@@ -17,7 +17,7 @@ found! {
     thief_keeps_a_seat;
     all_move_twice;
     takeover_that_nobody_joins;
-    newcomers_have_no_view: "A second vote can silence a speaker", "breaks time";
+    newcomers_have_no_view: may_show("A second vote can silence a speaker", [Gap], 5.0..=8.0);
     many_newcomers_have_no_view;
     only_an_early_leaver_stays_put;
     rejoins_with_ticket_after_ticket;
@@ -25,8 +25,11 @@ found! {
     regrouper_and_all_move;
     expulsion_waits_for_the_dead;
     seated_with_no_chain;
-    six_regroups_at_once: "Calls stay stuck or apart", "breaks progress";
-    blank_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
-    no_chain_beside_a_thief: "Calls stay stuck or apart", "breaks time";
-    strangers_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
+    six_regroups_at_once:
+        may_show("Calls stay stuck or apart", [NoSeat, Unheard], 33.0..=41.0),
+        may_show("A radio can fill itself", [LateKey], 18.0..=42.0);
+    blank_beside_a_thief: may_show("Calls stay stuck or apart", [NoSeat], 13.5..=19.5);
+    no_chain_beside_a_thief: may_show("Calls stay stuck or apart", [Gap], 24.5..=27.5);
+    strangers_beside_a_thief:
+        may_show("Calls stay stuck or apart", [Unheard, LeftOutAtTheEnd], 3.1..=3.3);
 }

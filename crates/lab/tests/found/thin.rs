@@ -1,17 +1,18 @@
 //! Thin links that the talkers fit.
 
 found! {
-    backhaul_control: "Thin links have gaps", "breaks time";
-    backhaul_control_two_camps: "Thin links have gaps", "breaks time";
+    backhaul_control: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
+    backhaul_control_two_camps: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
     backhaul_voice;
-    cap_not_found: "Thin links have gaps", "breaks time";
+    cap_not_found: may_show("Thin links have gaps", [Gap], 2.9..=6.0);
     cap_not_found_channel;
     deep_queue_12;
-    deep_queue_40: "Thin links have gaps", "breaks time";
+    deep_queue_40: shows("Thin links have gaps", [Gap], 1.4..=4.0);
     first_word;
-    narrow_after_a_queue: "A large camp is slow to notice a listener without multicast", "breaks time";
+    narrow_after_a_queue:
+        shows("A large camp is slow to notice a listener without multicast", [Gap], 4.9..=9.0);
     narrow_ten;
-    too_many_talkers: "Thin links have gaps", "breaks time";
+    too_many_talkers: shows("Thin links have gaps", [Gap], 0.0..=1.5);
     token_bucket;
     token_bucket_deep;
 }

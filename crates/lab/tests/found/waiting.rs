@@ -6,11 +6,12 @@ use muster_lab::sim::{Options, Sim};
 
 found! {
     leave_taken_back_too_late;
-    queue_that_has_gone: "Calls stay stuck or apart", "breaks progress";
-    returner_deaf_to_the_leader: "Calls stay stuck or apart", "breaks progress";
-    only_the_barred_is_found: "Calls stay stuck or apart", "breaks progress";
-    nobody_but_the_dropped_answers: "Somebody who is left out can be told late", "was left out beside";
-    co_movers_lose_their_third: "Two who move together lose each other", "breaks time";
+    queue_that_has_gone: may_show("Calls stay stuck or apart", [NoSeat, Unheard], 2.2..=4.5);
+    returner_deaf_to_the_leader: may_show("Calls stay stuck or apart", [Unheard], 32.5..=33.0);
+    only_the_barred_is_found: may_show("Calls stay stuck or apart", [Deaf], 9.5..=22.5);
+    nobody_but_the_dropped_answers:
+        may_show("Somebody who is left out can be told late", [Untold], 24.5..=25.0);
+    co_movers_lose_their_third: shows("Two who move together lose each other", [Gap], 7.5..=10.7);
 }
 
 #[test]

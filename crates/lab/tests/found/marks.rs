@@ -1,0 +1,94 @@
+//! What a scenario is excused while its bug is open.
+//!
+//! A seed pins luck, not a fault: one more packet anywhere changes every later loss. So a mark
+//! names the violation and the stretch of the scenario in which it comes, and no seed.
+
+use std::ops::RangeInclusive;
+
+use muster_lab::report::{Promise, Violation};
+
+/// The violations by which one of the README's known issues shows.
+pub struct Mark {
+    pub title: &'static str,
+    /// Every seed must show it. Only the end of such a mark proves a fix.
+    pub is_directed: bool,
+    symptoms: &'static [Symptom],
+    /// Holds every moment that a violation names, on the scenario's clock.
+    during_s: RangeInclusive<f64>,
+}
+
+/// A way to break `time` or `progress`. No other promise can be excused.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Symptom {
+    Gap,
+    /// A gap between two who reach each other only through a third.
+    BridgedGap,
+    LateKey,
+    /// A gap that outlasts the limit of `progress`.
+    Deaf,
+    NoSeat,
+    /// Seated, but not on the air.
+    Unheard,
+    Untold,
+    LeftOutAtTheEnd,
+}
+
+/// The scenario shows the issue on every seed.
+pub fn shows(
+    title: &'static str,
+    symptoms: &'static [Symptom],
+    during_s: RangeInclusive<f64>,
+) -> Mark {
+    Mark { title, is_directed: true, symptoms, during_s }
+}
+
+/// The scenario shows the issue with bad luck, so it proves nothing by passing.
+pub fn may_show(
+    title: &'static str,
+    symptoms: &'static [Symptom],
+    during_s: RangeInclusive<f64>,
+) -> Mark {
+    Mark { title, is_directed: false, symptoms, during_s }
+}
+
+impl Mark {
+    pub fn excuses(&self, violation: &Violation) -> bool {
+        Symptom::of(violation).is_some_and(|it| self.symptoms.contains(&it))
+            && moments(&violation.detail).all(|at| self.during_s.contains(&at))
+    }
+}
+
+impl Symptom {
+    fn of(violation: &Violation) -> Option<Self> {
+        let known = [
+            (Promise::Time, "whom a member could relay", Self::BridgedGap),
+            (Promise::Time, " missed ", Self::Gap),
+            (Promise::Time, " did not change to view ", Self::LateKey),
+            (Promise::Progress, " missed ", Self::Deaf),
+            (Promise::Progress, " waited for a seat ", Self::NoSeat),
+            (Promise::Progress, " to hear ", Self::Unheard),
+            (Promise::Progress, " not told ", Self::Untold),
+            (Promise::Progress, " regrouped at the end", Self::LeftOutAtTheEnd),
+        ];
+        let Violation { promise, detail, .. } = violation;
+        known.into_iter().find(|it| it.0 == *promise && detail.contains(it.1)).map(|it| it.2)
+    }
+}
+
+/// The times in words such as "from 1.5 s to 2.25 s".
+fn moments(detail: &str) -> impl Iterator<Item = f64> {
+    let words = || detail.split([' ', ',', ':', ';']);
+    words().zip(words().skip(1)).filter(|it| it.1 == "s").filter_map(|it| it.0.parse().ok())
+}
+
+#[test]
+fn a_mark_excuses_its_own_violation_and_no_other() {
+    let report = crate::play(crate::load("co_movers_lose_their_third", None));
+    let gap = &report.violations[0];
+    assert!(shows("", &[Symptom::Gap], 7.0..=11.0).excuses(gap), "{gap:?}");
+    assert!(!shows("", &[Symptom::Gap], 0.0..=8.0).excuses(gap), "it ends later");
+    assert!(!shows("", &[Symptom::Gap], 8.0..=11.0).excuses(gap), "it begins earlier");
+    assert!(!shows("", &[Symptom::BridgedGap, Symptom::Deaf], 7.0..=11.0).excuses(gap));
+    let leak = Violation { promise: Promise::Secrecy, ..gap.clone() };
+    assert!(!shows("", &[Symptom::Gap], 7.0..=11.0).excuses(&leak));
+}
