@@ -59,6 +59,16 @@ fn notes(samples: &[i16], rate: u32) -> Vec<u32> {
     notes
 }
 
+/// What a recorder's `out.wav` holds so far.
+pub fn recorded(device: &Device) -> Vec<i16> {
+    let wav = WavReader::open(device.home.with_file_name("out.wav"));
+    wav.into_iter().flat_map(WavReader::into_samples).map_while(Result::ok).collect()
+}
+
+pub fn recorded_notes(device: &Device) -> Vec<u32> {
+    notes(&recorded(device), 48_000)
+}
+
 fn sound(process: &mut Process, part: &str, condition: &str) -> String {
     let event = process.until("sound", |event| event["part"] == part);
     assert_eq!(event["condition"], condition, "{event}");
@@ -148,8 +158,7 @@ fn a_newcomer_hears_nothing_that_waited_in_a_stalled_gateway() {
 
     let heard = eventually(|| {
         say(3);
-        let mut wav = WavReader::open(log.home.with_file_name("out.wav")).ok()?;
-        let notes = notes(&Vec::from_iter(wav.samples().map_while(Result::ok)), 48_000);
+        let notes = recorded_notes(&log);
         notes.contains(&TUNE[3]).then_some(notes)
     });
     assert_eq!(heard, TUNE[3..]);
@@ -188,8 +197,7 @@ fn leftovers_are_not_sent(reader: impl Into<Stdio>, mut fifo: impl Write) {
             std::thread::sleep(Duration::from_millis(10));
             fifo.write_all(block).unwrap();
         }
-        let mut wav = WavReader::open(log.home.with_file_name("out.wav")).ok()?;
-        let notes = notes(&Vec::from_iter(wav.samples().map_while(Result::ok)), 48_000);
+        let notes = recorded_notes(&log);
         notes.contains(&TUNE[3]).then_some(notes)
     });
     assert_eq!(heard, TUNE[3..]);
@@ -429,4 +437,22 @@ fn a_second_signal_gives_up_on_a_recording_s_disk_and_says_what_is_lost() {
     recorder.signal(Signal::SIGTERM);
     assert_eq!(recorder.exit(), 143);
     assert!(said.next().unwrap().contains("the recording may lack"));
+}
+
+#[test]
+fn a_plain_sound_card_s_microphone_is_started_and_after_an_overrun_is_started_again() {
+    let [ann, log] = ["Ann", "Log"].map(Device::new);
+    let library = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/plain_card.c");
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", source, "-lm", "-o"]).arg(library.path().join("libasound.so.2"));
+    assert!(cc.status().unwrap().success());
+    let mut recorder = Process::spawn(peer(&log, &["call", "--speaker", "out.wav"]));
+    let mut command = peer(&ann, &["join", &recorder.ticket()]);
+    command.env("LD_LIBRARY_PATH", library.path());
+    let mut anns = Process::spawn(command);
+    sound(&mut anns, "microphone", "working");
+    eventually(|| (ann.ask(&["status"])["calls"][0]["phase"] == "live").then_some(()));
+    let _talk = ann.run(&["talk"]);
+    eventually(|| recorded_notes(&log).contains(&1_000).then_some(()));
 }

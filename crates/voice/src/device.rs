@@ -18,6 +18,7 @@ const PLAYBACK: c_int = 0;
 const CAPTURE: c_int = 1;
 const S16_LE: c_int = 2;
 const RW_INTERLEAVED: c_int = 3;
+const PREPARED: c_int = 2;
 /// The device's buffer, in microseconds. ALSA makes four periods of it, each one block long.
 const BUFFER: c_uint = 40_000;
 
@@ -72,7 +73,10 @@ impl Playback {
 /// An open stream of 16-bit mono samples.
 struct DeviceStream {
     pcm: Pcm,
+    direction: c_int,
     transfer: Transfer,
+    state: unsafe extern "C" fn(Pcm) -> c_int,
+    start: unsafe extern "C" fn(Pcm) -> c_int,
     recover: unsafe extern "C" fn(Pcm, c_int, c_int) -> c_int,
     delay: unsafe extern "C" fn(Pcm, *mut c_long) -> c_int,
     close: unsafe extern "C" fn(Pcm) -> c_int,
@@ -105,25 +109,38 @@ impl DeviceStream {
             let open: Open = function(&library, c"snd_pcm_open")?;
             let set: Set = function(&library, c"snd_pcm_set_params")?;
             let transfer = function(&library, transfer)?;
+            let state = function(&library, c"snd_pcm_state")?;
+            let start = function(&library, c"snd_pcm_start")?;
             let recover = function(&library, c"snd_pcm_recover")?;
             let delay = function(&library, c"snd_pcm_delay")?;
             let close = function(&library, c"snd_pcm_close")?;
             let mut pcm = ptr::null_mut();
             check(open(&mut pcm, c"default".as_ptr(), direction, 0))?;
-            let stream = Self { pcm, transfer, recover, delay, close };
+            let stream = Self { pcm, direction, transfer, state, start, recover, delay, close };
             check(set(pcm, S16_LE, RW_INTERLEAVED, 1, RATE, 1, BUFFER))?;
             Ok(stream)
         }
     }
 
+    /// A stream stands still once it has been opened or has recovered. Playback starts by itself when
+    /// its buffer is full, but capture only on one read of a whole buffer, and ours are shorter.
+    fn start_capture(&mut self) -> io::Result<()> {
+        // SAFETY: the stream is open.
+        unsafe {
+            let stands_still = self.direction == CAPTURE && (self.state)(self.pcm) == PREPARED;
+            if stands_still { check((self.start)(self.pcm)) } else { Ok(()) }
+        }
+    }
+
     fn transfer(&mut self, mut rest: &mut [i16]) -> io::Result<()> {
         while !rest.is_empty() {
+            self.start_capture()?;
             // SAFETY: the stream is open, and takes or gives one `i16` for each frame asked for.
             let moved =
                 unsafe { (self.transfer)(self.pcm, rest.as_mut_ptr().cast(), rest.len() as _) };
             match usize::try_from(moved) {
                 Ok(moved) => rest = &mut rest[moved..],
-                // SAFETY: the stream is open. This restarts it after an overrun or a sleep.
+                // SAFETY: the stream is open. This readies it again after an overrun or a sleep.
                 Err(_) => check(unsafe { (self.recover)(self.pcm, moved as c_int, 1) })?,
             }
         }
