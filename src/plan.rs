@@ -4,10 +4,12 @@ use crate::args::{PeerCommand, Start, Target, YesOrNo};
 use crate::destination::join_request;
 use crate::failure::{Failure, Reason};
 use crate::output::Printer;
+use crate::report::Report;
 use crate::session::{CallRequest, ControlRequest, Dial};
+use crate::sound::Message;
 use crate::{control, names, process, screen};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// What a command comes to.
 struct Plan {
@@ -77,10 +79,26 @@ impl PeerCommand {
             }
             Self::Talk { urgent: false, named } => order(named.into(), CallRequest::Talk),
             Self::Talk { urgent: true, named } => order(named.into(), CallRequest::Urgent),
+            Self::Say { file, rate, target } => {
+                let call = addressee(&home, target.call)?;
+                (ControlRequest::Say { call, message: Message::read(&file, rate)? }, None)
+            }
             Self::Leave(named) => order(named.into(), CallRequest::Leave),
             Self::Regroup(named) => order(named.into(), CallRequest::Regroup),
         };
         let via = start.iter().flat_map(|start| start.network.via()).collect();
         Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })
     }
+}
+
+/// Names the call that a message is for. That is settled before the message is read, since the peer
+/// may be in another by the time a pipe ends.
+fn addressee(home: &Path, mut call: Option<String>) -> Result<String, Failure> {
+    control::converse(home, &ControlRequest::Addressee { call: call.clone() }, |report| {
+        if let Report::Status { calls, .. } = report {
+            call = call.take().or(calls.into_iter().next().map(|it| it.view.call));
+        }
+        Ok(())
+    })?;
+    call.ok_or(Reason::NotPossible.because("this peer is in no call"))
 }

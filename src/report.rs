@@ -134,9 +134,20 @@ pub enum Report {
     Unsaved {
         cause: Option<String>,
     },
-    /// The file of `--speaker` holds something, so the recording goes to this one.
+    /// The file of `--speaker` holds something or is full, so the recording goes to this one.
     RecordingTo {
         file: String,
+    },
+    /// The peer stood still, so the recording is silent for so long, from `at` seconds after its start.
+    RecordingGap {
+        at: f64,
+        seconds: f64,
+    },
+    /// What has become of the message of `say`, which lasts so many seconds.
+    Message {
+        state: MessageState,
+        seconds: f64,
+        call: String,
     },
     /// The log cannot be written, for this cause; or with none, it can again.
     Log {
@@ -374,6 +385,16 @@ pub struct SoundState {
     pub part: SoundPart,
     pub condition: Condition,
     pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MessageState {
+    Queued,
+    /// Nobody can hear it, the network is full, or the microphone is in use.
+    Waiting,
+    Playing,
+    Said,
 }
 
 /// A device, or the file in its place.

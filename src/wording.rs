@@ -8,8 +8,8 @@ use crate::failure::Reason;
 use crate::names::tag;
 use crate::network;
 use crate::report::{
-    CallState, ChannelPlace, ChannelState, Heard, HowEnded, PhaseReport, PollReport, Report,
-    SpeakerReport, ViewReport,
+    CallState, ChannelPlace, ChannelState, Heard, HowEnded, MessageState, PhaseReport, PollReport,
+    Report, SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
 
@@ -22,6 +22,8 @@ const UNVERIFIED: &str = "Nobody has vouched for who is in this call, so your \
 const TWIN: &str = "Another device is using this card or identity, and only the later one stays in \
     the call. If that device is not yours, have the card revoked.";
 const HELD: &str = "The network is full, so nobody hears you. Wait for room.";
+const MESSAGE_WAITS: &str = "The message waits for a listener, for room on the network, or for the \
+    microphone to close. Ctrl-C takes it back.";
 const TURNED_AWAY: &str = "has a cancelled ticket. If they belong here, invite them again. `muster invite` gives a new one.";
 pub const UNWRITABLE: &str = "Cannot write to the home folder: is the disk full? This device cannot join a call, and takes no part in votes.";
 
@@ -145,9 +147,24 @@ impl Narrator {
             Report::Ended { call, .. } => (call, "Hung up.".into()),
             Report::RecordingTo { file } => {
                 return Some(format!(
-                    "Recording to {file:?}, since the file that was named is taken."
+                    "Recording to {file:?}, since the file that was named is taken or full."
                 ));
             }
+            Report::RecordingGap { at, seconds } => {
+                return Some(format!(
+                    "This device stood still for {seconds:.1} s. The recording is silent for that \
+                     long, from {at:.1} s on."
+                ));
+            }
+            Report::Message { state, seconds, call } => (
+                call,
+                match state {
+                    MessageState::Queued => format!("Queued a message of {seconds:.1} s."),
+                    MessageState::Waiting => MESSAGE_WAITS.into(),
+                    MessageState::Playing => "Saying it.".into(),
+                    MessageState::Said => "Said it.".into(),
+                },
+            ),
             Report::Log { trouble: Some(cause) } => {
                 return Some(format!("The log cannot be written: {cause}. The call goes on."));
             }

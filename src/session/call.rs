@@ -53,6 +53,9 @@ pub struct ShownCall {
     pub ticket_round: u32,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
     pub muted: bool,
+    /// Whether a gateway or recorder is in it only because it was saved. Whoever listens through
+    /// that device takes all that it plays for the call that was asked for.
+    pub is_unasked: bool,
     /// Whether what this peer says is held back, because the network is full.
     pub held: bool,
     /// When this peer's urgent press ends at the latest.
@@ -100,6 +103,7 @@ impl ShownCall {
             owes_cancel: false,
             ticket_round: 0,
             muted: false,
+            is_unasked: false,
             held: false,
             urgent_until: None,
             is_urgent_unsent: false,
@@ -116,6 +120,11 @@ impl ShownCall {
     /// Whether the person is in it or asks to be.
     pub fn is_shown(&self) -> bool {
         self.is_open() && self.stage != CallStage::Spare
+    }
+
+    /// Whether its sound goes to the loudspeaker, or to the file in its place.
+    pub fn is_played(&self) -> bool {
+        self.is_shown() && !self.is_unasked
     }
 
     /// The other person of a rung call of two, after whom the screens name it.

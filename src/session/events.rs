@@ -102,6 +102,7 @@ impl Session {
         if entry.stage != CallStage::Spare {
             if matches!(report, Report::Forked { .. }) {
                 self.mute(id);
+                self.refuse_messages(id);
             }
             self.sound.iter().for_each(|sound| sound.handle_report(&report));
             self.audience.tell(id, report);
@@ -125,6 +126,7 @@ impl Session {
             |it: &&ShownCall| it.view.is_some() || matches!(it.stage, CallStage::Joining(_));
         let beside = self.calls.get(&successor).filter(|it| it.is_shown()).filter(is_asked);
         let muted = old.muted && beside.is_none_or(|it| it.muted);
+        let is_unasked = old.is_unasked && beside.is_none_or(|it| it.is_unasked);
         let seat = beside.and_then(|it| it.view.clone());
         let new = self.calls.entry(successor).or_insert_with(|| ShownCall::new(old.stage));
         if !old.is_open() {
@@ -133,7 +135,7 @@ impl Session {
         } else if old.is_shown() && new.stage == CallStage::Spare {
             new.stage = CallStage::Wanted;
         }
-        new.muted = muted;
+        (new.muted, new.is_unasked) = (muted, is_unasked);
         // A ticket may have led to a call that is under way here.
         if old.view.is_some() || seat.is_none() {
             (new.hearing, new.urgent_until) = (old.hearing, old.urgent_until);

@@ -91,7 +91,9 @@ impl Session {
 
     /// Somebody else has begun an urgent press.
     pub(super) fn raise_alarm(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
-        self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
+        if self.calls.get(&id).is_some_and(|call| call.is_played()) {
+            self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
+        }
         self.report_urgent(cx, id, speaker);
     }
 

@@ -12,6 +12,7 @@ mod events;
 mod floor;
 mod glance;
 mod hearing;
+mod messages;
 mod network;
 mod orders;
 mod questions;
@@ -61,6 +62,7 @@ pub struct Session {
     metronome: Option<Metronome>,
     /// Only with real sound.
     sound: Option<Arc<Sound>>,
+    messages: messages::Messages,
     /// None until [`Self::begin`].
     next_review: Option<Time>,
     next_second: Time,
@@ -127,6 +129,7 @@ impl Session {
             whereabouts: Default::default(),
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
+            messages: Default::default(),
             next_review: None,
             next_second: now + SECOND,
             early: Vec::new(),
@@ -211,7 +214,7 @@ impl App for Session {
                 let Some(call) = self.calls.get_mut(&id) else { return };
                 self.log.handle_frame(cx.now, view.as_ref().map_or(id, |it| it.call()), speaker);
                 let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
-                if let Some(sound) = self.sound.as_ref().filter(|_| call.is_shown()) {
+                if let Some(sound) = self.sound.as_ref().filter(|_| call.is_played()) {
                     sound.handle_frame(speaker, frame);
                 }
                 if is_urgent {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Dial;
 use crate::failure::Failure;
 use crate::report::MotionReport;
+use crate::sound::Message;
 
 #[derive(Serialize, Deserialize)]
 pub enum ControlRequest {
@@ -36,6 +37,14 @@ pub enum ControlRequest {
     Page,
     Status {
         call: Option<String>,
+    },
+    /// The status of the call that a message would be for.
+    Addressee {
+        call: Option<String>,
+    },
+    Say {
+        call: String,
+        message: Message,
     },
     Order {
         call: Option<String>,

@@ -86,7 +86,9 @@ impl Session {
         let is_asked = |to: &CallId| self.calls.get(to).is_some_and(ShownCall::is_shown);
         let Some(asked) = cx.peer.trying(id).filter(|to| is_spare && is_asked(to)) else { return };
         let muted = self.calls.remove(&asked).is_some_and(|it| it.muted);
-        self.calls.entry(id).and_modify(|it| (it.stage, it.muted) = (CallStage::Wanted, muted));
+        self.calls.entry(id).and_modify(|it| {
+            (it.stage, it.muted, it.is_unasked) = (CallStage::Wanted, muted, false);
+        });
         self.audience.redirect(asked, id);
     }
 
@@ -103,7 +105,8 @@ impl Session {
             .filter(|_| call.is_open())
             .for_each(|view| self.log.vet(cx.peer, id, view));
         let synthetic = self.metronome.is_some();
-        cx.peer.set_listening(id, self.sound.as_ref().map_or(synthetic, |it| it.has_speaker()));
+        let has_speaker = self.sound.as_ref().map_or(synthetic, |it| it.has_speaker());
+        cx.peer.set_listening(id, has_speaker && !call.is_unasked);
         call.rung |= cx.peer.is_rung(id);
         if let Some(view) = call.view.as_ref().filter(|_| call.cancelling) {
             call.owes_cancel = call.owes_cancel && cx.peer.cancel_tickets(cx.now, id).is_err();

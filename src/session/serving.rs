@@ -84,6 +84,14 @@ impl Session {
             }
             ControlRequest::Page => return Ok(()),
             ControlRequest::Status { call } => ControlReply::Now(self.status(cx, call)?),
+            ControlRequest::Addressee { call } => {
+                let call = self.addressee(cx, call)?;
+                ControlReply::Now(self.status(cx, Some(call.to_string()))?)
+            }
+            ControlRequest::Say { call, message } => {
+                let call = self.addressee(cx, Some(call))?;
+                self.queue_message(call, message, &mut sink)?
+            }
             ControlRequest::Order { call: None, order: CallRequest::ListPolls } => {
                 let calls = self.open_calls(cx);
                 ControlReply::Now(self.polls(cx, &calls))
@@ -167,6 +175,7 @@ impl Session {
     pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut ShownCall {
         self.take_leave_back(id);
         let call = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Over));
+        call.is_unasked = false;
         match call.stage {
             CallStage::Wanted | CallStage::Spare => call.stage = CallStage::Wanted,
             _ => *call = ShownCall::new(CallStage::Joining(cx.now)),

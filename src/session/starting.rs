@@ -88,11 +88,15 @@ impl Session {
         if resumes {
             self.restage(CallStage::Spare, CallStage::Wanted);
         }
+        if self.sound.as_ref().is_some_and(|sound| sound.is_unattended()) {
+            self.calls.values_mut().for_each(|call| call.is_unasked = !call.is_shown());
+        }
         if self.is_gateway() {
             // Which of several saved calls had the sound is not saved.
             let is_unsure = self.calls.values().filter(|call| call.is_shown()).count() > 1;
             for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_open()) {
                 call.muted |= is_unsure || !call.is_shown();
+                call.is_unasked |= is_unsure && !self.stays_up;
                 if is_unsure {
                     self.audience
                         .announce(Report::Microphone { open: false, call: id.to_string() });
@@ -106,9 +110,13 @@ impl Session {
         // A call that has moved on already is wanted as much as its successor.
         for (call, event) in self.early.iter().rev() {
             if let Event::Moved { successor } = event
-                && let Some(&ShownCall { stage, muted, .. }) = self.calls.get(successor)
+                && let Some(&ShownCall { stage, muted, is_unasked, .. }) = self.calls.get(successor)
             {
-                self.calls.entry(*call).or_insert(ShownCall { muted, ..ShownCall::new(stage) });
+                self.calls.entry(*call).or_insert(ShownCall {
+                    muted,
+                    is_unasked,
+                    ..ShownCall::new(stage)
+                });
             }
         }
         for (call, event) in std::mem::take(&mut self.early) {

@@ -3,6 +3,7 @@
 
 mod headset;
 mod listening;
+mod message;
 mod need;
 mod options;
 mod pace;
@@ -11,19 +12,19 @@ mod recording;
 mod speaking;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
-use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Phase, Time};
+use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Kind, Phase, Time};
 use muster_voice::{Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
 
 pub use self::headset::Headset;
+pub use self::message::{Message, Turn};
 use self::need::Need;
-pub use self::options::SoundOptions;
+pub use self::options::{SoundOptions, rates};
 use self::recording::Recording;
 use crate::report::{Condition, PhaseReport, Report, SoundPart, SoundState};
 use crate::session::Session;
@@ -57,6 +58,8 @@ pub struct Sound {
     /// Only while the system's microphone is open.
     echo: Mutex<Option<EchoCanceller>>,
     recording: Mutex<Option<Recording>>,
+    /// Whether the recording lacks sound that its disk was too slow for.
+    has_dropped: AtomicBool,
     /// The page that has the sound, and when it last exchanged any.
     lease: Mutex<Option<(u64, Time)>>,
     /// Whether that page has a microphone.
@@ -95,6 +98,7 @@ impl Sound {
             inbox,
             echo: Mutex::default(),
             recording: Mutex::default(),
+            has_dropped: AtomicBool::new(false),
             lease: Mutex::default(),
             page_microphone: AtomicBool::new(false),
             pages: Mutex::default(),
@@ -109,10 +113,9 @@ impl Sound {
     /// Opens the files or devices, on threads that run until the process ends.
     pub fn start(self: &Arc<Self>, session: Handle<Session>) {
         self.session.get_or_init(|| session);
-        for work in [speaking::run, listening::run] {
-            let sound = self.clone();
-            thread::spawn(move || work(&sound));
-        }
+        let (speaker, listener) = (self.clone(), self.clone());
+        thread::spawn(move || speaking::run(&speaker));
+        thread::spawn(move || listening::run(&listener));
     }
 
     /// Leaves a complete WAV file on the disk.
@@ -120,11 +123,12 @@ impl Sound {
         lock(&self.recording).take().map_or(Ok(()), Recording::finish)
     }
 
-    /// Why the recording has ended before the peer, if it has.
+    /// Why the recording is not whole, if its disk is the cause.
     pub fn recording_fault(&self) -> Option<String> {
         self.options.recording()?;
-        let fault = self.faults().into_iter().find(|it| it.part == SoundPart::Speaker)?;
-        Some(fault.message.trim_end_matches(listening::GOES_ON).to_owned())
+        let fault = self.faults().into_iter().find(|it| it.part == SoundPart::Speaker);
+        let ended = fault.map(|it| it.message.trim_end_matches(listening::GOES_ON).to_owned());
+        ended.or(self.has_dropped.load(Ordering::Relaxed).then(|| listening::STALLED.into()))
     }
 
     /// The talk state. The peer's thread uses it too: let go at once.
@@ -236,6 +240,11 @@ impl Sound {
         self.faults().iter().all(|fault| fault.part != SoundPart::Speaker)
     }
 
+    /// Whether what is heard goes to a file or a program, which cannot tell one call from another.
+    pub fn is_unattended(&self) -> bool {
+        self.options.kind() != Kind::Person
+    }
+
     /// Whether a page has the sound.
     pub fn is_lent(&self) -> bool {
         lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)
@@ -266,20 +275,15 @@ impl Sound {
 
     /// Takes a block of which nothing is from before `captured`.
     fn capture(&self, captured: Time, block: &Block) {
-        self.capture_within(captured..muster_node::now(), block);
-    }
-
-    /// The same, for one that has waited here since the end of `span`.
-    fn capture_within(&self, span: Range<Time>, block: &Block) {
         self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
-        self.encode(span, block);
+        self.encode(captured, block);
     }
 
-    fn encode(&self, Range { start: captured, end: arrived }: Range<Time>, block: &Block) {
-        let call = self.talk().target_of(captured, arrived);
-        // Held while posting, so that frames stay in order when the source changes.
-        let mut mouth = lock(&self.mouth);
-        mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));
+    fn encode(&self, captured: Time, block: &Block) {
+        let call = self.talk().target_of(captured);
+        let is_urgent = lock(&self.fills_until).is_some();
+        let mut mouth = self.mouth();
+        mouth.set_squelch(self.options.mic.is_some() && !is_urgent);
         for Spoken { call, frame, began } in
             mouth.capture(muster_node::now(), captured, block, call)
         {
@@ -287,6 +291,13 @@ impl Sound {
                 session.post(move |session, cx| session.speak(cx, call, &frame, began));
             }
         }
+    }
+
+    /// Hold it while posting its frames, so that they stay in order when the source changes.
+    fn mouth(&self) -> MutexGuard<'_, Mouth> {
+        let mut mouth = lock(&self.mouth);
+        mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));
+        mouth
     }
 
     /// Waits for the output, which [`Self::has_speaker`] reports if it hangs.
@@ -316,10 +327,14 @@ impl Sound {
         let old = states.extract_if(.., |state| state.part == part).next();
         let state = SoundState { part, condition, message: message.to_string() };
         states.push(state.clone());
-        if old.map_or(Condition::Working, |old| old.condition) != condition
-            && let Some(session) = self.session.get()
-        {
-            session.post(|session, _| session.announce(Report::Sound(state)));
+        if old.map_or(Condition::Working, |old| old.condition) != condition {
+            self.announce(Report::Sound(state));
+        }
+    }
+
+    fn announce(&self, report: Report) {
+        if let Some(session) = self.session.get() {
+            session.post(|session, _| session.announce(report));
         }
     }
 }

@@ -31,6 +31,7 @@ pub fn run(sound: &Sound) {
         sound.capture(now(), &[0.0; BLOCK]);
     }
     let (condition, message) = match result {
+        Ok(()) if is_pipe(path) => (Condition::Ended, "Standard input has ended".into()),
         Ok(()) => (Condition::Ended, format!("Sent all of {name}")),
         Err(error) => (Condition::Failed, format!("Cannot read {name}: {error}")),
     };
@@ -42,7 +43,7 @@ pub fn fill_in(sound: &Sound) {
     let mut pace = Ticker::new(BLOCK_TIME);
     while lock(&sound.fills_until).take_if(|until| now() >= *until).is_none() {
         if now() >= Time::from_micros(sound.captured_at.load(Ordering::Relaxed)) + PAUSE {
-            sound.encode(now()..now(), &[0.0; BLOCK]);
+            sound.encode(now(), &[0.0; BLOCK]);
         }
         pace.wait();
     }

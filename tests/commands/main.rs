@@ -6,6 +6,7 @@ mod calls;
 mod channels;
 mod damage;
 mod log;
+mod messages;
 mod microphone;
 mod networks;
 mod organisation;

@@ -6,6 +6,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::page::{Page, scene};
+use crate::sound::drone;
 use crate::support::{Device, Process, call_of, enrolled, eventually};
 
 /// `up`, with a microphone.
@@ -179,8 +180,7 @@ fn a_gateway_that_goes_back_into_two_calls_sends_to_neither_until_one_is_chosen(
     crashing.view_of(&["Bob", "Radio"]);
     drop(crashing);
     let mut gateway = silent_gateway(&radio, &[]);
-    let mut source = gateway.child.stdin.take().unwrap();
-    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(7), &mut source));
+    drone(&mut gateway);
     assert_eq!(gateway.next("microphone")["open"], false);
     ["Ann", "Bob"].iter().for_each(|name| gateway.hears(&[name]));
     let mut calls = [anns, bobs];

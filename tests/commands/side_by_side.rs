@@ -6,6 +6,7 @@ use std::process::Stdio;
 use muster_node::{Authority, Home, Person};
 use nix::sys::signal::Signal;
 
+use crate::sound::drone;
 use crate::support::{Device, Process, authority, call_of, enrolled, eventually};
 
 fn person(name: &str, callsign: &str) -> Person {
@@ -18,8 +19,7 @@ fn gateway(radio: &Device, options: &[&str]) -> Process {
     let mut up = radio.command(&["up", "--name", "Radio", "--listen", "127.0.0.1:0", "--mic", "-"]);
     up.args(options).env("ALSA_CONFIG_PATH", "/dev/null").stdin(Stdio::piped());
     let mut gateway = Process::spawn(up);
-    let mut source = gateway.child.stdin.take().unwrap();
-    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(7), &mut source));
+    drone(&mut gateway);
     gateway.next("started");
     gateway
 }

@@ -14,9 +14,9 @@ use serde_json::{Value, json};
 use crate::bad_disk::{BadDisk, Fault};
 use crate::support::{Device, Process, eventually};
 
-const TUNE: [u32; 4] = [400, 1_000, 600, 1_400];
+pub const TUNE: [u32; 4] = [400, 1_000, 600, 1_400];
 
-fn peer(device: &Device, args: &[&str]) -> Command {
+pub fn peer(device: &Device, args: &[&str]) -> Command {
     let mut command = device.command(args);
     command.args(["--name", device.name, "--listen", "127.0.0.1:0"]);
     command.current_dir(device.home.parent().unwrap()).env("ALSA_CONFIG_PATH", "/dev/null");
@@ -24,18 +24,18 @@ fn peer(device: &Device, args: &[&str]) -> Command {
 }
 
 /// Half a second of each note.
-fn tune(rate: u32) -> impl Iterator<Item = f32> {
+pub fn tune(rate: u32) -> impl Iterator<Item = f32> {
     let note = move |hertz: u32| {
         (0..rate / 2).map(move |at| 0.3 * (TAU * (hertz * at % rate) as f32 / rate as f32).sin())
     };
     TUNE.into_iter().flat_map(note)
 }
 
-fn pcm(samples: impl Iterator<Item = f32>) -> Vec<u8> {
+pub fn pcm(samples: impl Iterator<Item = f32>) -> Vec<u8> {
     samples.flat_map(|sample| ((sample * 32_768.0) as i16).to_le_bytes()).collect()
 }
 
-fn save_tune(path: &Path) {
+pub fn save_tune(path: &Path) {
     let (sample_rate, sample_format) = (44_100, SampleFormat::Float);
     let format = WavSpec { channels: 2, sample_rate, bits_per_sample: 32, sample_format };
     let mut wav = WavWriter::create(path, format).unwrap();
@@ -57,6 +57,30 @@ fn notes(samples: &[i16], rate: u32) -> Vec<u32> {
         windows.filter_map(|window| TUNE.into_iter().find(|hertz| holds(window, *hertz))).collect();
     notes.dedup();
     notes
+}
+
+/// Gives a gateway's standard input these samples, in real time at `rate`.
+pub fn feed(
+    gateway: &mut Process,
+    rate: usize,
+    mut samples: impl Iterator<Item = f32> + Send + 'static,
+) {
+    let (mut pipe, mut due) = (gateway.child.stdin.take().unwrap(), Instant::now());
+    std::thread::spawn(move || {
+        loop {
+            due += Duration::from_millis(20);
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            let lump = pcm(samples.by_ref().take(rate / 50));
+            if lump.is_empty() || pipe.write_all(&lump).is_err() {
+                return;
+            }
+        }
+    });
+}
+
+/// Gives it a tone that never ends, at the default rate.
+pub fn drone(gateway: &mut Process) {
+    feed(gateway, 48_000, Vec::from_iter(tune(48_000).take(4_800)).into_iter().cycle());
 }
 
 /// What a recorder's `out.wav` holds so far.
@@ -106,7 +130,6 @@ fn pipes_carry_raw_sound_and_events_step_aside() {
     let [radio, log] = ["Radio", "Log"].map(Device::new);
     let mut command = peer(&radio, &["call", "--mic", "-", "--rate", "8000"]);
     command.stdin(Stdio::piped());
-    let started = Instant::now();
     let mut gateway = Process::spawn(command);
     let mut command = peer(&log, &["join", &gateway.ticket(), "--speaker", "-", "--rate", "16000"]);
     command.arg("--json").stderr(Stdio::piped());
@@ -117,9 +140,8 @@ fn pipes_carry_raw_sound_and_events_step_aside() {
         stdout.read_to_end(&mut bytes).map(|_| bytes).unwrap()
     });
     gateway.view_of(&["Radio", "Log"]);
-    // What a live source would have captured before the recorder had its seat is not for it.
-    let silence = std::iter::repeat_n(0.0, 8 * started.elapsed().as_millis() as usize);
-    gateway.child.stdin.take().unwrap().write_all(&pcm(silence.chain(tune(8_000)))).unwrap();
+    // What follows a pause may be from before the recorder had its seat.
+    feed(&mut gateway, 8_000, std::iter::repeat_n(0.0, 4_000).chain(tune(8_000)));
     sound(&mut gateway, "microphone", "ended");
     recorder.signal(Signal::SIGINT);
     assert_eq!(recorder.exit(), 0);
@@ -249,8 +271,9 @@ fn a_gateway_goes_on_sending_after_a_talk() {
     let [ann, radio] = ["Ann", "Radio"].map(Device::new);
     let (mut anns, ticket) = ann.call(&[]);
     let mut command = peer(&radio, &["join", &ticket, "--mic", "-"]);
-    command.stdin(std::fs::File::open("/dev/zero").unwrap());
-    let _gateway = Process::spawn(command);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    drone(&mut gateway);
     anns.hears(&["Radio"]);
     for args in [&["talk"][..], &["talk", "--urgent"]] {
         radio.run(args).next("microphone");
@@ -267,8 +290,9 @@ fn a_gateway_goes_on_sending_after_an_urgent_press_has_run_out() {
     let [ann, radio] = ["Ann", "Radio"].map(Device::new);
     let (mut anns, ticket) = ann.call(&[]);
     let mut command = peer(&radio, &["join", &ticket, "--mic", "-"]);
-    command.stdin(std::fs::File::open("/dev/zero").unwrap());
-    let _gateway = Process::spawn(command);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    drone(&mut gateway);
     anns.hears(&["Radio"]);
     assert_eq!(radio.run(&["talk", "--urgent"]).exit(), 0);
     let frames = || ann.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64().unwrap();
@@ -327,6 +351,9 @@ fn options_that_would_lose_sound_are_refused() {
     assert!(refusal(&["call", "--mic", "in.wav", "--speaker", "./in.wav"]).contains("overwrite"));
     assert!(refusal(&["call", "--mic", "in.wav", "--audio", "synthetic"]).contains("--audio"));
     assert!(refusal(&["join", "-", "--mic", "-"]).contains("standard input"));
+    let mut command = peer(&radio, &["call", "--mic", "-"]);
+    command.stdin(std::fs::File::open(&path).unwrap());
+    assert!(Process::spawn(command).fails(3, "not_possible").contains("muster say"));
     assert_eq!(WavReader::open(path).unwrap().duration(), 2 * 44_100);
 }
 
@@ -362,23 +389,82 @@ fn a_loudspeaker_that_has_hung_does_not_count_as_hearing() {
 }
 
 #[test]
-fn a_gateway_s_first_message_is_heard_though_somebody_has_joined_before_it() {
-    let [ann, radio, bob] = ["Ann", "Radio", "Bob"].map(Device::new);
-    let (_anns, ticket) = ann.call(&[]);
-    let mut command = peer(&radio, &["join", &ticket, "--mic", "-", "--rate", "8000"]);
+fn a_pipe_that_is_not_live_is_told_so_and_heard_once_it_is() {
+    let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let mut command = peer(&radio, &["join", &ticket, "--mic", "-"]);
     command.stdin(Stdio::piped());
     let mut gateway = Process::spawn(command);
-    gateway.view_of(&["Ann", "Radio"]);
-    std::thread::sleep(Duration::from_secs(4));
-    let _bobs = bob.join(&ticket);
-    gateway.view_of(&["Ann", "Radio", "Bob"]);
-    std::thread::sleep(Duration::from_secs(2));
-    gateway.child.stdin.as_ref().unwrap().write_all(&pcm(tune(8_000).chain(tune(8_000)))).unwrap();
-    let frames = || {
-        let speakers = ann.ask(&["status"])["calls"][0]["speakers"].as_array()?.clone();
-        speakers.iter().find(|it| it["name"] == "Radio")?["frames"].as_u64()
-    };
-    eventually(|| frames().filter(|frames| *frames >= 50));
+    gateway.child.stdin.as_ref().unwrap().write_all(&vec![0; 50 * 96_000]).unwrap();
+    assert!(sound(&mut gateway, "microphone", "failed").contains("muster say"));
+    drone(&mut gateway);
+    sound(&mut gateway, "microphone", "working");
+    anns.hears(&["Radio"]);
+}
+
+#[test]
+fn a_gateway_sends_its_transmissions_and_an_urgent_press_but_not_its_silence() {
+    let [log, radio] = ["Log", "Radio"].map(Device::new);
+    let mut command = peer(&radio, &["call", "--mic", "-", "--rate", "8000"]);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    let (transmit, air) = std::sync::mpsc::channel();
+    feed(
+        &mut gateway,
+        8_000,
+        std::iter::repeat_with(move || air.try_recv().unwrap_or(vec![0.0])).flatten(),
+    );
+    let mut recorder =
+        Process::spawn(peer(&log, &["join", &gateway.ticket(), "--speaker", "out.wav"]));
+    (0..3).for_each(|_| assert_eq!(recorder.next("hearing")["speakers"], json!([])));
+    transmit.send(tune(8_000).collect()).unwrap();
+    recorder.hears(&["Radio"]);
+    recorder.hears(&[]);
+    eventually(|| (recorded_notes(&log) == TUNE).then_some(()));
+    let _press = radio.run(&["talk", "--urgent"]);
+    assert_eq!(recorder.next("urgent")["name"], "Radio");
+}
+
+#[test]
+fn after_a_crash_a_gateway_or_recorder_plays_only_the_call_that_it_is_asked_for() {
+    for options in [&["--speaker", "out.wav", "--mic", "-"][..], &["--speaker", "out.wav"]] {
+        let [medic, search, radio] = ["Medic", "Search", "Radio"].map(Device::new);
+        let mut command = peer(&medic, &["call", "--mic", "-"]);
+        command.stdin(Stdio::piped());
+        let mut medics = Process::spawn(command);
+        drone(&mut medics);
+        drop(radio.join(&medics.ticket()));
+        let (_searchs, ticket) = search.call(&[]);
+        let mut radios = Process::spawn(peer(&radio, &[&["join", &ticket], options].concat()));
+        radios.hears(&["Medic"]);
+        let press = medic.run(&["talk", "--urgent"]);
+        radios.next("urgent");
+        eventually(|| medic.words(&["status"]).contains("Heard by 0 of 1.").then_some(()));
+        let before = recorded(&radio).len();
+        let played = eventually(|| Some(recorded(&radio)).filter(|it| it.len() > before + 48_000));
+        assert!(played.iter().all(|sample| *sample == 0));
+        drop(press);
+        radio.ask(&["join", "--add", &medic.invite(&[])]);
+        eventually(|| recorded_notes(&radio).contains(&TUNE[0]).then_some(()));
+    }
+}
+
+#[test]
+fn a_recording_keeps_true_time_through_a_stall_and_says_where_that_is() {
+    let log = Device::new("Log");
+    let spawned = Instant::now();
+    let mut recorder = Process::spawn(peer(&log, &["call", "--speaker", "out.wav"]));
+    eventually(|| recorded(&log).pop());
+    let recording = Instant::now();
+    recorder.signal(Signal::SIGSTOP);
+    std::thread::sleep(Duration::from_secs(3));
+    recorder.signal(Signal::SIGCONT);
+    recorder.until("recording_gap", |gap| gap["seconds"].as_f64() > Some(2.9));
+    let least = recording.elapsed().as_secs_f64() - 0.5;
+    recorder.signal(Signal::SIGINT);
+    assert_eq!(recorder.exit(), 0);
+    let seconds = recorded(&log).len() as f64 / 48_000.0;
+    assert!((least..spawned.elapsed().as_secs_f64()).contains(&seconds), "{seconds}");
 }
 
 #[test]
@@ -451,8 +537,7 @@ fn a_plain_sound_card_s_microphone_is_started_and_after_an_overrun_is_started_ag
     let mut command = peer(&ann, &["join", &recorder.ticket()]);
     command.env("LD_LIBRARY_PATH", library.path());
     let mut anns = Process::spawn(command);
-    sound(&mut anns, "microphone", "working");
-    eventually(|| (ann.ask(&["status"])["calls"][0]["phase"] == "live").then_some(()));
+    anns.next("view");
     let _talk = ann.run(&["talk"]);
     eventually(|| recorded_notes(&log).contains(&1_000).then_some(()));
 }

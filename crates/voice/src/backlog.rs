@@ -36,29 +36,20 @@ impl Backlog {
             self.looks.pop_front();
         }
         let (since, first) = self.looks[0];
-        // A recording comes faster than it plays, or not at all, and none of it is to be dropped.
+        // While one end has stalled or is catching up, it is not known how much will be left.
         let steady = BLOCK_TIME * waiting.abs_diff(first) as u32 <= (now - since) / 4;
         let shown = steady && now - since >= WINDOW && self.looks.len() >= LOOKS;
         let least = self.looks.iter().map(|(_, waiting)| *waiting).min();
         self.standing = least.filter(|_| shown).unwrap_or(0);
     }
 
-    /// Whether there is any to give up.
-    pub fn stands(&self) -> bool {
-        self.standing > SLACK
-    }
-
     /// Whether to drop `block`, whose turn has come.
     pub fn drops(&mut self, block: &Block) -> bool {
-        let drops = self.standing > if is_audible(block) { TOLERATED } else { SLACK };
+        let drops = self.standing > if power(block) > AUDIBLE { TOLERATED } else { SLACK };
         if drops {
             self.standing -= 1;
             self.looks.iter_mut().for_each(|(_, waiting)| *waiting -= 1);
         }
         drops
     }
-}
-
-pub fn is_audible(block: &Block) -> bool {
-    power(block) > AUDIBLE
 }

@@ -5,17 +5,18 @@ use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Cursor, Read, Take, Write};
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Duration;
 
 use hound::{SampleFormat, WavSpec, WavWriter};
 
 use crate::resample::Resampler;
-use crate::wav::Format;
-use crate::{BLOCK, Block, RATE, to_pcm};
+use crate::wav::{Format, not_a_wav};
+use crate::{BLOCK, BLOCK_TIME, Block, RATE, to_pcm};
 
 /// The sample rates that can be read and written.
 pub const RATES: RangeInclusive<u32> = 4_000..=384_000;
-/// A WAV's header counts its bytes in 32 bits.
-const MAX_WAV_SAMPLES: u32 = u32::MAX / 2 - RATES.end().next_power_of_two();
+/// A WAV with so many samples takes no more, since its header counts its bytes in 32 bits.
+pub const MAX_WAV_SAMPLES: u32 = u32::MAX / 2 - RATES.end().next_power_of_two();
 /// How often a WAV's header is brought up to date: even a crash loses only a quarter second.
 const BLOCKS_PER_HEADER: u32 = 25;
 
@@ -36,7 +37,12 @@ pub struct Reader {
 impl Reader {
     /// Opens a WAV file: integer, floating-point, A-law or µ-law, with any channels.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::new(BufReader::new(File::open(path)?), None)
+        Ok(Self { may_go_on: false, ..Self::wavs(BufReader::new(File::open(path)?))? })
+    }
+
+    /// Reads one WAV after another.
+    pub fn wavs(bytes: impl Read + Send + 'static) -> io::Result<Self> {
+        Self::new(bytes, None)
     }
 
     /// Reads raw PCM at `rate`, or WAVs if `pipe` starts like one. Waits for the first bytes.
@@ -52,38 +58,82 @@ impl Reader {
                 ((Format::raw(rate), u64::MAX), Box::new(Cursor::new(magic).chain(bytes)))
             }
             (b"RIFX", None) => return Err(io::Error::other("it is big-endian: save it as usual")),
-            (_, None) => return Err(io::Error::other("it is not a WAV file")),
+            (_, None) => return Err(not_a_wav()),
         };
-        let ((format, input), may_go_on) = (sound_after(header, input)?, raw.is_some());
+        let (format, input) = sound_after(header, input)?;
         let resampler = Resampler::new(checked(format.rate)?, RATE);
-        Ok(Self { input, is_at_end: false, may_go_on, format, resampler, ready: VecDeque::new() })
+        let ready = VecDeque::new();
+        Ok(Self { input, is_at_end: false, may_go_on: true, format, resampler, ready })
     }
 
     /// The next block, or none after the end. A file that was cut short ends where it was cut.
     pub fn read(&mut self) -> io::Result<Option<Block>> {
-        let is_between = self.is_at_end && self.ready.is_empty() && self.input.limit() == 0;
-        if is_between
-            && self.may_go_on
-            && let Some(header) = Format::read_next(self.input.get_mut())?
-        {
-            let rest = std::mem::replace(self.input.get_mut(), Box::new(io::empty()));
-            let (format, input) = sound_after(header, rest)?;
-            self.resampler = Resampler::new(checked(format.rate)?, RATE);
-            (self.format, self.input, self.is_at_end) = (format, input, false);
+        if self.is_at_end && self.ready.is_empty() {
+            self.go_on()?;
         }
-        let block_length = (self.format.rate as usize * BLOCK).div_ceil(RATE as usize);
         while self.ready.len() < BLOCK && !self.is_at_end {
-            let mut samples = self.format.read_mono(&mut self.input, block_length)?;
+            let mut samples =
+                self.format.read_mono(&mut self.input, block_length(self.format.rate))?;
             if samples.is_empty() {
                 self.is_at_end = true;
-                // Pushes the last samples through the resampler.
-                samples = vec![0.0; 2 * block_length];
+                samples = flush(self.format.rate);
             }
             self.ready.extend(self.resampler.convert(&samples));
         }
         let any = !self.ready.is_empty();
         Ok(any.then(|| std::array::from_fn(|_| self.ready.pop_front().unwrap_or(0.0))))
     }
+
+    /// All of the sound. It refuses any that lasts longer than `limit`, or was cut short.
+    pub fn read_whole(mut self, limit: Duration) -> io::Result<Vec<f32>> {
+        // Changing the rate is slow, so it waits until nothing is left to refuse.
+        let (mut parts, mut seconds) = (vec![(self.format.rate, Vec::new())], 0.0);
+        while let Some((rate, part)) = parts.last_mut() {
+            let tenth = *rate as usize / 10;
+            let samples = self.format.read_mono(&mut self.input, tenth)?;
+            seconds += samples.len() as f64 / f64::from(*rate);
+            if seconds > (limit + BLOCK_TIME).as_secs_f64() {
+                let problem = format!("it lasts over {} s", limit.as_secs());
+                return Err(io::Error::new(io::ErrorKind::FileTooLarge, problem));
+            } else if !samples.is_empty() {
+                part.extend(samples);
+            } else if (self.format.size(tenth)..u32::MAX.into()).contains(&self.input.limit()) {
+                return Err(io::Error::other("it is cut short: its header promises more sound"));
+            } else if self.go_on()? {
+                parts.push((self.format.rate, Vec::new()));
+            } else {
+                break;
+            }
+        }
+        parts.retain(|(_, part)| !part.is_empty());
+        let convert = |(rate, mut part): (u32, Vec<f32>)| {
+            part.extend(flush(rate));
+            Resampler::new(rate, RATE).convert(&part)
+        };
+        Ok(parts.into_iter().flat_map(convert).collect())
+    }
+
+    /// Goes from the end of one WAV to the sound of the next, and says whether there is one.
+    fn go_on(&mut self) -> io::Result<bool> {
+        if self.input.limit() > 0 || !self.may_go_on {
+            return Ok(false);
+        }
+        let Some(header) = Format::read_next(self.input.get_mut())? else { return Ok(false) };
+        let rest = std::mem::replace(self.input.get_mut(), Box::new(io::empty()));
+        let (format, input) = sound_after(header, rest)?;
+        self.resampler = Resampler::new(checked(format.rate)?, RATE);
+        (self.format, self.input, self.is_at_end) = (format, input, false);
+        Ok(true)
+    }
+}
+
+fn block_length(rate: u32) -> usize {
+    (rate as usize * BLOCK).div_ceil(RATE as usize)
+}
+
+/// The silence that pushes the last samples through a resampler.
+fn flush(rate: u32) -> Vec<f32> {
+    vec![0.0; 2 * block_length(rate)]
 }
 
 /// The sound that follows a header. A length of zero is that of an empty WAV if another comes next,
@@ -139,6 +189,21 @@ impl Writer {
         let mut wav = WavWriter::new(BufWriter::new(file), format).map_err(io::Error::other)?;
         wav.flush().map_err(io::Error::other)?;
         Ok(Self::new(SoundSink::Wav(wav), rate))
+    }
+
+    /// Completes the WAV, and goes on in an empty file. No sample is lost or doubled between them.
+    pub fn go_on_in(&mut self, file: File, rate: u32) -> io::Result<()> {
+        self.flush()?;
+        self.output = Self::wav(file, rate)?.output;
+        Ok(())
+    }
+
+    /// How many samples the WAV holds.
+    pub fn samples(&self) -> u32 {
+        match &self.output {
+            SoundSink::Wav(wav) => wav.len(),
+            SoundSink::Raw(_) => 0,
+        }
     }
 
     /// Writes raw PCM, each block at once.

@@ -16,6 +16,7 @@ mod intake;
 mod jitter;
 mod mouth;
 mod resample;
+mod squelch;
 mod stretch;
 mod talk;
 mod tone;

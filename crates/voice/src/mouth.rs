@@ -1,5 +1,6 @@
-//! From the microphone's samples to frames.
+//! From the microphone's samples, and those of messages, to frames.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use muster_base::{CallId, Time, ms};
@@ -7,17 +8,25 @@ use muster_media::Frame;
 
 use crate::FRAME;
 use crate::codec::Encoder;
+use crate::squelch::Squelch;
 
 /// A source that gives nothing for this long has paused, and is not merely late.
 const PAUSE: Duration = ms(200);
 /// Silent frames after the last word. They flush the encoder, and leave listeners nothing to
 /// prolong when they conceal the frames that then fail to come.
 const TAIL: u8 = 2;
+/// The frames from before the squelch opens that are sent then, since a word can begin softly.
+const LEAD_IN: usize = 5;
 
 /// Encodes one device's sound. Keep one for the life of the peer: it numbers the frames.
 #[derive(Default)]
 pub struct Mouth {
+    /// It counts periods of 20 ms, whether or not a frame is made of them.
     sequence: u32,
+    /// When either source last gave samples.
+    counted_at: Option<Time>,
+    /// No frame has had this number, or a higher one.
+    unused: u32,
     /// Less than a frame.
     pending: Vec<f32>,
     captured_at: Option<Time>,
@@ -27,6 +36,11 @@ pub struct Mouth {
     marks: Vec<Time>,
     newest_mark: Time,
     spurt: Option<Spurt>,
+    squelch: Option<Squelch>,
+    /// Until then the microphone is in use, and a message waits.
+    live_until: Time,
+    /// While there is one, the message counts the periods, and the microphone does not.
+    message: Option<(CallId, Voice)>,
 }
 
 /// A frame, and what the peer must know to send it.
@@ -40,13 +54,21 @@ pub struct Spoken {
     pub began: Time,
 }
 
-/// One stretch of talk to the same listeners. It has its own encoder, because each frame holds a
-/// copy of the one before, and depends on all before that.
+/// One stretch of the microphone's sound, for one call.
 struct Spurt {
     call: CallId,
+    /// None while the squelch is closed.
+    voice: Option<Voice>,
+    /// The last frames' samples, if they have not been sent, each with its time of capture.
+    unsent: VecDeque<(Time, Vec<f32>)>,
+    tail: u8,
+}
+
+/// Talk to the same listeners. It has its own encoder, because each frame holds a copy of the one
+/// before, and depends on all before that.
+struct Voice {
     encoder: Encoder,
     began: Time,
-    tail: u8,
 }
 
 impl Mouth {
@@ -59,6 +81,11 @@ impl Mouth {
         }
     }
 
+    /// Says whether silence is left unsent. At first it is sent, as it is under a person's button.
+    pub fn set_squelch(&mut self, is_on: bool) {
+        self.squelch = is_on.then(|| self.squelch.take().unwrap_or_default());
+    }
+
     /// Takes any number of samples, none of them from before `captured`, and returns the frames
     /// that they complete. `call` is what [`Talk::target`](crate::Talk::target) says; with none,
     /// the samples only mark time.
@@ -69,10 +96,8 @@ impl Mouth {
         samples: &[f32],
         call: Option<CallId>,
     ) -> Vec<Spoken> {
-        let gap = self.captured_at.map_or(Duration::ZERO, |last| now.max(last) - last);
-        self.captured_at = Some(now);
-        if gap >= PAUSE {
-            self.sequence = self.sequence.saturating_add((gap.as_millis() / 20) as u32);
+        self.count_pause(now);
+        if self.captured_at.replace(now).is_some_and(|last| now >= last + PAUSE) {
             self.pending.clear();
             self.spurt = None;
         }
@@ -82,8 +107,7 @@ impl Mouth {
             (Some(call), _) => {
                 self.pending.fill(0.0);
                 self.pending_from = captured;
-                let encoder = Encoder::new();
-                self.spurt = Some(Spurt { call, encoder, began: captured, tail: TAIL });
+                self.spurt = Some(Spurt { call, voice: None, unsent: VecDeque::new(), tail: TAIL });
             }
             (None, _) => {}
         }
@@ -95,27 +119,73 @@ impl Mouth {
             }
             self.pending.push(if live && !sample.is_nan() { sample.clamp(-1.0, 1.0) } else { 0.0 });
             if self.pending.len() == FRAME {
-                frames.extend(self.encode(call.is_some()));
-                self.pending.clear();
-                self.sequence = self.sequence.saturating_add(1);
+                self.finish_frame(now, live, &mut frames);
+                self.sequence = self.sequence.saturating_add(self.message.is_none().into());
             }
         }
         frames
     }
 
-    fn encode(&mut self, talking: bool) -> Option<Spoken> {
-        self.spurt.take_if(|spurt| spurt.tail == 0);
-        let from = self.pending_from;
-        let reached = self.marks.iter().copied().filter(|mark| *mark <= from).max();
-        self.marks.retain(|mark| Some(*mark) >= reached);
-        let spurt = self.spurt.as_mut()?;
-        if reached.is_some_and(|mark| spurt.began < mark) {
-            (spurt.encoder, spurt.began) = (Encoder::new(), from);
+    /// Makes the next frame of a message, which counts as said `now`. None while the microphone is
+    /// in use: that sound cannot wait, and a message can.
+    pub fn say(&mut self, now: Time, samples: &[f32; FRAME], call: CallId) -> Option<Vec<Spoken>> {
+        if now < self.live_until {
+            return None;
         }
-        spurt.began = spurt.began.min(from);
+        self.count_pause(now);
+        self.message.take_if(|(to, voice)| *to != call || voice.began < self.newest_mark);
+        let (_, voice) = self.message.get_or_insert_with(|| (call, Voice::new(now)));
+        let spoken = voice.encode(call, self.sequence, samples);
+        self.sequence = self.sequence.saturating_add(1);
+        self.unused = self.sequence;
+        Some(Vec::from_iter(spoken))
+    }
+
+    /// The message has ended or must wait. Nothing that it has said shapes a later frame.
+    pub fn break_off(&mut self) {
+        self.message = None;
+    }
+
+    fn count_pause(&mut self, now: Time) {
+        let gap = self.counted_at.replace(now).map_or(Duration::ZERO, |last| now.max(last) - last);
+        if gap >= PAUSE {
+            self.sequence = self.sequence.saturating_add((gap.as_millis() / 20) as u32);
+        }
+    }
+
+    fn finish_frame(&mut self, now: Time, talking: bool, frames: &mut Vec<Spoken>) {
+        let samples = std::mem::take(&mut self.pending);
+        self.spurt.take_if(|spurt| spurt.tail == 0);
+        let Some(spurt) = &mut self.spurt else { return };
         spurt.tail -= u8::from(!talking);
-        let frame =
-            Frame { sequence: self.sequence, payload: spurt.encoder.encode(&self.pending)? };
-        Some(Spoken { call: spurt.call, frame, began: spurt.began })
+        let passes = self.squelch.as_mut().is_none_or(|squelch| squelch.passes(&samples));
+        spurt.unsent.push_back((self.pending_from, samples));
+        if !passes {
+            spurt.voice = None;
+            spurt.unsent.drain(..spurt.unsent.len().saturating_sub(LEAD_IN));
+            return;
+        }
+        (self.live_until, self.message) = (now + PAUSE, None);
+        self.unused = self.unused.max(self.sequence.saturating_sub(spurt.unsent.len() as u32 - 1));
+        for (from, samples) in spurt.unsent.drain(..) {
+            let reached = self.marks.iter().copied().filter(|mark| *mark <= from).max();
+            self.marks.retain(|mark| Some(*mark) >= reached);
+            spurt.voice.take_if(|voice| Some(voice.began) < reached);
+            let voice = spurt.voice.get_or_insert_with(|| Voice::new(from));
+            voice.began = voice.began.min(from);
+            (self.sequence, self.unused) = (self.unused, self.unused.saturating_add(1));
+            frames.extend(voice.encode(spurt.call, self.sequence, &samples));
+        }
+    }
+}
+
+impl Voice {
+    fn new(began: Time) -> Self {
+        Self { encoder: Encoder::new(), began }
+    }
+
+    fn encode(&mut self, call: CallId, sequence: u32, samples: &[f32]) -> Option<Spoken> {
+        let frame = Frame { sequence, payload: self.encoder.encode(samples)? };
+        Some(Spoken { call, frame, began: self.began })
     }
 }

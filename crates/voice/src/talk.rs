@@ -11,8 +11,6 @@ pub const PRESS_LIMIT: Duration = ms(60_000);
 const ASLEEP: Duration = ms(2_500);
 /// A longer time without one means a stall, through which a gesture may be waiting to be read.
 const STALLED: Duration = ms(250);
-/// How soon after a stall all that has waited in a pipe has been read.
-const DRAINED: Duration = ms(1_000);
 
 /// The talk state, which every screen drives. It starts muted, and is never saved.
 #[derive(Debug, Default)]
@@ -29,12 +27,6 @@ pub struct Talk {
     last_target: Option<CallId>,
     /// Older sound may have been meant for another call, or for none.
     settled_at: Time,
-    /// When a pipe had given up all that waited in it through the last stall.
-    drained_at: Time,
-    /// What a pipe brings from then on was written since the target last changed.
-    fresh_from: Time,
-    /// When the target last changed, but for the first. What had arrived by then was for an earlier call.
-    parted_at: Time,
 }
 
 /// Whether the microphone is live, and why.
@@ -145,17 +137,10 @@ impl Talk {
             self.mute();
         }
         let has_stalled = now - self.ticked_at > STALLED;
-        if has_stalled && self.ticked_at > Time::default() {
-            self.drained_at = now + DRAINED;
-        }
         if has_stalled && self.microphone != Microphone::Unattended {
             self.settled_at = now;
         } else if self.last_target != self.target() {
             self.settled_at = self.ticked_at;
-            if self.last_target.is_some() || self.parted_at > Time::default() {
-                self.parted_at = self.ticked_at;
-            }
-            self.fresh_from = self.ticked_at.max(self.drained_at);
         }
         (self.ticked_at, self.last_target) = (now, self.target());
         self.microphone != before
@@ -166,15 +151,10 @@ impl Talk {
         self.selected.filter(|_| !matches!(self.microphone, Microphone::Muted | Microphone::Stuck))
     }
 
-    /// The call that hears sound which was `captured` no earlier than this, and has since `arrived`.
-    /// Sound waits in other queues than the gestures do, so either can overtake the other.
-    ///
-    /// A source that writes whole messages seems for ever behind. So for a pipe's sound it is enough
-    /// that it came after the change, unless it may have waited in the pipe through a stall.
-    pub fn target_of(&self, captured: Time, arrived: Time) -> Option<CallId> {
-        let is_excused = self.microphone == Microphone::Unattended && arrived >= self.fresh_from;
-        self.target()
-            .filter(|_| arrived >= self.parted_at && (captured >= self.settled_at || is_excused))
+    /// The call that hears sound which was `captured` no earlier than this. Sound waits in other
+    /// queues than the gestures do, so either can overtake the other.
+    pub fn target_of(&self, captured: Time) -> Option<CallId> {
+        self.target().filter(|_| captured >= self.settled_at)
     }
 
     /// The call that the button talks on.

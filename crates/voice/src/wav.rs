@@ -52,7 +52,7 @@ impl Format {
 
     fn find_sound(stream: &mut impl Read) -> io::Result<(Self, u64)> {
         if two_words(stream)?[1] != *b"WAVE" {
-            return Err(io::Error::other("it is not a WAV file"));
+            return Err(not_a_wav());
         }
         let mut format = None;
         loop {
@@ -96,10 +96,15 @@ impl Format {
         Ok(Self { rate, channels: channels.into(), width, sample })
     }
 
+    /// The bytes that `count` instants take.
+    pub fn size(&self, count: usize) -> u64 {
+        (count * self.channels * self.width) as u64
+    }
+
     /// Reads `count` instants, or fewer at the end, each as the mean of its channels.
     pub fn read_mono(&self, stream: &mut impl Read, count: usize) -> io::Result<Vec<f32>> {
         let (mut bytes, size) = (Vec::new(), self.channels * self.width);
-        stream.take((count * size) as u64).read_to_end(&mut bytes)?;
+        stream.take(self.size(count)).read_to_end(&mut bytes)?;
         let sum = |instant: &[u8]| instant.chunks(self.width).map(self.sample).sum::<f32>();
         Ok(bytes.chunks_exact(size).map(|instant| sum(instant) / self.channels as f32).collect())
     }
@@ -127,6 +132,10 @@ fn mu_law(bytes: &[u8]) -> f32 {
     let code = i16::from(!bytes[0]);
     let size = ((((code & 15) << 3) + 0x84) << (code >> 4 & 7)) - 0x84;
     from_pcm(if code & 0x80 != 0 { -size } else { size })
+}
+
+pub fn not_a_wav() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "it is not a WAV file")
 }
 
 fn damaged() -> io::Error {

@@ -1,5 +1,6 @@
 use std::f32::consts::TAU;
 use std::io::{self, Cursor};
+use std::time::Duration;
 
 use muster_voice::file::{Reader, Writer};
 use muster_voice::{BLOCK, RATE, to_pcm};
@@ -64,7 +65,9 @@ fn every_ordinary_wav_gives_the_same_sound() {
         for (channels, rate) in layouts {
             let instant = |sample| encode(sample).repeat(channels.into());
             let data: Vec<_> = note(440.0, rate).into_iter().flat_map(instant).collect();
-            assert_is_the_note(&read(&wav(format, bits, channels, rate, &data)).unwrap());
+            let bytes = wav(format, bits, channels, rate, &data);
+            assert_is_the_note(&read(&bytes).unwrap());
+            assert_is_the_note(&whole(bytes, 1).unwrap());
         }
     }
 }
@@ -102,6 +105,7 @@ fn a_wav_whose_writer_never_knew_its_length_is_read_to_its_end() {
         bytes[4..8].copy_from_slice(&length.saturating_add(48).to_le_bytes());
         bytes[52..56].copy_from_slice(&length.to_le_bytes());
         assert_is_the_note(&read(&bytes).unwrap());
+        assert_is_the_note(&whole(bytes, 1).unwrap());
     }
 }
 
@@ -162,4 +166,22 @@ fn an_empty_wav_in_a_pipe_does_not_swallow_the_next() {
         let loud = samples.chunks(BLOCK).filter(|block| level(block) > 0.2).count();
         assert!((198..=202).contains(&loud), "{loud}");
     }
+}
+
+fn whole(bytes: Vec<u8>, seconds: u64) -> io::Result<Vec<f32>> {
+    Reader::wavs(Cursor::new(bytes))?.read_whole(Duration::from_secs(seconds))
+}
+
+#[test]
+fn a_message_is_read_whole_or_refused_with_the_cause() {
+    let one = wav(1, 16, 1, 44_100, &pcm(&note(440.0, 44_100)));
+    let tagged = [&one[..], b"LIST\x04\0\0\0INFO"].concat();
+    assert_is_the_note(&whole(tagged.clone(), 1).unwrap());
+    let twice = whole(tagged.repeat(2), 2).unwrap();
+    twice.chunks(twice.len() / 2).for_each(assert_is_the_note);
+    let cause = |result: io::Result<_>| result.unwrap_err().to_string();
+    assert_eq!(cause(whole(tagged.repeat(2), 1)), "it lasts over 1 s");
+    assert!(cause(whole(one[..50_000].to_vec(), 1)).starts_with("it is cut short"));
+    let endless = Reader::pipe(io::repeat(7), 8_000).unwrap();
+    assert_eq!(cause(endless.read_whole(Duration::from_secs(9))), "it lasts over 9 s");
 }

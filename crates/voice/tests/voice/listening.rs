@@ -96,8 +96,8 @@ fn heard_through_a_squelch(hertz: f64, late: usize) -> String {
             intake.push(at(now), reader.read().unwrap().unwrap());
             read += 1;
         }
-        if let Some((span, block)) = intake.pop() {
-            let spoken = mouth.capture(at(now), span.start, &block, Some(OPS));
+        if let Some((captured, block)) = intake.pop() {
+            let spoken = mouth.capture(at(now), captured, &block, Some(OPS));
             spoken.into_iter().for_each(|it| ears.handle_frame(ANN, it.frame));
         }
         marks.push(if level(&ears.play()) > 0.05 { '#' } else { ' ' });

@@ -2,6 +2,8 @@
 
 mod files;
 mod listening;
+mod messages;
 mod pipes;
 mod signal;
+mod squelch;
 mod talking;

@@ -16,7 +16,7 @@ fn send(seconds: usize, mut writes: impl FnMut(usize) -> Vec<usize>) -> Vec<(usi
         }
         if let Some((stamp, block)) = (now >= due).then(|| intake.pop()).flatten() {
             let captured = block[0] as usize;
-            assert!(stamp.start <= at(captured), "sound of {captured} ms passes for {stamp:?}");
+            assert!(stamp <= at(captured), "sound of {captured} ms passes for {stamp:?}");
             sent.push((captured - START, (now + START).saturating_sub(captured)));
             due = now + 10;
         }
@@ -69,58 +69,24 @@ fn a_source_that_pauses_and_writes_in_lumps_is_sent_whole() {
 }
 
 #[test]
-fn a_recording_is_sent_whole_and_counts_as_said_when_its_turn_comes() {
-    let (mut intake, mut left) = (Intake::new(at(START)), 9_000);
-    for turn in 0..9_000 {
-        let now = START + turn * 10;
-        while left > 0 && intake.has_room() {
-            intake.push(at(now), [0.0; BLOCK]);
-            left -= 1;
+fn a_backlog_with_which_a_source_begins_never_passes_for_new() {
+    for blocks in [20, 600, 6_000] {
+        let began = START + 100_000;
+        let mut held = (1..=blocks).rev().map(|behind| began - 10 * behind).peekable();
+        let mut intake = Intake::new(at(began));
+        for now in (began..).step_by(10).take(blocks) {
+            while let Some(captured) = held.next_if(|_| intake.has_room()) {
+                intake.push(at(now), [captured as f32; BLOCK]);
+            }
+            assert!(now > began || intake.is_ahead(at(now)) == (blocks > 100));
+            let (dated, block) = intake.pop().unwrap();
+            assert!(dated <= at(block[0] as usize), "{blocks}: {dated:?}");
         }
-        assert_eq!(intake.pop().unwrap().0.start, at(now - 30));
     }
 }
 
 #[test]
-fn a_message_that_is_written_at_once_between_silences_is_sent_whole_and_leaves_no_delay() {
-    let (mut intake, mut sent) = (Intake::new(at(START)), 0);
-    for turn in 0..2_000 {
-        let now = at(START + turn * 10);
-        (0..if turn == 300 { 800 } else { 0 }).for_each(|_| intake.push(now, [0.1; BLOCK]));
-        intake.push(now, [0.0; BLOCK]);
-        let (span, block) = intake.pop().unwrap();
-        sent += usize::from(block[0] > 0.0);
-        assert!(turn < 1_300 || (now - span.end).as_millis() <= 70, "{turn}");
-    }
-    assert_eq!(sent, 800);
-}
-
-#[test]
-fn speech_that_is_followed_by_silence_is_sent_whole_however_it_was_written() {
-    let in_lumps = |turn| if turn < 200 && turn % 10 == 0 { 30 } else { 0 };
-    let after_a_pause = |turn| if turn == 800 { 600 } else { 0 };
-    let short_ones = |turn| {
-        [(0, 480), (150, 40), (300, 40), (450, 40)]
-            .iter()
-            .find(|it| it.0 == turn)
-            .map_or(0, |it| it.1)
-    };
-    let sources: [(&dyn Fn(_) -> _, _); 3] =
-        [(&in_lumps, 200), (&after_a_pause, 800), (&short_ones, 0)];
-    for (speech, silent_from) in sources {
-        let (mut intake, mut sent) = (Intake::new(at(START)), 0);
-        for turn in 0..2_000 {
-            let now = at(START + turn * 10);
-            (0..speech(turn)).for_each(|_| intake.push(now, [0.1; BLOCK]));
-            (turn >= silent_from).then(|| intake.push(now, [0.0; BLOCK]));
-            sent += usize::from(intake.pop().is_some_and(|(_, block)| block[0] > 0.0));
-        }
-        assert_eq!(sent, 600, "{silent_from}");
-    }
-}
-
-#[test]
-fn a_live_source_s_backlog_does_not_pass_for_new_once_it_stands() {
+fn a_live_source_s_backlog_does_not_pass_for_new() {
     // It catches up in two writes, or had a backlog at the start. It falls silent at `end`.
     for (stall, step, end) in
         [(3_000..9_080, 9_000, 9_080), (3_000..9_080, 9_000, 20_000), (0..6_000, 0, 6_000)]
@@ -131,10 +97,11 @@ fn a_live_source_s_backlog_does_not_pass_for_new_once_it_stands() {
             held.push(if now <= end { (START + now - 10) as f32 } else { 0.0 });
             let count = if !stall.contains(&now) { held.len() } else { usize::from(now == step) };
             held.drain(..count).for_each(|it| intake.push(at(START + now), [it; BLOCK]));
-            let sent = intake.pop().filter(|it| it.1[0] > 0.0 && now > stall.end + 1_200);
-            if let Some((span, block)) = sent {
-                assert!(span.start <= at(block[0] as usize), "{} passes for {span:?}", block[0]);
-                assert!(end < 20_000 || START + now - (block[0] as usize) < 100, "{now}");
+            let sent = intake.pop().filter(|it| it.1[0] > 0.0 && now > stall.end);
+            if let Some((dated, block)) = sent {
+                assert!(dated <= at(block[0] as usize), "{} passes for {dated:?}", block[0]);
+                let is_shed = end == 20_000 && now > stall.end + 1_200;
+                assert!(!is_shed || START + now - (block[0] as usize) < 100, "{now}");
             }
         }
     }
@@ -151,21 +118,10 @@ fn nor_does_that_of_one_which_keeps_to_real_time_for_a_while_before_it_catches_u
             _ => held.len(),
         };
         held.drain(..count).for_each(|it| intake.push(at(START + now), [it; BLOCK]));
-        if let Some((span, block)) = intake.pop().filter(|it| it.1[0] > 0.0 && now > 11_000) {
-            assert!(span.start <= at(block[0] as usize), "{} passes for {span:?}", block[0]);
+        if let Some((dated, block)) = intake.pop().filter(|it| it.1[0] > 0.0 && now >= 9_800) {
+            assert!(dated <= at(block[0] as usize), "{} passes for {dated:?}", block[0]);
             checked += 1;
         }
     }
     assert!(checked > 100, "{checked}");
-}
-
-/// A peer sends a newcomer nothing that is dated before its join.
-#[test]
-fn a_message_that_is_written_long_after_a_join_does_not_count_as_said_before_it() {
-    muster_known::issue("A newcomer can miss a pipe's next message", "is dated", || {
-        let (mut intake, joined) = (Intake::new(at(START)), START + 5_000);
-        (0..300).for_each(|_| intake.push(at(joined + 5_000), [0.1; BLOCK]));
-        let dated = intake.pop().unwrap().0.start;
-        assert!(dated >= at(joined), "it is dated {dated:?}");
-    });
 }

@@ -182,15 +182,15 @@ fn sound_that_a_gesture_has_overtaken_goes_to_nobody() {
     talk.tick(at(990));
     talk.press(at(1_000));
     talk.tick(at(1_010));
-    assert_eq!([990, 1_000].map(|ms| talk.target_of(at(ms), at(ms))), [None, Some(OPS)]);
+    assert_eq!([990, 1_000].map(|ms| talk.target_of(at(ms))), [None, Some(OPS)]);
     talk.release();
     talk.select(MEDICS);
     talk.press(at(1_100));
     talk.tick(at(1_110));
-    assert_eq!([1_090, 1_100].map(|ms| talk.target_of(at(ms), at(ms))), [None, Some(MEDICS)]);
+    assert_eq!([1_090, 1_100].map(|ms| talk.target_of(at(ms))), [None, Some(MEDICS)]);
     talk.follow(MEDICS, OPS);
     talk.tick(at(1_120));
-    assert_eq!(talk.target_of(at(1_100), at(1_120)), Some(OPS), "a regroup cuts no word");
+    assert_eq!(talk.target_of(at(1_100)), Some(OPS), "a regroup cuts no word");
 }
 
 #[test]
@@ -199,21 +199,25 @@ fn sound_that_may_have_overtaken_a_gesture_in_a_stall_goes_to_nobody() {
     talk.press(at(0));
     talk.tick(at(10));
     talk.tick(at(1_200));
-    assert_eq!([500, 1_200].map(|ms| talk.target_of(at(ms), at(ms))), [None, Some(OPS)]);
+    assert_eq!([500, 1_200].map(|ms| talk.target_of(at(ms))), [None, Some(OPS)]);
 }
 
 #[test]
 fn a_pipe_s_backlog_stays_out_of_the_next_call_but_a_slow_clock_does_not_mute_it() {
-    let mut talk = Talk::unattended();
+    let (mut talk, mut intake) = (Talk::unattended(), Intake::new(at(0)));
     talk.set_calls(&[OPS, MEDICS]);
-    talk.tick(at(0));
-    talk.tick(at(1_000));
-    assert_eq!(talk.target_of(at(500), at(1_000)), Some(OPS));
-    talk.select(MEDICS);
-    talk.tick(at(1_010));
-    assert_eq!(talk.target_of(at(500), at(990)), None);
-    talk.tick(at(4_000));
-    assert_eq!(talk.target_of(at(510), at(4_000)), Some(MEDICS));
+    for now in (0..70_000).step_by(11) {
+        talk.select(if now < 60_000 { OPS } else { MEDICS });
+        talk.tick(at(now));
+        intake.push(at(now), [0.1; BLOCK]);
+        let target = talk.target_of(intake.pop().unwrap().0);
+        match now {
+            ..60_000 => assert_eq!(target, Some(OPS)),
+            60_000..60_010 => assert_eq!(target, None),
+            60_050.. => assert_eq!(target, Some(MEDICS)),
+            _ => {}
+        }
+    }
 }
 
 #[test]
@@ -226,59 +230,34 @@ fn none_of_the_backlog_of_a_long_stall_goes_to_a_call_that_was_chosen_meanwhile(
     (0..800).for_each(|_| intake.push(at(9_005), [0.1; BLOCK]));
     for turn in 0..800 {
         talk.tick(at(9_010 + 10 * turn));
-        let (span, _) = intake.pop().unwrap();
-        assert_eq!(talk.target_of(span.start, span.end), None, "block {turn}");
+        let (captured, _) = intake.pop().unwrap();
+        assert_eq!(talk.target_of(captured), None, "block {turn}");
     }
 }
 
 #[test]
-fn a_message_that_is_written_just_after_its_call_is_chosen_goes_there_whole() {
-    let (mut talk, mut intake) = (Talk::unattended(), Intake::new(at(1_000)));
-    talk.set_calls(&[OPS, MEDICS]);
-    (1_000..=9_000).step_by(50).for_each(|ms| _ = talk.tick(at(ms)));
-    talk.select(MEDICS);
-    (0..200).for_each(|_| intake.push(at(9_005), [0.1; BLOCK]));
-    for turn in 0..200 {
-        talk.tick(at(9_010 + 10 * turn));
-        let (span, _) = intake.pop().unwrap();
-        assert_eq!(talk.target_of(span.start, span.end), Some(MEDICS), "block {turn}");
-    }
-}
-
-#[test]
-fn the_rest_of_a_message_that_was_written_at_once_stays_out_of_the_next_call() {
-    let mut talk = Talk::unattended();
-    talk.set_calls(&[OPS, MEDICS]);
-    talk.tick(at(1_000));
-    // Its blocks are dated forwards, as if it were live, and so past their arrival.
-    assert_eq!(talk.target_of(at(1_500), at(900)), Some(OPS));
-    talk.select(MEDICS);
-    talk.tick(at(1_010));
-    assert_eq!(talk.target_of(at(1_600), at(900)), None);
-}
-
-#[test]
-fn so_does_the_rest_of_a_recording_that_is_too_long_to_be_read_ahead() {
-    let (mut talk, mut intake, mut left) = (Talk::unattended(), Intake::new(at(1_000)), 7_500);
-    talk.set_calls(&[OPS, MEDICS]);
-    for turn in 0..7_500 {
-        let now = at(1_000 + 10 * turn);
-        while left > 0 && intake.has_room() {
-            intake.push(now, [0.1; BLOCK]);
-            left -= 1;
+fn the_rest_of_what_was_written_at_once_stays_out_of_the_next_call() {
+    // The second is too long to be read ahead.
+    for blocks in [500, 7_500] {
+        let (mut talk, mut intake) = (Talk::unattended(), Intake::new(at(100_000)));
+        talk.set_calls(&[OPS, MEDICS]);
+        let mut left = blocks;
+        for turn in 0..blocks {
+            let now = at(100_000 + 10 * turn);
+            while left > 0 && intake.has_room() {
+                intake.push(now, [0.1; BLOCK]);
+                left -= 1;
+            }
+            talk.select(if turn < 200 { OPS } else { MEDICS });
+            talk.tick(now);
+            let (captured, _) = intake.pop().unwrap();
+            assert_eq!(talk.target_of(captured), (turn < 200).then_some(OPS), "{turn}");
         }
-        talk.select(if turn < 200 { OPS } else { MEDICS });
-        talk.tick(now);
-        let (span, _) = intake.pop().unwrap();
-        assert_eq!(talk.target_of(span.start, span.end), (turn < 200).then_some(OPS), "{turn}");
     }
-    (0..6_000).for_each(|_| intake.push(at(76_000), [0.1; BLOCK]));
-    let mut next = std::iter::from_fn(|| intake.pop());
-    assert!(next.all(|(span, _)| talk.target_of(span.start, span.end) == Some(MEDICS)));
 }
 
 #[test]
-fn a_message_that_came_after_its_call_had_ended_stays_out_of_the_next() {
+fn sound_that_came_after_its_call_had_ended_stays_out_of_the_next() {
     let mut talk = Talk::unattended();
     talk.set_calls(&[OPS, MEDICS]);
     talk.tick(at(1_000));
@@ -289,24 +268,6 @@ fn a_message_that_came_after_its_call_had_ended_stays_out_of_the_next() {
     assert_eq!(talk.target(), None);
     talk.select(MEDICS);
     talk.tick(at(1_500));
-    assert_eq!(talk.target_of(at(2_000), at(1_200)), None);
-    assert_eq!(talk.target_of(at(2_000), at(1_505)), Some(MEDICS));
-}
-
-#[test]
-fn the_end_of_a_long_message_is_no_older_than_its_reading() {
-    let (mut intake, mut left, mut last) = (Intake::new(at(1_000)), 8_000, None);
-    for turn in 0..9_000 {
-        let now = at(1_000 + 10 * turn);
-        while left > 0 && intake.has_room() {
-            intake.push(now, [0.1; BLOCK]);
-            left -= 1;
-        }
-        if turn > 2_600 {
-            intake.push(now, [0.0; BLOCK]);
-        }
-        last = intake.pop().filter(|(_, block)| block[0] > 0.0).or(last);
-    }
-    // Whoever joined in its first seconds may hear it.
-    assert!(last.unwrap().0.start > at(10_000));
+    assert_eq!(talk.target_of(at(1_200)), None);
+    assert_eq!(talk.target_of(at(1_505)), Some(MEDICS));
 }

@@ -1,0 +1,154 @@
+//! The queue of `muster say`. A message belongs to one call, whichever the button talks on. It moves
+//! on only as its frames go out, and lasts only as long as its command waits.
+
+use std::collections::VecDeque;
+
+use muster_node::{CallId, Context};
+use muster_voice::Spoken;
+
+use super::Session;
+use super::audience::{Subscriber, Until};
+use super::serving::ControlReply;
+use crate::failure::{Failure, Reason};
+use crate::names::tag;
+use crate::report::{MessageState, Report};
+use crate::sound::{Message, Turn};
+
+/// The most messages that wait.
+const MAX_QUEUED: usize = 16;
+const UNVERIFIED: &str =
+    "nothing proves who is in this call: check its members, and `muster talk` if you trust them";
+
+#[derive(Default)]
+pub struct Messages {
+    /// The one that was played last is first. Those of one call stay in order.
+    queue: VecDeque<Queued>,
+    count: u64,
+    /// Whether a thread asks for turns.
+    is_played: bool,
+}
+
+struct Queued {
+    /// Finds its command, which knows its call through every move.
+    until: Until,
+    message: Message,
+    /// The frames that have gone out.
+    said: usize,
+    state: MessageState,
+}
+
+impl Session {
+    /// The call that a message is meant for. Among several there is no likely one.
+    pub(super) fn addressee(
+        &self,
+        cx: &mut Context,
+        name: Option<String>,
+    ) -> Result<CallId, Failure> {
+        if self.sound.is_none() {
+            return Err(
+                Reason::NotPossible.because("this peer has no real sound: leave out --audio")
+            );
+        }
+        let shown = self.calls.iter().filter(|(_, call)| call.is_shown());
+        let tags = Vec::from_iter(shown.map(|(id, call)| tag(call.title(), *id)));
+        if name.is_none() && tags.len() > 1 {
+            let problem = format!("say which call it is for: --call {}", tags.join(" or "));
+            return Err(Reason::NotPossible.because(problem));
+        }
+        Ok(self.pick(cx, name, None)?.call)
+    }
+
+    pub(super) fn queue_message(
+        &mut self,
+        call: CallId,
+        message: Message,
+        sink: &mut Subscriber,
+    ) -> Result<ControlReply, Failure> {
+        let Messages { queue, count, is_played } = &mut self.messages;
+        if queue.len() >= MAX_QUEUED {
+            let problem = format!("{MAX_QUEUED} messages are waiting already");
+            return Err(Reason::NotPossible.because(problem));
+        }
+        *count += 1;
+        let until = Until::Said(*count);
+        let queued = Queued { until, message, said: 0, state: MessageState::Queued };
+        sink.send(queued.report(call));
+        queue.push_back(queued);
+        if !std::mem::replace(is_played, true) {
+            self.sound.iter().for_each(|sound| sound.play_messages());
+        }
+        Ok(ControlReply::Later(call, until))
+    }
+
+    /// Gives up the messages for a call that can no longer be trusted.
+    pub(super) fn refuse_messages(&mut self, call: CallId) {
+        self.audience.fail_messages(call, &Reason::NotPossible.because(UNVERIFIED));
+    }
+
+    /// Puts first the message that is to be played now, if any can be heard.
+    pub fn next_turn(&mut self, cx: &mut Context) -> Turn {
+        self.messages.queue.retain(|it| self.audience.waiter(it.until).is_some());
+        self.messages.is_played = !self.messages.queue.is_empty();
+        for at in 0..self.messages.queue.len() {
+            let Some(call) = self.audible_call(cx, at) else {
+                self.set_state(at, MessageState::Waiting);
+                continue;
+            };
+            self.messages.queue.make_contiguous()[..=at].rotate_right(1);
+            let Queued { message, said, .. } = &self.messages.queue[0];
+            return match message.frame(*said).filter(|_| !self.calls[&call].held) {
+                Some(words) => Turn::Say(call, words),
+                None => Turn::AskForRoom(call),
+            };
+        }
+        if self.messages.is_played { Turn::Wait } else { Turn::Stop }
+    }
+
+    /// Sends what was made of that turn, which is nothing if the microphone is in use.
+    pub fn finish_turn(&mut self, cx: &mut Context, frames: Option<Vec<Spoken>>, has_words: bool) {
+        let Some(call) = self.audible_call(cx, 0) else { return };
+        let Some(frames) = frames.filter(|frames| frames.iter().all(|it| it.call == call)) else {
+            return self.set_state(0, MessageState::Waiting);
+        };
+        frames.iter().for_each(|it| self.speak(cx, call, &it.frame, it.began));
+        self.set_state(0, if has_words { MessageState::Playing } else { MessageState::Waiting });
+        let queued = &mut self.messages.queue[0];
+        queued.said += usize::from(has_words);
+        if queued.message.frame(queued.said).is_none() {
+            let until = queued.until;
+            self.set_state(0, MessageState::Said);
+            self.messages.queue.pop_front();
+            self.audience.dismiss(call, until);
+            self.next_review = Some(cx.now);
+        }
+    }
+
+    /// The call of the message `at` that place in the queue, if somebody there would hear it now.
+    fn audible_call(&mut self, cx: &Context, at: usize) -> Option<CallId> {
+        let id = self.audience.waiter(self.messages.queue[at].until)?.call;
+        self.calls.get(&id).filter(|call| call.is_shown() && call.view.is_some())?;
+        if cx.peer.listeners(cx.now, id).is_empty() {
+            return None;
+        }
+        self.calls[&id].withheld_from.is_empty().then_some(id)
+    }
+
+    fn set_state(&mut self, at: usize, state: MessageState) {
+        let queued = &mut self.messages.queue[at];
+        if std::mem::replace(&mut queued.state, state) != state
+            && let Some(waiter) = self.audience.waiter(queued.until)
+        {
+            waiter.sink.send(queued.report(waiter.call));
+        }
+    }
+}
+
+impl Queued {
+    fn report(&self, call: CallId) -> Report {
+        Report::Message {
+            state: self.state,
+            seconds: self.message.seconds(),
+            call: call.to_string(),
+        }
+    }
+}

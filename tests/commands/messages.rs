@@ -1,0 +1,124 @@
+//! `muster say`: a message is heard whole, and only on its own call.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use serde_json::json;
+
+use crate::sound::{TUNE, pcm, peer, recorded_notes, save_tune, tune};
+use crate::support::{Device, Process, eventually};
+
+/// The frames of the tune: two seconds, one for the resampler, and the silence after it.
+const FRAMES: u64 = 100 + 1 + 10;
+
+/// `say -`, with its standard input still open.
+fn begin_to_say(device: &Device, options: &[&str]) -> Process {
+    let mut command = device.command(&[&["say", "-", "--rate", "16000"], options].concat());
+    command.stdin(Stdio::piped());
+    Process::spawn(command)
+}
+
+fn say_the_tune(device: &Device, options: &[&str]) -> Process {
+    let mut process = begin_to_say(device, options);
+    // A command that is refused does not read it.
+    let _ = process.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)));
+    process
+}
+
+fn until_it_is(message: &mut Process, state: &str) {
+    message.until("message", |event| event["state"] == state);
+}
+
+fn frames_heard(device: &Device) -> u64 {
+    device.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64().unwrap_or(0)
+}
+
+#[test]
+fn messages_wait_for_a_listener_and_are_heard_whole_and_in_turn_unless_taken_back() {
+    let [ann, log] = ["Ann", "Log"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let (ticket, file) = (anns.ticket(), ann.home.with_file_name("in.wav"));
+    save_tune(&file);
+    let mut taken_back = say_the_tune(&ann, &[]);
+    until_it_is(&mut taken_back, "waiting");
+    drop(taken_back);
+    let mut messages = [ann.run(&["say", file.to_str().unwrap()]), say_the_tune(&ann, &[])];
+    messages.iter_mut().for_each(|message| until_it_is(message, "waiting"));
+    let mut recorder = Process::spawn(peer(&log, &["join", &ticket, "--speaker", "out.wav"]));
+    for message in &mut messages {
+        until_it_is(message, "said");
+        assert_eq!(message.exit(), 0);
+    }
+    recorder.hears(&["Ann"]);
+    recorder.hears(&[]);
+    assert_eq!(frames_heard(&log), 2 * FRAMES);
+    eventually(|| (recorded_notes(&log) == TUNE.repeat(2)).then_some(()));
+}
+
+#[test]
+fn a_newcomer_hears_the_rest_of_a_message_that_the_microphone_has_interrupted() {
+    let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(Device::new);
+    let mut command = peer(&ann, &["call"]);
+    command.env("ALSA_CONFIG_PATH", ann.null_sound_card());
+    let mut anns = Process::spawn(command);
+    let ticket = anns.ticket();
+    let _bobs = bob.join(&ticket);
+    ann.ask(&["call", "--add", "--call", "Other"]);
+    let mut message = begin_to_say(&ann, &["--call", "Ann's call"]);
+    message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(2)).unwrap();
+    until_it_is(&mut message, "playing");
+    let talk = ann.run(&["talk", "Other"]);
+    until_it_is(&mut message, "waiting");
+    let mut cats = cat.join(&ticket);
+    cats.hears(&["Bob"]);
+    let before = frames_heard(&bob);
+    drop(talk);
+    assert_eq!(message.exit(), 0);
+    let all = 100 + FRAMES;
+    eventually(|| ([&bob, &cat].map(frames_heard) == [all, all - before]).then_some(()));
+    assert!(before > 0);
+}
+
+#[test]
+fn a_message_never_goes_to_another_call() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (mut bobs, ticket) = bob.call(&[]);
+    let mut anns = Process::spawn(peer(&ann, &["call", "--call", "Private"]));
+    anns.next("view");
+    let mut queued = say_the_tune(&ann, &[]);
+    until_it_is(&mut queued, "waiting");
+    let mut unread = begin_to_say(&ann, &[]);
+    // More than a pipe holds, so the command has begun to read.
+    unread.child.stdin.as_ref().unwrap().write_all(&pcm(tune(16_000)).repeat(3)).unwrap();
+
+    ann.ask(&["join", "--add", &ticket]);
+    assert!(say_the_tune(&ann, &[]).fails(3, "not_possible").contains("--call"));
+    let _talk = ann.run(&["talk", "Bob's call"]);
+    ann.ask(&["leave", "Private"]);
+    queued.fails(3, "not_possible");
+    drop(unread.child.stdin.take());
+    unread.fails(3, "not_possible");
+    bobs.view_of(&["Bob", "Ann"]);
+    (0..2).for_each(|_| drop(bobs.next("hearing")));
+    assert_eq!(bob.ask(&["status"])["calls"][0]["speakers"], json!([]));
+}
+
+#[test]
+fn what_cannot_be_said_is_refused_with_the_cause() {
+    let ann = Device::new("Ann");
+    say_the_tune(&ann, &[]).fails(22, "no_peer");
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    anns.next("view");
+    let file = ann.home.with_file_name("in.wav");
+    let refusal = |args: &[&str]| ann.run(&[&["say"], args].concat()).fails(3, "not_possible");
+    assert!(refusal(&[file.to_str().unwrap()]).contains("No such file"));
+    std::fs::write(&file, "ID3\x04 and an MP3").unwrap();
+    assert!(refusal(&[file.to_str().unwrap()]).contains("not a WAV"));
+    assert!(refusal(&["/dev/null", "--rate", "8000"]).contains("no sound"));
+    assert!(refusal(&["/dev/zero", "--rate", "8000"]).contains("over 300 s"));
+    let mut longest = begin_to_say(&ann, &[]);
+    longest.child.stdin.take().unwrap().write_all(&vec![0; 300 * 32_000]).unwrap();
+    let mut queue = Vec::from_iter((1..16).map(|_| say_the_tune(&ann, &[])).chain([longest]));
+    queue.iter_mut().for_each(|message| until_it_is(message, "queued"));
+    assert!(say_the_tune(&ann, &[]).fails(3, "not_possible").contains("16 messages"));
+}
