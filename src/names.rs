@@ -5,6 +5,7 @@ mod looks;
 use std::fmt::Display;
 
 use muster_node::{DeviceId, Name, View};
+use unicode_normalization::UnicodeNormalization;
 
 use self::looks::Looks;
 pub use self::looks::as_seen;
@@ -51,6 +52,25 @@ pub fn members(view: &View) -> ViewReport {
     }
 }
 
+/// One spelling for all that look alike: composed letters, single plain spaces, and the
+/// keyboard's quotes and hyphen, which spreadsheets replace as people type.
+pub fn tidy(text: &str) -> String {
+    let unseen = |c: &char| matches!(c, '\u{ad}' | '\u{200b}' | '\u{2060}' | '\u{feff}');
+    let plain = |c| match c {
+        '\u{2018}' | '\u{2019}' => '\'',
+        '\u{201c}' | '\u{201d}' => '"',
+        '\u{2010}'..='\u{2014}' | '\u{2212}' => '-',
+        c => c,
+    };
+    let composed: String = text.chars().filter(|c| !unseen(c)).map(plain).nfc().collect();
+    composed.split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+/// What a name has in common with every way of typing it. `Straße` is `STRASSE` on a card.
+fn folded(name: &str) -> String {
+    tidy(&name.to_lowercase().to_uppercase())
+}
+
 /// Puts things in the order in which people look for their names: whatever the letter case and
 /// accents, and with TEAM-2 before TEAM-10.
 pub fn sort<T>(things: &mut Vec<T>, name: impl Fn(&T) -> &str) {
@@ -78,17 +98,16 @@ pub fn find<Id: Display + Copy>(
     query: &str,
     candidates: &[(&str, Id)],
 ) -> Result<Id, Failure> {
-    let wanted = query.trim().to_lowercase();
+    let (wanted, digits) = (folded(query), query.trim().to_lowercase());
     let tags = |among: &[&(&str, Id)]| -> String {
         among.iter().map(|(name, id)| tag(name, id)).collect::<Vec<_>>().join(", ")
     };
     let all: Vec<_> = candidates.iter().collect();
     let mut matches = all.clone();
-    matches.retain(|(name, id)| tag(name, id).to_lowercase() == wanted || id.to_string() == wanted);
+    matches.retain(|(name, id)| folded(&tag(name, id)) == wanted || id.to_string() == digits);
     if matches.is_empty() {
         matches.extend(all.iter().filter(|(name, id)| {
-            name.to_lowercase() == wanted
-                || wanted.len() >= MIN_ID && id.to_string().starts_with(&wanted)
+            folded(name) == wanted || digits.len() >= MIN_ID && id.to_string().starts_with(&digits)
         }));
     }
     // One member may be a candidate by name and by callsign.

@@ -20,7 +20,8 @@ const SHEET: &str = "cards.html";
 const NOTICES: &str = "revoked.notices";
 
 pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport, Failure> {
-    let people = roster::parse(&files::read(roster, Reason::BadRoster)?).map_err(|problem| {
+    let text = files::read(roster, Reason::BadRoster)?;
+    let people = roster::parse(&text, office.register.channels()).map_err(|problem| {
         Reason::BadRoster
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
     })?;

@@ -9,7 +9,7 @@ use super::news::{CardHolder, lines};
 use super::office::Office;
 use super::{device, files, roster};
 use crate::failure::{Failure, Reason};
-use crate::names::MIN_ID;
+use crate::names::{MIN_ID, tidy};
 
 /// How much of a device's id is taken for one without a `#`. Less could be a mistyped callsign.
 const BARE_ID: usize = 8;
@@ -25,7 +25,7 @@ impl Office {
                 .then(|| Entry::clone(card.credential()))
                 .ok_or(Reason::NotPossible.because("that card is another organisation's"));
         }
-        let wanted = roster::tidy(who).to_uppercase();
+        let wanted = tidy(who).to_uppercase();
         let is_called = |it: &&Entry| [&it.callsign, &it.name].map(Name::folded).contains(&wanted);
         let called = Vec::from_iter(self.register.issued().filter(is_called).cloned());
         let by_id = called.is_empty();

@@ -64,6 +64,20 @@ pub enum OrgCommand {
         #[command(flatten)]
         common: HomeArgs,
     },
+    /// Declare the only channels that a roster may name, or list those
+    Channels {
+        /// All the channels, in place of those declared before. Quote a name that has spaces
+        #[arg(group = "channels")]
+        names: Vec<String>,
+        /// Take them from a file: one on each line, or a CSV file with a column "Channel"
+        #[arg(long, value_name = "FILE", group = "channels")]
+        file: Option<PathBuf>,
+        /// Declare none, so that a roster may name any
+        #[arg(long, group = "channels")]
+        clear: bool,
+        #[command(flatten)]
+        common: HomeArgs,
+    },
     /// Make a card for each person on a roster
     #[command(alias = "enroll")]
     Enrol {
@@ -107,6 +121,7 @@ impl EnrolmentCommand {
         | Self::Notice { common, .. }
         | Self::Org(
             OrgCommand::Create { common, .. }
+            | OrgCommand::Channels { common, .. }
             | OrgCommand::Enrol { common, .. }
             | OrgCommand::Revoke { common, .. }
             | OrgCommand::Backup { common, .. }
@@ -125,6 +140,17 @@ impl EnrolmentCommand {
             Self::Org(OrgCommand::Create { name, .. }) => {
                 let name = name.join(" ").parse::<Name>();
                 Office::create(&home, name.map_err(|why| Reason::NotPossible.because(why))?)
+            }
+            Self::Org(OrgCommand::Channels { names, file, clear, .. }) => {
+                let mut office = Office::open(&home)?;
+                let channels = match file {
+                    Some(file) => roster::plan(&files::read(&file, Reason::BadRoster)?),
+                    None if clear || !names.is_empty() => roster::declared(&names),
+                    None => return Ok(office.channels()),
+                };
+                office.declare(channels.map_err(|problem| {
+                    Reason::BadRoster.because(format!("no channel was declared:\n  {problem}"))
+                })?)
             }
             Self::Org(OrgCommand::Enrol { roster, out, .. }) => {
                 enrol::enrol(&mut Office::open(&home)?, &roster, &out)

@@ -14,6 +14,9 @@ const MAX_LISTED: usize = 20;
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum OrgReport {
     Created(Organisation),
+    Declared {
+        channels: Vec<String>,
+    },
     Enrolled(EnrolReport),
     Revoked {
         #[serde(flatten)]
@@ -158,6 +161,13 @@ impl Display for OrgReport {
                  Keep a copy of its key somewhere safe: muster org backup FILE\n\
                  Then make the cards: muster org enrol --roster FILE --out DIR"
             ),
+            Self::Declared { channels } if channels.is_empty() => {
+                write!(f, "No channel is declared, so a roster may name any.")
+            }
+            Self::Declared { channels } => {
+                write!(f, "A roster may name {}:", counted(channels.len(), "channel"))?;
+                channels.iter().try_for_each(|name| write!(f, "\n  {name}"))
+            }
             Self::Enrolled(enrolment) => enrolment.fmt(f),
             Self::Revoked { holder, notice, replacement, again, held } => {
                 let verb = if *again { "Already revoked" } else { "Revoked" };
@@ -214,11 +224,7 @@ impl Display for EnrolReport {
             write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
         }
         for super::roster::NearMiss { channel, callsign, resembles } in &self.strays {
-            write!(f, "\nOnly {callsign} is on {channel}. ")?;
-            match callsign == resembles {
-                true => f.write_str("Have the callsign and the channel changed places?")?,
-                false => write!(f, "Is {resembles} meant?")?,
-            }
+            write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
         }
         if !self.without_channel.is_empty() {
             write!(f, "\nOn no channel: {}.", crate::wording::list(&self.without_channel))?;

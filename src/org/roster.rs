@@ -2,17 +2,22 @@
 
 mod channels;
 mod columns;
+mod plan;
+mod spaces;
+mod strays;
+mod swaps;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use csv::StringRecord;
-use muster_node::Person;
-use unicode_normalization::UnicodeNormalization;
+use muster_node::{Channel, Person};
 
 use self::channels::Known;
-pub use self::channels::{NearMiss, strays};
 use self::columns::Columns;
-use crate::names::as_seen;
+pub use self::plan::{declared, plan};
+pub use self::strays::{NearMiss, strays};
+use self::swaps::Order;
+use crate::names::{as_seen, tidy};
 
 /// What people write for nothing, in letters alone.
 const PLACEHOLDERS: [&str; 9] =
@@ -20,7 +25,7 @@ const PLACEHOLDERS: [&str; 9] =
 /// A spreadsheet's plain "CSV" has a question mark for each letter outside its code page.
 const LOST_LETTERS: &str = "??";
 const MAX_PEOPLE: usize = 100_000;
-const SAVE_AS: &str = "save the roster as \"CSV UTF-8\" or \"Unicode text\"";
+const SAVE_AS: &str = "save the file as \"CSV UTF-8\" or \"Unicode text\"";
 
 struct Row {
     /// As a spreadsheet numbers it.
@@ -36,12 +41,9 @@ impl Row {
     }
 }
 
-/// Everybody on the roster, or what is wrong with it.
-pub fn parse(text: &str) -> Result<Vec<Person>, String> {
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    if text.contains('\0') {
-        return Err(format!("this is not a CSV file: {SAVE_AS}"));
-    }
+/// Everybody on the roster, or what is wrong with it. If any channels are `declared`, there are no others.
+pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Vec<Person>, String> {
+    let text = lines(text)?;
     let header = Columns::find(&text)?;
     let mut rows = rows(&text, header.delimiter);
     let above: Vec<_> = rows.by_ref().take_while(|row| row.number < header.row).collect();
@@ -50,7 +52,7 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     if rows.len() > MAX_PEOPLE {
         return Err(format!("a roster can have {MAX_PEOPLE} rows at most"));
     }
-    let known = Known::new(rows.iter().map(|row| header.channels(row)));
+    let known = Known::new(rows.iter().map(|row| header.channels(row)), declared);
     let (mut people, mut first_use) = (Vec::new(), HashMap::new());
     let mut problems = HashMap::<String, Vec<usize>>::new();
     // Sorting a sheet can move its header down among the people.
@@ -68,46 +70,10 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
         let problem = "it stands above the header, where nobody gets a card".to_owned();
         problems.entry(problem).or_default().push(row.number);
     }
-    // A callsign may well be a channel's name, but hardly when another cell looks like the callsign.
-    let is_sure = |row: &&Row| {
-        let callsign = tidy(header.callsign(row));
-        callsign.contains(char::is_numeric) && !known.has_all(&callsign)
-    };
-    let sure = || rows.iter().filter(is_sure);
-    let usual = HashSet::<_>::from_iter(sure().map(|row| shape(header.callsign(row))));
-    let lookalikes = |row: &Row| {
-        let others = (0..row.cells.len()).filter(|at| *at != header.channels_at());
-        Vec::from_iter(others.filter(|at| usual.contains(&shape(row.cell(*at)))))
-    };
-    // Such as the rows' numbers, beside callsigns like 101.
-    let alike_anyway = HashSet::<_>::from_iter(sure().flat_map(lookalikes));
-    // A swap makes a channel of the callsign, which nobody else is on.
-    let mut names = HashMap::<String, HashSet<String>>::new();
-    for person in rows.iter().filter_map(|row| header.person(row, &known).ok()) {
-        for channel in &person.channels {
-            names.entry(channel.to_string()).or_default().insert(person.name.to_string());
-        }
-    }
-    let is_swapped = |row: &Row, person: &Person| {
-        usual.contains(&shape(header.channels(row)))
-            && person.channels.iter().all(|it| names[&it.to_string()].len() == 1)
-    };
-    let is_misplaced = |row: &Row, person: &Person| {
-        let callsign = person.callsign.as_str();
-        known.has_all(callsign)
-            && !usual.contains(&shape(callsign))
-            && !person.channels.iter().any(|it| it.name().folded() == person.callsign.folded())
-            && (lookalikes(row).iter().any(|at| !alike_anyway.contains(at))
-                || is_swapped(row, person))
-    };
+    let order = Order::of(&header, &rows, &known);
     for (row, cells) in rows.iter().map(|row| (row.number, row)) {
         let person = header.person(cells, &known).and_then(|person| {
-            if is_misplaced(cells, &person) {
-                return Err(format!(
-                    "\"{}\" is a channel, and another cell looks like the callsign: check their order",
-                    person.callsign
-                ));
-            }
+            order.check(cells, &person)?;
             let seen = Vec::from_iter(person.callsign.folded().split(' ').map(as_seen));
             match *first_use.entry(seen).or_insert(row) {
                 first if first == row => Ok(person),
@@ -123,6 +89,14 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
         0 if people.is_empty() => Err(format!("nobody is listed below row {}", header.row)),
         0 => Ok(people),
         _ => Err(list(problems)),
+    }
+}
+
+/// The text of a file, with one kind of line end.
+fn lines(text: &str) -> Result<String, String> {
+    match text.contains('\0') {
+        true => Err(format!("this is not a CSV file: {SAVE_AS}")),
+        false => Ok(text.replace("\r\n", "\n").replace('\r', "\n")),
     }
 }
 
@@ -181,20 +155,6 @@ fn is_placeholder(cell: &str) -> bool {
 /// Its letters and digits, in lower case.
 fn letters(cell: &str) -> String {
     cell.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
-}
-
-/// One spelling for all that look alike in a cell: composed letters, single plain spaces, and the
-/// keyboard's quotes and hyphen, which spreadsheets replace as people type.
-pub fn tidy(cell: &str) -> String {
-    let unseen = |c: &char| matches!(c, '\u{ad}' | '\u{200b}' | '\u{2060}' | '\u{feff}');
-    let plain = |c| match c {
-        '\u{2018}' | '\u{2019}' => '\'',
-        '\u{201c}' | '\u{201d}' => '"',
-        '\u{2010}'..='\u{2014}' | '\u{2212}' => '-',
-        c => c,
-    };
-    let composed: String = cell.chars().filter(|c| !unseen(c)).map(plain).nfc().collect();
-    composed.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
 #[cfg(test)]

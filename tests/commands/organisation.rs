@@ -1,6 +1,7 @@
 //! Enrolment and a lost tablet, from the roster to the call.
 
 mod paperwork;
+mod plans;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,14 +1,18 @@
 //! What an organisation remembers: which cards it has made, and which it has revoked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use muster_base::DeviceId;
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{Authority, Card, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person, armour};
+use crate::{
+    Authority, Card, Channel, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person, armour,
+};
 
 const KIND: &str = "register";
+const PLAN: &str = "declaration";
 
 /// The organisation's key and its two lists. Both only grow, so any two copies merge into one.
 #[derive(Debug)]
@@ -16,6 +20,14 @@ pub struct Register {
     authority: Authority,
     issued: BTreeMap<DeviceId, Entry>,
     notices: Notices,
+    plan: Plan,
+}
+
+/// The declared channels. Of two copies, the one that was declared more often stands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Plan {
+    edition: u64,
+    channels: BTreeSet<Channel>,
 }
 
 /// No more devices can be revoked.
@@ -28,7 +40,12 @@ pub struct RegisterFull;
 impl Register {
     /// An organisation that has made no card.
     pub fn new(authority: Authority) -> Self {
-        Self { authority, issued: BTreeMap::new(), notices: Notices::default() }
+        Self {
+            authority,
+            issued: BTreeMap::new(),
+            notices: Notices::default(),
+            plan: Plan::default(),
+        }
     }
 
     /// The key.
@@ -44,6 +61,16 @@ impl Register {
     /// The revocations.
     pub fn notices(&self) -> &Notices {
         &self.notices
+    }
+
+    /// The only channels that a roster may name. If there are none, it may name any.
+    pub fn channels(&self) -> &BTreeSet<Channel> {
+        &self.plan.channels
+    }
+
+    /// Replaces [`Self::channels`].
+    pub fn declare(&mut self, channels: BTreeSet<Channel>) {
+        self.plan = Plan { edition: self.plan.edition.saturating_add(1), channels };
     }
 
     /// A person's first card that is not revoked. It depends on nothing else that is remembered.
@@ -82,12 +109,21 @@ impl Register {
     pub fn merge(&mut self, other: &Self) {
         other.notices.iter().for_each(|notice| self.recall(notice));
         other.issued().for_each(|entry| self.record(entry));
+        if other.plan.edition > self.plan.edition {
+            self.plan = other.plan.clone();
+        }
     }
 
     /// The key on a line of its own, so that it outlives damage to the lists, and then the lists.
     pub fn text(&self) -> Zeroizing<String> {
         let lists = (self.issued().collect::<Vec<_>>(), self.notices.iter().collect::<Vec<_>>());
-        Zeroizing::new([&self.authority.text(), "\n", &armour::write(KIND, &lists), "\n"].concat())
+        let plan = match self.plan.edition {
+            0 => String::new(),
+            _ => format!("{}\n", *armour::write(PLAN, &self.plan)),
+        };
+        Zeroizing::new(
+            [&self.authority.text(), "\n", &plan, &armour::write(KIND, &lists), "\n"].concat(),
+        )
     }
 
     /// Reads all that [`Self::text`] wrote. Lists that are gone would bring revoked cards back.
@@ -98,7 +134,11 @@ impl Register {
             lists => lists?,
         };
         let issued = issued.into_iter().map(|entry| (entry.device, entry)).collect();
-        Ok(Self { authority, issued, notices: notices.into_iter().collect() })
+        let plan = match armour::read(PLAN, text) {
+            Err(PaperError::Missing(_)) => Plan::default(),
+            plan => plan?,
+        };
+        Ok(Self { authority, issued, notices: notices.into_iter().collect(), plan })
     }
 }
 

@@ -5,7 +5,7 @@ use muster_node::{Name, Person};
 use super::channels::Known;
 use super::{LOST_LETTERS, Row, SAVE_AS, is_placeholder, is_text, letters, rows, tidy};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub const DELIMITERS: [u8; 4] = *b",;\t|";
 const COLUMNS: [&str; 3] = ["name", "callsign", "channels"];
 /// What each of those is called, in letters alone and in the singular. The first that is there counts.
 const TITLES: [&[&str]; 3] = [
@@ -138,6 +138,10 @@ impl Columns {
         row.cell(self.channels_at())
     }
 
+    pub fn name_at(&self) -> usize {
+        self.columns[0][0]
+    }
+
     pub fn channels_at(&self) -> usize {
         self.columns[2][0]
     }
@@ -172,7 +176,7 @@ impl Columns {
                 "{note:?} could be a note or a channel: put quotes around the channels, or reword the note"
             ));
         }
-        if row.cells.len() <= self.channels_at() && known.has_all(callsign) {
+        if row.cells.len() <= self.channels_at() && known.is_in(callsign) {
             return Err(format!(
                 "{:?} is a channel, so a cell seems to be missing",
                 tidy(callsign)
@@ -244,6 +248,11 @@ impl Columns {
             return Ok(());
         })
     }
+}
+
+/// Whether a column of channels is called so.
+pub fn is_title_of_channels(cell: &str) -> bool {
+    TITLES[2].contains(&letters(cell).trim_end_matches('s'))
 }
 
 /// Whether `name` has every word of `half`. Scripts with no capitals may put no space between them.

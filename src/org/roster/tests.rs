@@ -1,5 +1,9 @@
 use super::*;
 
+fn parse(text: &str) -> Result<Vec<Person>, String> {
+    super::parse(text, &BTreeSet::new())
+}
+
 const CLEAN: &str = "name,callsign,channels\nÅsa Berg,M7,\"MED-1,LOG\"\n\"Lee, Jo\",007,\n";
 
 #[test]
@@ -34,8 +38,8 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Bo,B1,LOG,MED-1", "more cells than the header"),
         ("Bo,B1,\"LOG\nCy,C1,LOG", "a quote is opened and not closed"),
         ("Bo,B1,MED 1", "one channel or several"),
-        ("Bo,B1,Search team;LOG", "one channel or several"),
-        ("Bo,B1,Search and Rescue", "one channel or several"),
+        ("Bo,B1,MED-1 MED-2;LOG", "one channel or several"),
+        ("Bo,B1,MED and Rescue", "one channel or several"),
         ("Bo,B1,Med Team", "one channel or several"),
         ("Bo,B1,MED/LOG", "one channel or several"),
         ("Bo,B1,MED-1 and LOG-2", "one channel or several"),
@@ -51,7 +55,7 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Bo,B1,MED-1 CMD-1?", "a mark beside"),
         ("Bo,B1,MED;LOG.", "a mark beside"),
         ("Bo,B1,No", "a channel or none"),
-        ("Bo,B1,1st Aid", "one channel or several"),
+        ("Bo,B1,same as above", "one channel or several"),
         ("Bo,B1,1st MED", "one channel or several"),
         ("Bo,B1,not CMD-1", "one channel or several"),
         ("Bo,B1,MED-1;2;3", "short for another channel"),
@@ -155,7 +159,7 @@ fn a_name_that_is_whole_is_taken_whatever_stands_beside_it() {
 #[test]
 fn every_bad_row_is_listed() {
     let rows: String =
-        (2..40).map(|row| format!("Bo,B{row},{}\n", ["N/A", "A B"][row % 2])).collect();
+        (2..40).map(|row| format!("Bo,B{row},{}\n", ["N/A", "A/B"][row % 2])).collect();
     let problem = parse(&format!("name,callsign,channels\n{rows}")).unwrap_err();
     let listed = problem.split(|c: char| !c.is_numeric()).filter_map(|it| it.parse().ok());
     let listed: std::collections::BTreeSet<usize> = listed.collect();
@@ -186,14 +190,6 @@ fn a_channel_of_one_that_only_adds_to_another_is_pointed_out() {
     let strays = strays(&parse(&format!("name,callsign,channels\n{rows}")).unwrap());
     let found = strays.iter().map(|it| [&it.callsign, &it.resembles]);
     assert_eq!(Vec::from_iter(found), [["C1", "MED-1"], ["B1", "MED-1"], ["D1", "MED-1"]]);
-}
-
-#[test]
-fn somebody_alone_on_a_channel_whose_callsign_is_another_is_pointed_out() {
-    let rows = "Ann,Alpha,MED\nBo,OPS,OPS\nCy,Med,Charlie\nDi,LOG,MED\nEd,Echo,LOG";
-    let strays = strays(&parse(&format!("name,callsign,channels\n{rows}")).unwrap());
-    let found = strays.iter().map(|it| [&it.channel, &it.callsign, &it.resembles]);
-    assert_eq!(Vec::from_iter(found), [["CHARLIE", "Med", "Med"]]);
 }
 
 #[test]
@@ -229,5 +225,107 @@ fn a_callsign_may_be_the_name_of_a_channel() {
         "Ann,MED-1,CMD\nBo,MED-2,OPS-1\n,,,???\nCy,CMD,OPS-1",
     ] {
         assert_eq!(parse(&format!("name,callsign,channels,room\n{rows}")).unwrap().len(), 3);
+    }
+}
+
+fn channels(rows: &str, plan: &[&str]) -> Result<Vec<String>, String> {
+    let plan = declared(&Vec::from_iter(plan.iter().map(|it| it.to_string())))?;
+    let people = super::parse(&format!("name,callsign,channels\n{rows}"), &plan)?;
+    let listed = |it: &Person| Vec::from_iter(it.channels.iter().map(Channel::to_string)).join("|");
+    Ok(people.iter().map(listed).collect())
+}
+
+#[test]
+fn any_two_cells_of_a_row_that_change_places_are_refused() {
+    let rows = [
+        ["Ann Lee", "MED-1", "MED"],
+        ["Bo", "L2", "LOG;MED"],
+        ["Cy Ng", "MED-3", "SAR North"],
+        ["Di Wu", "L4", "SAR North;LOG"],
+    ];
+    for (row, (one, other)) in (0..4).flat_map(|row| [(0, 1), (0, 2), (1, 2)].map(|it| (row, it))) {
+        let mut rows = rows;
+        rows[row].swap(one, other);
+        let rows = rows.map(|cells| cells.join(",")).join("\n");
+        for plan in [&[][..], &["MED", "LOG", "SAR North"]] {
+            let problem = channels(&rows, plan).expect_err(&rows);
+            assert!(problem.contains(&format!("row {}: ", row + 2)), "{rows}: {problem}");
+        }
+    }
+}
+
+#[test]
+fn a_row_that_reads_two_ways_is_settled_by_the_declared_channels() {
+    let rows = "Ann,Alpha,MED\nBo,OPS,OPS\nCy,Med,Charlie\nDi,LOG,MED\nEd,Echo,LOG";
+    let problem = channels(rows, &[]).unwrap_err();
+    assert!(problem.starts_with("row 4: ") && problem.lines().count() == 1, "{problem}");
+    assert!(problem.contains("muster org channels"), "{problem}");
+    assert_eq!(channels(rows, &["med, ops, log", "Charlie"]).unwrap()[2], "CHARLIE");
+    let problem = channels(rows, &["med, ops, log"]).unwrap_err();
+    assert!(problem.starts_with("row 4: \"Charlie\" is not a declared"), "{problem}");
+}
+
+#[test]
+fn a_swap_is_seen_though_nobody_else_is_on_its_channel() {
+    for rows in
+        ["Ann,A1,MED\nBo,B1,MED\nCy,AIR-1,C1", "Ann,Alpha,MED\nBo,Bravo,MED\nCy,AIR,Charlie"]
+    {
+        let problem = channels(rows, &[]).unwrap_err();
+        assert!(problem.starts_with("row 4: ") && problem.contains("their order"), "{problem}");
+    }
+}
+
+#[test]
+fn a_channel_has_spaces_where_the_roster_is_clear_about_it() {
+    for (cells, read) in [
+        (["Search and Rescue", "1st Aid"], ["SEARCH AND RESCUE", "1ST AID"]),
+        (["Fire Tac 1", "Fire Ground"], ["FIRE TAC 1", "FIRE GROUND"]),
+        (["SAR North;LOG", "SAR  South"], ["LOG|SAR NORTH", "SAR SOUTH"]),
+        (["VTAC11;VTAC11 D", "vtac11 d"], ["VTAC11|VTAC11 D", "VTAC11 D"]),
+        (["Air to Ground", "Zone 2 Tac 3"], ["AIR TO GROUND", "ZONE 2 TAC 3"]),
+    ] {
+        let rows = format!("Ann,A1,{}\nBo,B1,{}", cells[0], cells[1]);
+        assert_eq!(channels(&rows, &[]).unwrap(), read);
+    }
+}
+
+#[test]
+fn spaces_that_read_two_ways_are_settled_by_the_declared_channels() {
+    for [first, second] in [
+        ["MED LOG", "MED OPS"],
+        ["MED-1;LOG", "MED 1"],
+        ["MED-1;LOG", "MED-1 lead"],
+        ["MED 1;LOG 2", "MED 1 LOG 2"],
+        ["LOG;OPS", "MED 1 2"],
+        ["LOG;OPS", "MED 1 and 2"],
+        ["LOG;OPS", "All Call"],
+        ["LOG;OPS", "Air/Ground 1"],
+        ["LOG;OPS", "Mt. Hood"],
+    ] {
+        let rows = format!("Ann,A1,{first}\nBo,B1,{second}");
+        let problem = channels(&rows, &[]).expect_err(&rows);
+        assert!(problem.contains("row 3: ") && problem.contains("org channels"), "{problem}");
+        assert_eq!(channels(&rows, &[first, second]).unwrap()[1], second.to_uppercase());
+    }
+}
+
+#[test]
+fn a_plan_as_people_save_it_gives_the_same_channels() {
+    let clean = declared(&["MED-1".into(), "SAR North".into()]);
+    for saved in [
+        "MED-1\nSAR North",
+        "\r\nChannels\r\n\"med\u{2013}1\"\r\n\r\n SAR\u{a0}North \r\n",
+        "MED-1;;\nSAR North;;\n;;",
+        "Radio plan;;\nZone;Channel;Channel name;Use\n1;1;MED-1;Aid, transport\n1;2;SAR North;\n1;3;;",
+        "Name\tNotes\nMED-1\tAid\nSAR North",
+    ] {
+        assert_eq!(plan(saved), clean, "{saved:?}");
+    }
+    for (saved, cause) in [
+        ("", "lists no channel"),
+        ("MED-1,Aid\nLOG", "row 1: it has several cells"),
+        ("Channel\nMED-1\nStra\u{fffd}e", "row 3: a letter"),
+    ] {
+        assert!(plan(saved).unwrap_err().contains(cause), "{saved:?}");
     }
 }

@@ -22,20 +22,6 @@ fn device_of(office: &Office, callsign: &str) -> String {
 }
 
 #[test]
-fn a_swap_on_two_rows_is_seen_however_the_name_is_spelt() {
-    let office = Office::new(ROSTER);
-    let rows = "Ann,MED-1,MED\nBo,LOG-1,LOG\nCy Ng,MED,MED-2\nCY NG,LOG,MED-2";
-    let roster = office.file("swapped.csv", format!("name,callsign,channels\n{rows}"));
-    office
-        .device
-        .run(&["org", "enrol", "--roster", &roster, "--out", &office.path("cards")])
-        .exit();
-    muster_known::issue("A roster's swapped cells can pass", "has a card", || {
-        assert!(!fs::exists(office.path("cards/MED.card")).unwrap(), "the channel has a card");
-    });
-}
-
-#[test]
 fn a_backup_follows_a_link_and_touches_no_other_file() {
     let office = Office::new(ROSTER);
     let (stick, link) = (office.path("stick.key"), office.path("link.key"));
