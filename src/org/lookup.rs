@@ -7,7 +7,7 @@ use muster_node::{Card, Entry, Name, Person};
 
 use super::news::{CardHolder, lines};
 use super::office::Office;
-use super::{device, files, roster};
+use super::{device, files};
 use crate::failure::{Failure, Reason};
 use crate::names::{MIN_ID, tidy};
 
