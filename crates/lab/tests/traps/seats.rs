@@ -18,3 +18,17 @@ fn a_joiner_hears_of_its_seat_though_the_leader_and_its_guide_have_gone() {
         call.within(1_000, |call| call.take_events().iter().any(is_live));
     }
 }
+
+#[test]
+fn a_crowd_that_dies_once_its_first_is_seated_freezes_nothing() {
+    for (members, delay, lived) in [(3, 30, 0), (3, 1, 50), (2, 30, 50), (4, 150, 80)] {
+        let (old, crowd) = (format!("0-{}", members - 1), "10-17");
+        let mut call = Incident::from_scenario(&format!(
+            "peers = 18\nnetwork.delay_ms = {delay}\ncall = [{{ name = 'ops', members = '{old}' }}]"
+        ));
+        call.advance(1_000).make(crowd, "join");
+        call.within(2_000, |call| (10..18).any(|it| call.members(it).contains(&it)));
+        call.advance(lived).make(crowd, "kill").advance(3_000).becomes_call_of(&old, 6_000);
+        call.finish();
+    }
+}
