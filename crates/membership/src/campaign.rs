@@ -60,7 +60,7 @@ impl Campaign {
     }
 
     pub fn is_under_way(&self) -> bool {
-        !matches!(self, Campaign::Idle { .. } | Campaign::Ready(_, Warrant::Leader))
+        !matches!(self, Campaign::Idle { .. } | Campaign::Ready(..))
     }
 
     /// Whether the next view is ours to compose.

@@ -109,6 +109,16 @@ impl History {
         Some((&entry.view, &entry.made_by.as_ref()?.step))
     }
 
+    /// Whether the newest view is known to differ from the one before in nothing but its key.
+    pub fn ends_idle(&self) -> bool {
+        let number = self.view().number;
+        self.get(number).zip(self.at(ViewNumber(number.0 - 1))).is_some_and(
+            |((_, step), before)| {
+                step.changes.is_empty() && step.ticket.is_none() && step.leader == before.leader
+            },
+        )
+    }
+
     /// The view after the last one in which `device` was seated or dropped: all that it may see
     /// once it has left or been expelled.
     pub fn departure(&self, device: &DeviceId) -> Option<ViewNumber> {

@@ -11,10 +11,10 @@ use muster_link::{Links, Role};
 use super::chains::turn_over;
 use super::dice;
 use super::room::{Letter, Room, address, identity};
-use crate::Refusal;
-use crate::message::{Message, Status};
+use crate::message::{Message, Paxos, Status};
 use crate::presence::Presence;
 use crate::tuning::SLOWEST_SOURCE;
+use crate::{Ballot, Refusal};
 
 /// The round trip that `device` reckons with beside a call of 0 and 1, when it is in touch only with
 /// three guests who take 400 ms to answer.
@@ -181,4 +181,19 @@ fn a_returner_waits_for_a_busy_keeper_though_the_others_have_no_chain() {
 fn a_keeper_that_is_always_busy_does_not_keep_a_returner_untold_for_ever() {
     let limit = SLOWEST_SOURCE.as_millis() as u64 + 3_000;
     sent_on_by_the_only_keeper().within(limit, |room| is_told_unproven(room, RETURNER));
+}
+
+#[test]
+fn a_leader_that_is_outbid_in_every_view_makes_one_idle_view_and_still_leads() {
+    let mut room = Room::of(4);
+    let (before, rival) = (room.newest(), room.incarnation(1));
+    for round in 1..20 {
+        let busy = Paxos::Busy(Ballot { round: 2 * round, ..Ballot::zero(1) });
+        room.tell(rival, 0, &Message::Paxos(room.newest().number, busy));
+        room.advance(200);
+    }
+    room.advance(30_000);
+    assert_eq!((room.newest().number, room.newest().leader), (before.number.next(), before.leader));
+    room.join(4, 2);
+    room.settle(&[0, 1, 2, 3, 4]);
 }

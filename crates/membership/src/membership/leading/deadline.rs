@@ -40,8 +40,25 @@ impl Membership {
         if self.record.as_ref().is_some_and(|record| record.holds_answer(|_| true)) {
             self.round.answered_at = Some(now);
         }
-        let promised = self.voter.acceptor().promised();
-        promised.map_or(Duration::ZERO, |_| now - *self.round.answered_at.get_or_insert(now))
+        if self.may_stay_open() {
+            let patience = self.ballot_patience();
+            self.round.answered_at.take_if(|at| now - *at > patience);
+        } else if self.voter.acceptor().promised().is_some() {
+            self.round.answered_at.get_or_insert(now);
+        } else {
+            return Duration::ZERO;
+        }
+        now - self.round.answered_at.unwrap_or(now)
+    }
+
+    /// Whether all that we have given is a promise to the leader of an idle view. It makes no second
+    /// one, and keeps its promises in place of round 0 until there is something to change.
+    fn may_stay_open(&self) -> bool {
+        let (acceptor, leader) =
+            (self.voter.acceptor(), self.view().and_then(|it| it.index(&it.leader)));
+        acceptor.promised().is_some_and(|ballot| Some(ballot.proposer) == leader)
+            && acceptor.accepted().is_none()
+            && self.is_view_idle()
     }
 
     /// Tells `proposer` of an open ballot, or of another's request that it should have had long ago.
