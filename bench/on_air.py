@@ -2,8 +2,9 @@
 """Plays the scenarios in which calls change, with real processes, and prints one line for each.
 
 The scenarios of a wave run at once. A line holds the exit status, then milliseconds: on the air
-(p50/p99/max), the p50 of its stages (proposed/chosen/saved), remove p99, drop p99, rekey and gap
-(p99/max). Then come the percentage played, false evictions, violations and the bounds missed.
+(p50/p99/max), the p50 of its stages (proposed/chosen/saved), its samples, the waits that never
+ended, the longest whole wait, remove p99, drop p99, rekey and gap (p99/max).
+Then come the percentage played, false evictions, violations and the bounds missed.
 """
 
 import argparse
@@ -72,6 +73,8 @@ def summary(report: Report) -> str:
     missed = ",".join(miss["field"].replace("_ms", "") for miss in report["missed"])
     return (
         f"air {ms('on_air_ms', 'p50', 'p99', 'max')} by {'/'.join(map(whole, stages))}"
+        f" of {report['on_air_ms']['count']} unended {report['unfinished_ms']['count']}"
+        f" whole {whole(report.get('whole_wait_ms', {}).get('max'))}"
         f" rm {ms('remove_ms', 'p99')} drop {ms('drop_ms', 'p99')}"
         f" rekey {ms('rekey_ms', 'p99', 'max')} gap {ms('gap_ms', 'p99', 'max')}"
         f" {report['played_percent'] or 0:.2f}% ev {report['false_evictions']}"

@@ -77,6 +77,8 @@ pub struct RunReport {
     pub on_air_by_kind: BTreeMap<String, Figure>,
     /// How far into `on_air_ms` each stage was reached.
     pub on_air_stages: Stages,
+    /// Every sample of `on_air_ms`, so that runs can be pooled.
+    pub on_air_samples_ms: Vec<f64>,
     /// Waits that a leave or the end of the run cut short, and so are not in `on_air_ms`.
     pub unfinished_ms: Figure,
     /// The largest samples of each timed figure.
@@ -144,6 +146,8 @@ pub struct Timed {
     pub merge_ms: Figure,
     /// Both of the above.
     pub on_air_ms: Figure,
+    /// Every wait, ended or not, with the time in which it was frozen or cut off left in.
+    pub whole_wait_ms: Figure,
     /// From a leave or expulsion until nobody sends under a key that the departed holds.
     pub remove_ms: Figure,
     /// The same, from a fault that ends in a drop.

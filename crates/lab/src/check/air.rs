@@ -434,6 +434,7 @@ fn sample(
     end: &WaitEnd,
     findings: &mut Findings,
 ) {
+    sample_whole(case, who, at..end.at, kind.name(), findings);
     let micros = counted(case, who, at..end.at);
     // A wait that lay wholly in time that is left out measures nothing, and its 0 would flatter.
     let unmeasured = micros == 0 && !case.world.at(end.at).peers[who].served;
@@ -461,6 +462,23 @@ fn sample(
     findings.samples.push(Timing { field, micros, peer: Some(case.cast[who].peer), at, detail });
 }
 
+/// The wait as its person sat through it: all the time that their peer ran, frozen or cut off.
+fn sample_whole(
+    case: &Case,
+    who: CastIndex,
+    wait: Range<Micros>,
+    detail: &str,
+    findings: &mut Findings,
+) {
+    let (at, joins) = (wait.start, case.world.at(wait.start).peers[who].joins);
+    if at >= case.script.started {
+        let waits = |it: &Period| it.peers[who].is_present() && it.peers[who].joins == joins;
+        let (micros, peer) = (case.world.time(wait, waits), Some(case.cast[who].peer));
+        let (field, detail) = (Measure::WholeWait, detail.into());
+        findings.samples.push(Timing { field, micros, peer, at, detail });
+    }
+}
+
 /// A wait that never ended is no sample, but must not vanish from the report.
 fn give_up(case: &Case, who: CastIndex, at: Micros, findings: &mut Findings) {
     let joins = case.world.at(at).peers[who].joins;
@@ -468,6 +486,7 @@ fn give_up(case: &Case, who: CastIndex, at: Micros, findings: &mut Findings) {
         let state = &epoch.peers[who];
         state.served && state.wanted && state.joins == joins
     });
-    let (peer, detail) = (Some(case.cast[who].peer), "never got on the air".into());
+    let (peer, detail) = (Some(case.cast[who].peer), "never got on the air".to_owned());
+    sample_whole(case, who, at..case.script.finished, &detail, findings);
     findings.samples.push(Timing { field: Measure::Unfinished, micros, peer, at, detail });
 }

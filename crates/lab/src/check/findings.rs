@@ -56,6 +56,8 @@ pub enum Measure {
     Mute,
     /// A wait that the peer's leave or the end of the run cut short.
     Unfinished,
+    /// Any wait to be on the air, with no time left out.
+    WholeWait,
 }
 
 impl Findings {

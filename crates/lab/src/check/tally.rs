@@ -54,7 +54,6 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
     report.played_percent = ratio(100 * report.frames_played, report.frames_due);
     let sum = |count: fn(&Findings) -> u64| findings.iter().map(count).sum::<u64>();
     report.mute_percent = ratio(100 * sum(|it| it.frames_mute), sum(|it| it.frames_in_reach));
-    let sum = |count: fn(&Findings) -> u64| findings.iter().map(count).sum::<u64>();
     let held = ratio(100 * sum(|it| it.frames_held), sum(|it| it.frames_captured));
     report.held_percent = held.unwrap_or_default();
     let last_held = findings.iter().filter_map(|found| found.last_held).max();
@@ -74,6 +73,8 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
     }
     report.unfinished_ms =
         figure(samples(calls, &[Measure::Unfinished]).map(|(_, sample)| sample.micros));
+    let on_air = samples(calls, &[Measure::Join, Measure::Merge]);
+    report.on_air_samples_ms = on_air.map(|(_, sample)| sample.micros as f64 / 1000.0).collect();
     for (kind, times) in &mut report.on_air_by_kind {
         let of_kind = calls.iter().filter_map(|(_, found)| found.by_kind.get(kind.as_str()));
         *times = figure(of_kind.flatten().copied());
@@ -86,6 +87,7 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
     report.lab_lag_ms = figure(steps.map(|step| (step.at - step.due).as_micros() as Micros));
     for (name, fields) in [
         ("on_air_ms", &[Measure::Join, Measure::Merge][..]),
+        ("whole_wait_ms", &[Measure::WholeWait]),
         ("remove_ms", &[Measure::Remove]),
         ("drop_ms", &[Measure::Drop]),
         ("rekey_ms", &[Measure::Rekey]),
@@ -119,6 +121,7 @@ fn timed(calls: &Calls) -> Timed {
         join_ms: of(&[Measure::Join]),
         merge_ms: of(&[Measure::Merge]),
         on_air_ms: of(&[Measure::Join, Measure::Merge]),
+        whole_wait_ms: of(&[Measure::WholeWait]),
         remove_ms: of(&[Measure::Remove]),
         drop_ms: of(&[Measure::Drop]),
         rekey_ms: of(&[Measure::Rekey]),

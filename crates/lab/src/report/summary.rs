@@ -28,9 +28,10 @@ impl Display for Promise {
 
 impl Timed {
     /// Each figure with its field's name.
-    pub fn figures(&self) -> [(&'static str, &Figure); 11] {
+    pub fn figures(&self) -> [(&'static str, &Figure); 12] {
         [
             ("on_air_ms", &self.on_air_ms),
+            ("whole_wait_ms", &self.whole_wait_ms),
             ("join_ms", &self.join_ms),
             ("merge_ms", &self.merge_ms),
             ("remove_ms", &self.remove_ms),
@@ -46,6 +47,17 @@ impl Timed {
 }
 
 impl RunReport {
+    /// The figure that matters most, beside all that it leaves out.
+    pub fn headline(&self) -> String {
+        format!(
+            "On the air in {} ms at p99, of {} waits; {} never ended; the longest took {} ms, frozen time included",
+            number(self.timed.on_air_ms.p99, 0),
+            self.timed.on_air_ms.count,
+            self.unfinished_ms.count,
+            number(self.timed.whole_wait_ms.max, 0)
+        )
+    }
+
     /// One line on `promise`: whether it held, and on what evidence.
     pub fn verdict(&self, promise: Promise) -> String {
         let checked = &self.checked;
@@ -85,8 +97,8 @@ impl RunReport {
 
     fn figures(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:<16} {:>10} {:>9} {:>9} {:>9}", "", "count", "p50", "p99", "max")?;
-        let lag = ("lab_lag_ms", &self.lab_lag_ms);
-        for (name, figure) in self.timed.figures().into_iter().chain([lag]) {
+        let others = [("unfinished_ms", &self.unfinished_ms), ("lab_lag_ms", &self.lab_lag_ms)];
+        for (name, figure) in self.timed.figures().into_iter().chain(others) {
             let [p50, p99, max] = [figure.p50, figure.p99, figure.max].map(|ms| number(ms, 1));
             writeln!(f, "{name:<16} {:>10} {p50:>9} {p99:>9} {max:>9}", figure.count)?;
         }
@@ -137,6 +149,7 @@ impl RunReport {
 
 impl Display for RunReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.headline())?;
         self.figures(f)?;
         self.costs_of_air(f)?;
         writeln!(f)?;

@@ -174,6 +174,24 @@ fn a_split_counts_only_the_small_side_as_returning_and_leaves_out_its_wait() {
 }
 
 #[test]
+fn the_whole_wait_has_the_time_and_the_waits_that_the_headline_leaves_out() {
+    let mut story = Story::new(4, 8000);
+    story.deed(2000, split(&[0, 1], &[2, 3]));
+    story.deed(3000, Deed::Join(4, 0));
+    story.deed(3500, Deed::Join(5, 0));
+    story.deed(4500, Deed::Kill(5));
+    story.deed(6000, Deed::Heal);
+    story.commit(change(6200, &[0, 1, 2], &[0, 1, 2, 3, 4]));
+    let report = story.check();
+    assert_about(report.timed.join_ms, 1, 300.0);
+    assert_about(report.timed.whole_wait_ms, report.timed.on_air_ms.count + 1, 3300.0);
+    let unended = &report.slowest["whole_wait_ms"][1];
+    assert_eq!((unended.peer, unended.ms), (Some(5), 1000.0));
+    assert_eq!(report.on_air_samples_ms.len() as u64, report.timed.on_air_ms.count);
+    assert!(report.to_string().contains("1 never ended; the longest took 33"), "{report}");
+}
+
+#[test]
 fn a_returner_that_the_newest_view_omits_is_not_yet_on_the_air() {
     let mut story = Story::new(3, 6000);
     story.deed(2000, Deed::Pause(2));
