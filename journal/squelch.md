@@ -27,6 +27,21 @@ refusing a frame, so after a join in the silence the first word would have been 
 
 An urgent press travels on frames, so it holds the squelch open. A person's button has none: there the silence is meant.
 
+## Measured
+
+With real processes, one run each on a busy machine. The share is that of one talker's frames which a listener got, in a call of three with no multicast.
+
+| | Before | After |
+| --- | --- | --- |
+| The log, for two transmissions of 2 s | One row, 30 s | Two rows, 6.1 s |
+| All three share 160 kbit/s | 94% | 100% |
+| The listener's link has 96 kbit/s | 97 to 100% | 100% |
+| Each uplink has 96 kbit/s | 96 to 99% | 81 to 85% |
+| The same, with a recorder in the gateway's place | 83 to 84% | 76 to 86% |
+
+The 75 to 79% was not reproduced. The fourth row is worse, and equals the fifth: a silent gateway is now what a recorder is. A lone talker there loses a sixth of its frames,
+and a second talker hid that, most likely by making the bundles longer. That is a fault of thin links, and is open.
+
 ## The cost
 
 An eavesdropper now sees when the radio talks, as it does for every person. Each transmission asks for the floor anew, so on a full network it can be held back.

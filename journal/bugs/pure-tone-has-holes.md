@@ -1,4 +1,4 @@
-# A steady pure tone has holes (open)
+# A steady pure tone had holes
 
 **Found by** a test that was written to stand in CI for `mic_pipe_squelch` of `checks/faults`. It plays the reader, the pipe's lumps, the encoder and the jitter buffer
 together, on a simulated clock. The earlier tests heard only the first 250 ms of a tone.
@@ -15,6 +15,8 @@ That may be why `mic_pipe_squelch` fails by chance.
 
 Most likely it drops a frame that does not fit, [as at a sudden sound](sudden-sound-dropped.md#what-that-left). That was not traced.
 
-**Tests.** `a_tone_that_comes_through_a_pipe_in_lumps_after_a_pause_is_heard_whole` passes at 440 Hz. `so_is_one_of_500_hz_which_repeats_itself_exactly_in_each_frame` is marked.
+**Tests.** `a_tone_that_comes_through_a_pipe_in_lumps_after_a_pause_is_heard_whole` passes at 440 Hz. `so_is_one_of_500_hz_which_repeats_itself_exactly_in_each_frame` failed.
 
 **Failed try.** Fresh noise in every frame, with a peak of 1% or 3% of its level. At 500 Hz 10 and 16 of 23 starts had a hole, against 7 without it, and other tones gained some.
+
+**Fix.** [Tones go in the music mode.](../tones.md) That also replaced the noise on sudden sounds.

@@ -1,8 +1,9 @@
 //! Opus, as Muster uses it: wideband speech, each frame with a rough copy of the one before.
+//! A steady tone goes in the music mode instead, since the speech mode leaves holes in it.
 
 use opus_pure::{Application, OpusDecoder, OpusEncoder, RateControl, Signal, packet};
 
-use crate::{FRAME, RATE, power};
+use crate::{FRAME, RATE};
 
 /// The size of every frame, silent or not: sizes that vary give away what is said.
 pub const FRAME_BYTES: usize = 80;
@@ -10,16 +11,13 @@ pub const FRAME_BYTES: usize = 80;
 const EXPECTED_LOSS_PERCENT: i32 = 10;
 /// Lower levels often fail to fit a sudden loud sound into its frames, and then drop or overshoot it.
 const COMPLEXITY: i32 = 3;
-/// A frame begins a sudden sound if it has this power, and so many times that of one of the last two.
-const SUDDEN: (f32, f32) = (0.001, 30.0);
-/// So many of that sound's frames get noise of this peak, as a share of their level.
-const ROUGHENING: (u8, f32) = (2, 0.15);
+/// A tone begins where less than the first share of a frame's power is [`unpredictable`], and ends
+/// at the second. The gap keeps a noisy one from changing the mode to and fro.
+const TONE: (f32, f32) = (0.005, 0.03);
 
 pub struct Encoder {
     opus: Box<OpusEncoder>,
-    /// That of the last two frames, since a sound can begin at the very end of one.
-    powers: [f32; 2],
-    to_roughen: u8,
+    is_tone: bool,
 }
 
 impl Encoder {
@@ -28,36 +26,43 @@ impl Encoder {
         opus.bitrate_bps = (FRAME_BYTES * 8 * RATE as usize / FRAME) as i32;
         opus.rate_control = RateControl::Cbr;
         opus.use_dtx = false;
-        opus.use_inband_fec = true;
         opus.packet_loss_perc = EXPECTED_LOSS_PERCENT;
         opus.complexity = COMPLEXITY;
-        // Only the speech mode carries the copy.
-        opus.signal_type = Some(Signal::Voice);
-        Self { opus: Box::new(opus), powers: [0.0; 2], to_roughen: 0 }
+        Self { opus: Box::new(opus), is_tone: false }
     }
 
     /// None if Opus cannot fill the frame exactly. Listeners then treat it as lost.
     pub fn encode(&mut self, samples: &[f32]) -> Option<Vec<u8>> {
         let mut payload = vec![0; FRAME_BYTES];
-        let samples = self.roughened(samples);
-        (self.opus.encode(&samples, FRAME, &mut payload).ok()? == FRAME_BYTES).then_some(payload)
-    }
-
-    /// Opus takes a pure tone for so easy to predict that it picks steps too fine for its start,
-    /// and then drops the frame that does not fit. A little noise makes it pick coarser ones.
-    fn roughened(&mut self, samples: &[f32]) -> Vec<f32> {
-        let power = power(samples);
-        let [older, last] = self.powers;
-        self.powers = [last, power];
-        if power > SUDDEN.0.max(SUDDEN.1 * older.min(last)) {
-            self.to_roughen = ROUGHENING.0;
+        let is_tone = unpredictable(samples) < if self.is_tone { TONE.1 } else { TONE.0 };
+        if self.is_tone && !is_tone {
+            // The speech mode would go on from where it left off, and repeat the tone's start.
+            *self = Self::new();
         }
-        let peak = if self.to_roughen > 0 { ROUGHENING.1 * power.sqrt() } else { 0.0 };
-        self.to_roughen = self.to_roughen.saturating_sub(1);
-        let noise =
-            |at: u32| (at + 1).pow(3).wrapping_mul(0x9e37_79b9) as i32 as f32 / i32::MAX as f32;
-        samples.iter().zip(0..).map(|(sample, at)| sample + peak * noise(at)).collect()
+        self.is_tone = is_tone;
+        // Only the speech mode carries the copy, and asking for one keeps Opus in that mode.
+        self.opus.use_inband_fec = !is_tone;
+        self.opus.signal_type = Some(if is_tone { Signal::Music } else { Signal::Voice });
+        (self.opus.encode(samples, FRAME, &mut payload).ok()? == FRAME_BYTES).then_some(payload)
     }
+}
+
+/// The share of a frame's power that a few steady tones do not explain, by Burg's linear prediction.
+fn unpredictable(samples: &[f32]) -> f32 {
+    // A radio's speech leaves the top of the band empty, which alone makes it easy to predict.
+    // Taking every seventh sample fills the band, and leaves a tone a tone.
+    let mut forward = Vec::from_iter(samples.iter().copied().step_by(7));
+    let (mut backward, mut share) = (forward.clone(), 1.0);
+    for order in 1..=6 {
+        let errors = || forward[order..].iter().zip(&backward);
+        let energy = errors().map(|(f, b)| f * f + b * b).sum::<f32>().max(1e-20);
+        let reflection = 2.0 * errors().map(|(f, b)| f * b).sum::<f32>() / energy;
+        for (f, b) in forward[order..].iter_mut().zip(&mut backward) {
+            (*f, *b) = (*f - reflection * *b, *b - reflection * *f);
+        }
+        share *= 1.0 - reflection * reflection;
+    }
+    share
 }
 
 pub struct Decoder(Box<OpusDecoder>);
@@ -92,10 +97,10 @@ impl Decoder {
 /// Whether `payload` could have come from an [`Encoder`]. Almost any bytes are valid Opus, and
 /// decode to loud noise, so this is much stricter than the decoder.
 pub fn is_voice(payload: &[u8]) -> bool {
-    /// The first byte, less its two bits of framing: mono wideband speech of 20 ms.
-    const CONFIGURATION: u8 = 9 << 3;
+    /// The first byte, less its two bits of framing: mono wideband speech or music of 20 ms.
+    const CONFIGURATIONS: [u8; 2] = [9 << 3, 23 << 3];
     payload.len() == FRAME_BYTES
-        && payload[0] & !3 == CONFIGURATION
+        && CONFIGURATIONS.contains(&(payload[0] & !3))
         && packet::frame_count(payload).is_ok_and(|count| count == 1)
         && payload.iter().any(|byte| *byte != payload[0])
 }

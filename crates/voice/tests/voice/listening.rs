@@ -122,9 +122,21 @@ fn a_tone_that_comes_through_a_pipe_in_lumps_after_a_pause_is_heard_whole() {
 
 #[test]
 fn so_is_one_of_500_hz_which_repeats_itself_exactly_in_each_frame() {
-    muster_known::issue("A pure tone can have holes", "a hole in the tone", || {
-        is_whole_through_a_squelch(500.0)
-    });
+    is_whole_through_a_squelch(500.0);
+}
+
+#[test]
+fn so_are_the_tones_of_a_keypad_and_of_a_repeater() {
+    [697.0, 1_750.0].into_iter().for_each(is_whole_through_a_squelch);
+}
+
+#[test]
+fn a_radio_s_narrow_sound_is_not_taken_for_a_tone_and_keeps_its_copies() {
+    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let hiss = Vec::from_iter((0..8_000).map(|_| dice.random_range(-0.3..0.3)));
+    let frames = encode(&Resampler::new(8_000, 16_000).convert(&hiss));
+    let is_speech_mode = |frame: &Frame| frame.payload[0] >> 3 == 9;
+    assert!(frames.len() > 40 && frames.iter().all(is_speech_mode));
 }
 
 #[test]
