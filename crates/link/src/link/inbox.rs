@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use muster_base::Window;
-use muster_base::{Time, ms};
+use muster_base::{Time, Window, ms};
 
 use crate::MAX_MESSAGE;
 use crate::coding::{Pieces, Shape};

@@ -6,8 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::Window;
-use muster_base::{Retry, Time, ms};
+use muster_base::{Retry, Time, Window, ms};
 
 use crate::MAX_MESSAGE;
 use crate::coding::{Body, Indexes};

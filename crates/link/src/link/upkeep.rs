@@ -104,7 +104,7 @@ impl Link {
         matches!(path, Path::Direct(_))
             && self.paths.relay().is_some()
             && self.streamed_at.is_some_and(|at| now - at < IN_USE)
-            && common.uplink.device().shares_air(now)
+            && common.uplink.pressure(now).shared
     }
 
     pub fn beats(&self) -> bool {

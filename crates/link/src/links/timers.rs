@@ -12,7 +12,7 @@ impl Links {
     pub fn handle_timeout(&mut self, now: Time) {
         self.tend_group(now);
         self.ask_for_shards(now);
-        self.paced_until.take_if(|at| now >= *at);
+        self.outgoing.handle_timeout(now);
         if self.wake_at.is_some_and(|at| now >= at) {
             self.sweep(now);
         }
@@ -20,7 +20,7 @@ impl Links {
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.wake_at, self.paced_until, self.group_timeout(), self.spreading.timeout()]
+        [self.wake_at, self.outgoing.timeout(), self.group_timeout(), self.spreading.timeout()]
             .into_iter()
             .flatten()
             .min()

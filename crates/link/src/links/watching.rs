@@ -5,6 +5,7 @@ use std::time::Duration;
 use muster_base::{Time, ms};
 
 use super::Links;
+use super::transmit::Item;
 use crate::frame::{Late, LinkFrame, Stamp};
 use crate::link::Path;
 use crate::table::Slot;
@@ -24,9 +25,9 @@ impl Links {
     /// most closely, since a full queue passes nothing else.
     pub(super) fn watch(&mut self, now: Time, slot: Slot, path: Path, payload: usize) -> u8 {
         let link = &self.table[slot];
-        let place = self.ready.len() + 1;
+        let place = self.outgoing.next_place();
         let watched = (place.is_power_of_two()
-            || (SEEKING.contains(&place) && self.uplink().is_none()))
+            || (SEEKING.contains(&place) && self.pressure(now).cap.is_none()))
             && payload >= LEAST_PAYLOAD
             && link.is_member()
             && link.paths.address().map(Path::Direct) == Some(path)
@@ -38,8 +39,9 @@ impl Links {
         let (peer, wait) = (self.table[slot].peer, self.table[slot].waits.latest());
         if self.common.uplink.device().may_tell(now) {
             let late = Late { sent, wait_ms: wait.as_millis() as u16 };
-            let transmit = self.seal_alone(now, &peer, LinkFrame::Late(late));
-            self.ready.extend(transmit);
+            if let Some(transmit) = self.seal_alone(now, &peer, LinkFrame::Late(late)) {
+                self.enqueue(now, Item::Sealed(transmit));
+            }
         }
     }
 

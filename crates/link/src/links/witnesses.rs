@@ -1,10 +1,12 @@
 //! The links that are sent the controller's marks, and the replies to others' marks.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time};
 
 use super::Links;
+use super::transmit::Item;
 use crate::Transmit;
 use crate::datagram::IP_OVERHEAD;
 use crate::frame::{LinkFrame, Marked};
@@ -61,9 +63,10 @@ impl Links {
         while let Some((peer, id, at)) = self.witnesses.replies.pop() {
             let (came, held) = (clock(at), (now - at).as_micros() as u32);
             let loaded = self.common.uplink.device().is_loaded(now);
-            let reply =
-                self.seal_alone(now, &peer, LinkFrame::Marked(Marked { id, came, held, loaded }));
-            self.ready.extend(reply);
+            let reply = LinkFrame::Marked(Marked { id, came, held, loaded });
+            if let Some(reply) = self.seal_alone(now, &peer, reply) {
+                self.enqueue(now, Item::Sealed(reply));
+            }
         }
     }
 
@@ -94,8 +97,8 @@ impl Links {
         }
     }
 
-    /// Puts marks among the datagrams that are leaving, if any are due.
-    pub(super) fn mark(&mut self, now: Time, burst: Burst) {
+    /// Puts marks among the datagrams that are `leaving`, if any are due.
+    pub(super) fn mark(&mut self, now: Time, burst: Burst, leaving: &mut VecDeque<Transmit>) {
         let marks = self.common.uplink.device().marks_for(now, burst);
         if marks == 0 {
             return;
@@ -106,7 +109,7 @@ impl Links {
         let stops = std::iter::successors(Some(burst.bytes), |bytes| Some(bytes * 2 / 5));
         let stops = stops.take(marks - trains);
         let stops = stops.take_while(|&offset| offset >= LEAST_OFFSET || offset == burst.bytes);
-        let ends = self.leaving.iter().scan(0, |end, transmit| {
+        let ends = leaving.iter().scan(0, |end, transmit| {
             *end += transmit.bytes.len() + IP_OVERHEAD;
             Some(*end)
         });
@@ -132,7 +135,7 @@ impl Links {
         marks.sort_by_key(|(place, _)| *place);
         for (place, mark) in marks.into_iter().rev() {
             self.common.uplink.device().sent(now, 0, mark.bytes.len() + IP_OVERHEAD);
-            self.leaving.insert(place, mark);
+            leaving.insert(place, mark);
         }
     }
 

@@ -136,9 +136,9 @@ mod tests {
             for (now, trip) in [(0, 40), (900, 400), (second, 500)] {
                 device.heard_trip(at(now), ms(trip), &mut Quickest::default());
             }
-            [device.is_short(at(1_000)), device.has_surely_queued(at(1_000))]
+            device.past(at(1_000))
         };
-        assert_eq!([901, 960].map(counts), [[false; 2], [true; 2]]);
+        assert_eq!([901, 960].map(counts), [crate::Past::Suspect, crate::Past::Short]);
     }
 
     #[test]

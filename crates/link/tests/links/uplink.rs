@@ -30,7 +30,11 @@ fn a_speaker_finds_its_cap_within_a_quarter_of_a_second() {
         let mut net = Net::call(60, THIN, seed);
         net.streams = (1..60).map(|listener| (0, listener)).collect();
         net.run(ms(250));
-        assert_near(net.peers[0].links.uplink(), THIN.uplink, seed);
+        assert_near(
+            net.peers[0].links.pressure(net.now).cap.map(|cap| cap.rate),
+            THIN.uplink,
+            seed,
+        );
     }
 }
 
@@ -45,7 +49,9 @@ fn one_frame_to_everybody_nearly_always_finds_the_cap() {
         net.run(ms(170));
         net.peers[0]
             .links
-            .uplink()
+            .pressure(net.now)
+            .cap
+            .map(|cap| cap.rate)
             .inspect(|&found| assert_near(Some(found), THIN.uplink, seed))
             .is_some()
     });
@@ -59,7 +65,7 @@ fn one_broadcast_finds_the_cap() {
         let mut net = Net::call(30, Weather { uplink, ..FIELD }, seed);
         net.send(0, 1..30, &message(3_000, seed));
         net.run(ms(400));
-        assert_near(net.peers[0].links.uplink(), uplink, seed);
+        assert_near(net.peers[0].links.pressure(net.now).cap.map(|cap| cap.rate), uplink, seed);
     }
 }
 
@@ -75,7 +81,11 @@ fn jitter_loss_and_a_longer_route_are_not_taken_for_a_cap() {
         for round in 0..100 {
             net.send(1, 2..30, &message(3_000, round));
             net.run(ms(100));
-            let caps: Vec<_> = net.peers.iter().filter_map(|peer| peer.links.uplink()).collect();
+            let caps: Vec<_> = net
+                .peers
+                .iter()
+                .filter_map(|peer| peer.links.pressure(net.now).cap.map(|cap| cap.rate))
+                .collect();
             assert_eq!(caps, [], "weather {seed}, round {round}");
         }
     }
@@ -90,7 +100,9 @@ fn jitter_between_small_datagrams_gives_no_listener_a_cap() {
         for round in 0..25 {
             net.send(1, 2..30, &message(3_000, round));
             net.run(ms(100));
-            let caps = net.peers[2..].iter().filter_map(|peer| peer.links.uplink());
+            let caps = net.peers[2..]
+                .iter()
+                .filter_map(|peer| peer.links.pressure(net.now).cap.map(|cap| cap.rate));
             assert_eq!(caps.min(), None, "seed {seed}, round {round}");
         }
     }
@@ -99,11 +111,11 @@ fn jitter_between_small_datagrams_gives_no_listener_a_cap() {
 #[test]
 fn a_cap_that_is_lifted_is_forgotten() {
     let mut net = thin_call(1);
-    assert!(net.peers[0].links.uplink().is_some());
+    assert!(net.peers[0].links.pressure(net.now).cap.map(|cap| cap.rate).is_some());
     net.weather = FIELD;
     net.streams = (1..13).map(|listener| (0, listener)).collect();
     net.run(ms(1_500));
-    assert_eq!(net.peers[0].links.uplink(), None);
+    assert_eq!(net.peers[0].links.pressure(net.now).cap.map(|cap| cap.rate), None);
 }
 
 #[test]

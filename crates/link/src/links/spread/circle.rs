@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 
 use super::routing::enough;
 use crate::frame::{Cut, LinkFrame, Shard};
+use crate::links::transmit::Item;
 use crate::table::Slot;
 use crate::{Aead, Links, Transmit};
 
@@ -51,7 +52,7 @@ impl Links {
         let (key, due) = (*circle.key, now >= circle.beacon_at);
         if due {
             circle.beacon_at = now + BEACON_GAP;
-            self.multicast_in_circle(&[]);
+            self.multicast_in_circle(now, &[]);
         }
         key
     }
@@ -118,25 +119,29 @@ impl Links {
         let is_branch =
             self.spreading.cascaded == Some(shard.cut.id) && self.spreading.below.contains(&asker);
         if is_branch {
-            self.spreading.waiting.push(now, 0, Some(asker), Shard { share: ONWARD, ..shard });
+            self.queue_onward(now, asker, shard);
         }
         is_branch
     }
 
     fn pass_down(&mut self, now: Time, shard: Shard) {
         self.spreading.cascaded = Some(shard.cut.id);
-        let super::Spreading { below, waiting, .. } = &mut self.spreading;
-        for peer in below.iter() {
-            if !waiting.is_full() {
-                waiting.push(now, 0, Some(*peer), Shard { share: ONWARD, ..shard });
+        for peer in self.spreading.below.clone() {
+            if !self.outgoing.shards.is_full() {
+                self.queue_onward(now, peer, shard);
             }
         }
     }
 
-    pub(super) fn multicast_in_circle(&mut self, frame: &[u8]) {
+    fn queue_onward(&mut self, now: Time, to: Incarnation, shard: Shard) {
+        let shard = Shard { share: ONWARD, ..shard };
+        self.enqueue(now, Item::Shard { rank: 0, to: Some(to), shard });
+    }
+
+    pub(super) fn multicast_in_circle(&mut self, now: Time, frame: &[u8]) {
         if let (Some(circle), Some(group)) = (&self.spreading.circle, &mut self.group) {
-            let bytes = group.seal_under(&circle.aead, frame);
-            self.ready.push_back(Transmit { to: group.address, bytes });
+            let (to, bytes) = (group.address, group.seal_under(&circle.aead, frame));
+            self.enqueue(now, Item::Sealed(Transmit { to, bytes }));
         }
     }
 

@@ -14,7 +14,7 @@ use super::id_of;
 use crate::coding::Pieces;
 use crate::frame::{Cut, LinkFrame, Shard};
 use crate::table::Slot;
-use crate::{LinkEvent, Links};
+use crate::{LinkEvent, Links, Past};
 
 /// How long shards and whole messages are kept.
 const LIFETIME: Duration = ms(3_000);
@@ -209,7 +209,8 @@ impl Links {
     pub(in crate::links) fn handle_shard(&mut self, now: Time, from: Slot, shard: Shard) {
         if shard.cut.shape().is_some_and(|shape| shape.fits(shard.index.into(), shard.bytes)) {
             self.carry(now, from, shard);
-            let pace = PACE.max(self.common.round_trip().mean / 4) + self.crowding(now) / 4;
+            let pace =
+                PACE.max(self.common.round_trip().mean / 4) + self.pressure(now).wait.likely / 4;
             let peer = self.table[from].peer;
             let message = self.spreading.gathering.add(now, peer, &shard, pace);
             self.common.events.extend(message.map(|message| LinkEvent::Spread(peer, message)));
@@ -245,9 +246,9 @@ impl Links {
     /// shards has new ones multicast. Returns whether those will do for this asker.
     fn air_again(&mut self, now: Time, slot: Slot, cut: Cut, held: u128) -> bool {
         let lacking = u32::from(cut.count).saturating_sub(held.count_ones()) as usize;
-        let trip = self.common.round_trip().mean.max(2 * self.crowding(now));
+        let trip = self.common.round_trip().mean.max(2 * self.pressure(now).wait.likely);
         let listens = held.count_ones() > 1 || self.in_earshot(now, &self.table[slot].peer);
-        let may = listens && self.is_camp_mate(slot) && self.is_short(now);
+        let may = listens && self.is_camp_mate(slot) && self.pressure(now).past == Past::Short;
         let mut whole = self.spreading.gathering.whole.iter_mut();
         let Some(whole) = whole.find(|it| may && it.cut == cut && it.aired.0 > 0) else {
             return false;
@@ -273,7 +274,7 @@ impl Links {
         let mut camp = self.camp_abroad(slot);
         let askers: Vec<_> = camp.iter().map(|&slot| self.table[slot].peer).chain([peer]).collect();
         camp.retain(|&other| self.table[other].present_since.is_some());
-        let super::Spreading { gathering, waiting, .. } = &mut self.spreading;
+        let (gathering, waiting) = (&mut self.spreading.gathering, &self.outgoing.shards);
         let mut whole = gathering.whole.iter_mut();
         let Some(whole) = whole.find(|it| it.cut.broadcast() == cut.broadcast()) else { return };
         let served = || whole.served.iter().filter(|(asker, _)| askers.contains(asker));

@@ -16,10 +16,10 @@ use muster_base::{Incarnation, Time, ms};
 
 use super::carrying::FEW;
 use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
-use crate::Links;
 use crate::coding::{RISK_ON_RADIO, Shape};
 use crate::frame::Cut;
 use crate::table::Slot;
+use crate::{Jam, Links, Past};
 
 /// What the sender can finish by itself within this long goes down no tree. Among many, where
 /// parity does make up for a dead carrier, a third of it is enough.
@@ -64,7 +64,7 @@ impl Links {
     pub(super) fn add_broadcast(&mut self, now: Time, to: Vec<Incarnation>, message: &[u8]) {
         let (id, spreading) = (id_of(message), &mut self.spreading);
         let earlier = spreading.broadcasts.iter().rfind(|it| it.id == id);
-        if earlier.is_some_and(|it| spreading.waiting.holds((id, it.round))) {
+        if earlier.is_some_and(|it| self.outgoing.shards.holds((id, it.round))) {
             return;
         }
         let (round, repeats) = match earlier {
@@ -83,10 +83,10 @@ impl Links {
             let has_failed = |Reliance { multicast, wide_uplink }| {
                 now - broadcast.at < RECENT
                     && (multicast && self.group.as_ref().is_some_and(|it| !it.trial.works())
-                        || wide_uplink.is_some_and(|(bytes, to)| self.needs_trees(bytes, to)))
+                        || wide_uplink.is_some_and(|(bytes, to)| self.needs_trees(now, bytes, to)))
             };
             if broadcast.relies_on.is_none_or(has_failed) {
-                self.spreading.waiting.withdraw((broadcast.id, broadcast.round));
+                self.outgoing.shards.withdraw((broadcast.id, broadcast.round));
                 broadcast.relies_on = Some(self.route(now, broadcast));
             }
         }
@@ -130,10 +130,10 @@ impl Links {
         // Copies for many outside our camp cost its air and its backhaul. Some of them can make those.
         let are_outside = reliance.multicast
             && rest.len() > FEW
-            && self.has_queued(now)
+            && self.pressure(now).past > Past::Calm
             && rest.iter().all(|&slot| !self.is_camp_mate(slot));
         let short = cut(CARRIED_SHARD, rest.len())
-            .filter(|_| are_outside || self.needs_trees(bytes, rest.len()));
+            .filter(|_| are_outside || self.needs_trees(now, bytes, rest.len()));
         if short.is_some_and(|cut| {
             self.hand_out(now, cut, message, &rest, 1 + (rest.len() - 1).isqrt())
         }) {
@@ -142,9 +142,9 @@ impl Links {
         // Only a reliable message finds out why it fails, as on a narrow path.
         if few
             || (repeats > 2
-                && !self.is_congested(now)
+                && self.pressure(now).jam == Jam::Clear
                 && !reliance.multicast
-                && self.crowding(now).is_zero())
+                && self.pressure(now).wait.likely.is_zero())
         {
             self.send_reliably(now, &rest, message);
         } else if let Some(body) = plain.body(message).filter(|_| repeats > 0) {
@@ -153,7 +153,7 @@ impl Links {
             rest.iter()
                 .for_each(|&slot| self.queue_shard(now, slot, plain.shard(&body, 0, 0), &[]));
         } else {
-            reliance.wide_uplink = self.uplink().is_none().then_some((bytes, rest.len()));
+            reliance.wide_uplink = self.pressure(now).cap.is_none().then_some((bytes, rest.len()));
             self.unicast_shards(now, plain, message, &rest);
         }
         reliance
@@ -185,21 +185,22 @@ impl Links {
         };
         let bytes = message.len() * rest.len();
         let is_too_much =
-            repeats < 2 && rest.len() > MIN_LISTENERS && self.needs_trees(bytes, rest.len());
+            repeats < 2 && rest.len() > MIN_LISTENERS && self.needs_trees(now, bytes, rest.len());
         if is_too_much && self.cascade(now, cut, message, rest.len()) {
             return Reliance::default();
         }
         self.unicast_shards(now, cut, message, &rest);
-        let wide_uplink = self.uplink().is_none().then_some((bytes, rest.len()));
+        let wide_uplink = self.pressure(now).cap.is_none().then_some((bytes, rest.len()));
         Reliance { multicast: false, wide_uplink }
     }
 
     /// Whether it would take us too long to send `bytes` to `receivers` by ourselves.
-    fn needs_trees(&self, bytes: usize, receivers: usize) -> bool {
+    fn needs_trees(&self, now: Time, bytes: usize, receivers: usize) -> bool {
         let limit = if receivers > 2 * FEW { TREES_ABOVE / 3 } else { TREES_ABOVE };
-        self.uplink()
-            .filter(|bits| *bits <= WIDEST_FOR_TREES)
-            .is_some_and(|bits| 8.0 * bytes as f32 > bits as f32 * limit.as_secs_f32())
+        self.pressure(now)
+            .cap
+            .filter(|cap| cap.rate <= WIDEST_FOR_TREES)
+            .is_some_and(|cap| 8.0 * bytes as f32 > cap.rate as f32 * limit.as_secs_f32())
     }
 
     /// Those of `slots` who share a camp that is not ours, camp by camp.
@@ -236,7 +237,7 @@ impl Links {
     fn unicast_shards(&mut self, now: Time, cut: Cut, message: &[u8], to: &[Slot]) {
         let Some(body) = cut.body(message) else { return };
         let (count, usual) = (body.shape.count, self.usual_loss(to));
-        let is_short = self.is_short(now);
+        let is_short = self.pressure(now).past == Past::Short;
         for spares in [false, true] {
             for &slot in to {
                 // One link's short history is believed only where it stands out.

@@ -1,0 +1,75 @@
+//! All that a sender may know of congestion, as one value.
+
+use std::time::Duration;
+
+/// How hard the device's paths are pressed at one moment. The default is a wide, idle network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pressure {
+    /// The limit of our own uplink, if it has one.
+    pub cap: Option<Cap>,
+    /// How long a datagram waits behind others' traffic. Timeouts grow by this.
+    pub wait: Wait,
+    /// Whether more would get through just now. Repeats and searches go by this.
+    pub jam: Jam,
+    /// What the last minute has shown. Sparing the air ends a queue, so thrift goes by this.
+    pub past: Past,
+    /// Whether a queue of that minute was nearly full, however it was seen.
+    pub filled: bool,
+    /// Whether a member who shares our radio has lately been heard.
+    pub shared: bool,
+    /// Whether packets were dear when we last sent any: there was a cap, or our own were late.
+    pub thin: bool,
+}
+
+/// An uplink that is a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cap {
+    /// This call's share of it, in bits a second.
+    pub rate: u32,
+    /// How long what has been sent will keep it busy.
+    pub backlog: Duration,
+    /// If not, it is what others have, or a first impression: no reason to hold anybody back.
+    pub measured: bool,
+    /// Whether media takes so much of it that there is little room to work for others.
+    pub busy: bool,
+}
+
+/// One queue, by three standards of proof. Each is at least the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wait {
+    /// It has been seen to stand, so that fewer should talk.
+    pub proven: Duration,
+    /// It has been seen, however briefly. One that lasts is taken for longer than it looks.
+    pub likely: Duration,
+    /// Round trips show it, and it may only be a longer route.
+    pub possible: Duration,
+}
+
+/// Whether a queue, ours or another's, is longer than pacing ever makes it. What is lost then is no
+/// fault of its path, and sending more would not help.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Jam {
+    /// None is.
+    #[default]
+    Clear,
+    /// Round trips have just grown by that much.
+    Possible,
+    /// One is.
+    Sure,
+    /// Ours is so long that a frame would come too late, and is better dropped here.
+    Overloaded,
+}
+
+/// The strongest sign of a queue that any of the device's calls has lately met.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Past {
+    /// None.
+    #[default]
+    Calm,
+    /// One that a single stall would explain.
+    Suspect,
+    /// One that it would not.
+    Queued,
+    /// That, on a shared radio or nearly full. Even what people wait for is then spared.
+    Short,
+}
