@@ -1,30 +1,45 @@
 // The talk button. It shows what the peer reports, never merely what was pressed.
 
 import { drawBanner, find, findButton, write } from "./draw.js";
+import { hint } from "./hint.js";
 
 /** @import { Send, TalkButton } from "./scene.js" */
 
+/** How long after a key has pressed a button, Space may still be meant for that button. */
+const AGAIN_MS = 3000;
+
 const talk = findButton(document, "#talk");
 const open = findButton(document, "#open");
+
+/** Has Space talk from now on. */
+export function focusTalk() {
+  talk.focus({ preventScroll: true });
+}
 
 /**
  * Returns the function that draws it.
  * @param {Send} send
  */
 export function wireButton(send) {
-  /** @type {TalkButton["state"]} */
-  let state = "useless";
-  let held = false;
+  /** Whether the small button closes the microphone. */
+  let mutes = false;
+  /** What holds it down: a pointer by its id, a key, or a latch. @type {number | string | undefined} */
+  let holder;
+  /** When a key last pressed some other button. */
+  let keyedAt = -Infinity;
 
-  function press() {
-    if (held || talk.disabled) return;
-    held = true;
+  /** @param {number | string} by */
+  function press(by) {
+    if ((holder !== undefined && holder !== "latch") || talk.disabled) return;
+    holder = by;
     send("press");
   }
 
-  function release() {
-    if (held) send("release");
-    held = false;
+  /** Only what began a press ends it. @param {typeof holder} by */
+  function release(by = holder) {
+    if (holder === undefined || by !== holder) return;
+    holder = undefined;
+    send("release");
   }
 
   /** Space talks from anywhere, unless the keyboard is on another control. @param {KeyboardEvent} e */
@@ -37,39 +52,48 @@ export function wireButton(send) {
     if (event.button !== 0) return;
     // A finger that slides off the button is still talking.
     talk.setPointerCapture(event.pointerId);
-    press();
+    press(event.pointerId);
   };
-  talk.onlostpointercapture = release;
+  talk.onlostpointercapture = ({ pointerId }) => release(pointerId);
   talk.oncontextmenu = (event) => event.preventDefault();
   // A screen reader or a switch can click but not hold, so such a click latches.
-  talk.onclick = (event) => event.detail === 0 && (held ? release() : press());
+  talk.onclick = (event) =>
+    event.detail === 0 && (holder === undefined ? press("latch") : release("latch"));
   // A tapped button must not keep the focus, or Space would press it again instead of talking.
   addEventListener("click", ({ detail, target }) => {
     const typing = target instanceof HTMLInputElement || document.querySelector("dialog[open]");
-    if (detail > 0 && !typing) talk.focus({ preventScroll: true });
+    if (detail > 0 && !typing) focusTalk();
+    keyedAt = detail === 0 && target !== talk ? performance.now() : -Infinity;
   });
   addEventListener("keydown", (event) => {
     if (!isTalkKey(event)) return;
     event.preventDefault();
-    if (!event.repeat) press();
+    if (event.repeat) return;
+    // The focus falls to the page when its button goes, as a vote's does once it is answered.
+    if (event.target === document.body && performance.now() < keyedAt + AGAIN_MS) {
+      return hint("That is done. In a moment, Space talks again.");
+    }
+    press(event.key);
   });
   addEventListener("keyup", (event) => {
     if (isTalkKey(event)) event.preventDefault();
-    if (event.key === " " || event.key === "Enter") release();
+    release(event.key);
   });
-  addEventListener("blur", release);
-  document.addEventListener("visibilitychange", release);
-  open.onclick = () => send(state === "open" ? "mute" : "open");
+  addEventListener("blur", () => release());
+  document.addEventListener("visibilitychange", () => release());
+  open.onclick = () => send(mutes ? "mute" : "open");
 
   /** @param {TalkButton} button */
   return (button) => {
-    state = button.state;
+    const { state, urgent } = button;
+    mutes = state === "open";
     drawBanner(talk, button);
     const live = ["pressed", "open", "unattended"].includes(state);
-    talk.disabled = open.disabled = ["unattended", "missing", "useless"].includes(state);
+    talk.disabled = open.disabled = ["unattended", "missing", "waiting", "useless"].includes(state);
     talk.ariaPressed = String(live);
-    open.ariaPressed = String(state === "open");
-    write(open, state === "open" ? "Mute" : "Keep microphone open");
+    open.ariaPressed = open.dataset.means = String(mutes);
+    open.toggleAttribute("data-always", mutes);
+    write(open, mutes ? (urgent ? "End urgent" : "Mute") : "Keep microphone open");
     if (talk.disabled) release();
     // Anything more would be read out over the person's own voice.
     write(find(document, "#announcer"), !live || button.mood === "bad" ? button.detail : "");

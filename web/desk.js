@@ -1,6 +1,7 @@
 // What is not a call: the channels' tiles, tickets, ringing somebody, and a ring that is under way.
 
-import { confirm, READING_MS, show } from "./dialogs.js";
+import { focusTalk } from "./button.js";
+import { confirm, show } from "./dialogs.js";
 import { drawBanner, drawList, find, findAs, findButton, write } from "./draw.js";
 
 /** @import { Desk, Ring, Send, Tile } from "./scene.js" */
@@ -10,8 +11,8 @@ const ringing = findAs(document, "#ringing", HTMLDialogElement);
 const entry = findAs(document, "#entry", HTMLDialogElement);
 const whom = findAs(dial, "input", HTMLInputElement);
 
-/** Which ring is up, and since when. */
-let shown = { id: 0, since: 0 };
+/** Which ring is up. */
+let shown = 0;
 
 /** @param {Desk | null} desk @param {Send} send */
 export function drawDesk(desk, send) {
@@ -77,6 +78,7 @@ function drawTile(button, { name, mood, state, place, call, chosen, speaking }, 
   button.ariaPressed = place === "in" ? String(chosen) : null;
   button.ariaHasPopup = place === "waiting" ? "dialog" : null;
   button.onclick = () => {
+    focusTalk();
     if (call === null) return send({ join: name });
     if (place === "in") return send({ choose: call });
     confirm({
@@ -99,13 +101,13 @@ export function drawRing(ring, send) {
   const { id, answerable, refusal } = ring;
   drawBanner(find(ringing, ".banner"), ring);
   const [answer, decline] = [findButton(ringing, ".answer"), findButton(ringing, ".decline")];
-  const isRead = () => performance.now() - shown.since > READING_MS;
+  answer.dataset.means = decline.dataset.means = String(id);
   answer.hidden = !answerable;
-  answer.onclick = () => isRead() && send({ dial: { answer: id } });
+  answer.onclick = () => send({ dial: { answer: id } });
   write(decline, refusal);
-  decline.onclick = () => isRead() && send({ dial: { decline: id } });
-  if (ringing.open && id === shown.id) return;
-  shown = { id, since: performance.now() };
+  decline.onclick = () => send({ dial: { decline: id } });
+  if (ringing.open && id === shown) return;
+  shown = id;
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   show(ringing, (scene) => scene.ring);
   ringing.focus();

@@ -7,9 +7,6 @@ import { drawList, find, findAs, findButton, write } from "./draw.js";
 
 /** @typedef {(scene: Scene) => unknown} Applies Whether a dialog still makes sense. */
 
-/** How long something new on the page ignores taps, which were meant for what was there before. */
-export const READING_MS = 700;
-
 const [confirmation, invitation, safety] = [
   findAs(document, "#confirm", HTMLDialogElement),
   findAs(document, "#invitation", HTMLDialogElement),
@@ -61,10 +58,6 @@ function offer(button, choice) {
   button.hidden = !choice;
   write(button, choice?.verb ?? "");
   button.onclick = choice?.act ?? null;
-  button.disabled = true;
-  setTimeout(() => {
-    button.disabled = false;
-  }, READING_MS);
 }
 
 /** @param {Invitation} invitation @param {Call} call */

@@ -1,11 +1,10 @@
 // Draws each scene that the peer sends, and sends back what the person does.
 
-import { wireButton } from "./button.js";
+import { focusTalk, wireButton } from "./button.js";
 import { drawDesk, drawRing, wireTickets } from "./desk.js";
 import {
   confirm,
   hideInvitation,
-  READING_MS,
   showInvitation,
   showSafetyCodes,
   updateDialogs,
@@ -14,6 +13,7 @@ import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
 import { connect } from "./line.js";
 import { drawPeople } from "./people.js";
 import { Sound } from "./sound.js";
+import { takeBearings } from "./steady.js";
 import { wireUrgent } from "./urgent.js";
 
 /** @import { Ask, Banner, Call, Order, Scene, Send, Word } from "./scene.js" */
@@ -61,8 +61,8 @@ let scene;
 let problem = "";
 let problemTimer = 0;
 let staleTimer = 0;
-/** Which questions are on the page, and since when. */
-let questions = { ids: "", since: 0 };
+/** The number of the latest question that has come up. */
+let lastAsked = 0;
 
 if (!line) end(NO_KEY);
 document.addEventListener("visibilitychange", stayAwake);
@@ -90,7 +90,7 @@ function handle(data) {
   scene = word.scene;
   draw(scene);
   if (first) {
-    findButton(document, "#talk").focus();
+    focusTalk();
     // Also when it is not needed yet, so that the browser does not ask in the middle of a ring.
     sound.start();
     stayAwake();
@@ -126,6 +126,7 @@ function stayAwake() {
 
 /** @param {Scene} scene */
 function draw(scene) {
+  takeBearings();
   const { me, button, desk, ring, standby, calls, notices, ending } = scene;
   const own = calls.find((call) => call.chosen) ?? calls[0];
   const chosen = ending ?? ring ?? standby ?? own?.banner;
@@ -144,6 +145,8 @@ function draw(scene) {
   write(find(document, "#alarm"), scene.alarm ?? "");
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
+  // They may not all fit.
+  write(find(document, "#count"), texts.length > 1 ? `${texts.length} notices` : "");
   drawQuestions(calls);
   drawList(find(document, "#calls"), "call", calls, idOf, (section, call) => {
     drawCall(section, call, call === own, calls.length > 1);
@@ -177,11 +180,11 @@ function drawQuestions(calls) {
   const all = calls.flatMap((call) => call.questions);
   all.sort((a, b) => Number(b.answerable) - Number(a.answerable) || a.number - b.number);
   const key = (/** @type {Ask} */ { number }) => String(number);
-  const ids = all.map(key).join();
-  if (ids !== questions.ids) {
-    questions = { ids, since: performance.now() };
+  const newest = Math.max(0, ...all.filter((ask) => ask.answerable).map((ask) => ask.number));
+  if (newest > lastAsked) {
+    lastAsked = newest;
     find(document, "#questions").scrollTop = 0;
-    if (all[0]?.answerable) hideInvitation();
+    hideInvitation();
   }
   drawList(find(document, "#questions"), "question", all, key, drawQuestion);
 }
@@ -199,7 +202,10 @@ function drawCall(section, call, own, several) {
 
   const choose = findButton(section, ".choose");
   choose.ariaPressed = String(call.chosen);
-  choose.onclick = () => send({ choose: call.id });
+  choose.onclick = () => {
+    send({ choose: call.id });
+    focusTalk();
+  };
   write(choose, call.chosen ? "You talk here" : "Talk here");
 
   find(section, ".regroup").hidden = call.regroup === null;
@@ -236,9 +242,6 @@ function drawQuestion(card, { number, question, tally, answerable }) {
   for (const yes of [true, false]) {
     const button = findButton(card, yes ? ".yes" : ".no");
     button.hidden = !answerable;
-    button.onclick = () => {
-      if (performance.now() - questions.since <= READING_MS) return;
-      send({ vote: { number, yes } });
-    };
+    button.onclick = () => send({ vote: { number, yes } });
   }
 }

@@ -1,5 +1,6 @@
 // The list of a call's people, and finding one of them.
 
+import { focusTalk } from "./button.js";
 import { confirm } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 
@@ -15,7 +16,7 @@ export function drawPeople(section, call, send) {
   search.oninput = () => drawPeople(section, call, send);
   // Space must go back to talking.
   search.onkeydown = ({ key }) => {
-    if (key === "Enter") find(document, "#talk").focus();
+    if (key === "Enter") focusTalk();
   };
   const words = plain(search.value).split(" ");
   const found = call.people.filter(({ name, spelling }) =>

@@ -20,7 +20,7 @@ export interface Banner {
 }
 
 export interface TalkButton extends Banner {
-  state: "muted" | "pressed" | "open" | "unattended" | "missing" | "useless";
+  state: "muted" | "pressed" | "open" | "unattended" | "missing" | "waiting" | "useless";
   urgent: boolean;
 }
 

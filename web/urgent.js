@@ -1,15 +1,14 @@
-// The urgent press. It takes two taps, so that neither a brush nor a bounce makes one.
+// The urgent press. It takes two taps, so that neither a brush nor a bounce makes one. No tap on
+// this button ends it, since somebody in a panic taps on: the button beside it does.
 
 import { findButton, write } from "./draw.js";
 
 /** @import { Call, Send, TalkButton } from "./scene.js" */
 
 /** The second tap counts from this long after the first, */
-const BOUNCE_MS = 300;
+const BOUNCE_MS = 50;
 /** and until this long after it. */
 const ARMED_MS = 4000;
-/** A tap ends the press only this long after the tap before. */
-const PANIC_MS = 1000;
 
 const control = findButton(document, "#urgent");
 
@@ -27,7 +26,7 @@ export function wireUrgent(send) {
   function draw() {
     control.ariaPressed = String(urgent);
     control.classList.toggle("armed", armed);
-    write(control, urgent ? "End urgent" : armed ? "Tap again" : "Urgent");
+    write(control, urgent ? "Urgent is on" : armed ? "Tap again" : "Urgent");
   }
 
   /** @param {boolean} now */
@@ -38,21 +37,16 @@ export function wireUrgent(send) {
     draw();
   }
 
-  control.onclick = () => {
-    // Somebody in a panic taps on, and must not end the press that they have just made.
-    if (performance.now() - tappedAt < (urgent ? PANIC_MS : BOUNCE_MS)) {
-      if (urgent) tappedAt = performance.now();
-      return;
-    }
-    tappedAt = performance.now();
-    if (urgent) return send("mute");
+  control.onclick = ({ timeStamp }) => {
+    if (urgent || timeStamp - tappedAt < BOUNCE_MS) return;
+    tappedAt = timeStamp;
     if (armed) send({ order: [call, "urgent"] });
     arm(!armed);
   };
 
   /** @param {TalkButton} button @param {Call | undefined} own */
   return (button, own) => {
-    if (call !== (own?.id ?? "")) arm(false);
+    if (button.urgent || call !== (own?.id ?? "")) arm(false);
     call = own?.id ?? "";
     urgent = button.urgent;
     control.disabled = !own?.seated || ["unattended", "useless"].includes(button.state);

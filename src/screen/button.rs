@@ -26,6 +26,8 @@ pub enum Switch {
     Unattended,
     /// There is no working microphone.
     Missing,
+    /// The chosen channel has no call. An urgent press can still be made on another.
+    Waiting,
     /// There is no call to talk on, or no real sound.
     Useless,
 }
@@ -92,7 +94,10 @@ impl Button {
     }
 
     pub fn on_a_silent_channel(name: Option<&str>) -> Self {
-        Self::useless("Muted", &format!("{} has no call yet", name.unwrap_or("The chosen channel")))
+        let name = name.unwrap_or("The chosen channel");
+        let detail = format!("{name} has no call yet. Wait, or choose another channel");
+        let banner = Banner::new(Mood::Doubtful, "Muted", detail);
+        Self { state: Switch::Waiting, urgent: false, banner }
     }
 
     fn useless(headline: &str, detail: &str) -> Self {

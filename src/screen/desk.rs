@@ -118,9 +118,13 @@ pub fn standby(desk: Option<&Desk>, revoked: bool) -> Banner {
                       Ask for a new card.";
         return Banner::new(Mood::Bad, "Card revoked", detail);
     }
-    let waits = |desk: &Desk| desk.channels.iter().any(|tile| tile.place == ChannelPlace::Waiting);
+    let has = |desk: &Desk, place| desk.channels.iter().any(|tile| tile.place == place);
     let detail = match desk {
-        Some(desk) if waits(desk) => {
+        // Only its next try shows whether that was for a revoked card.
+        Some(desk) if has(desk, ChannelPlace::Refused) => {
+            "A channel has refused this device, which will ask again."
+        }
+        Some(desk) if has(desk, ChannelPlace::Waiting) => {
             "You can be rung. When a channel has a call, you join it muted. To open one, choose it."
         }
         Some(_) => "You can be rung.",

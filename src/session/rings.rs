@@ -1,9 +1,10 @@
 //! The session's side of ringing: the commands that wait, the tones, and who was missed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Context, Direction, Miss, Name, Notice, Ring, RingError, RingId, RingState, Time,
+    CallId, Context, Direction, Miss, Name, Peer, Ring, RingError, RingId, RingState, Time,
 };
 use muster_voice::{Microphone, Tone};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub struct Rings {
     tone_at: Time,
     /// A ring whose page has been closed.
     deserted: Option<RingId>,
+    /// The callsign and name of each revoked card that a call has listed. A notice has no name.
+    revoked: BTreeSet<(Name, Name)>,
 }
 
 impl Rings {
@@ -48,6 +51,28 @@ impl Rings {
 
     pub fn is_connecting(&self, call: CallId) -> bool {
         self.connecting.is_some_and(|(_, connecting)| connecting == call)
+    }
+
+    fn note_revoked(&mut self, peer: &Peer) {
+        for view in peer.newest_views() {
+            let seated = view.seats.iter().map(|seat| (&seat.device, &seat.name));
+            let listed = seated.chain(view.absent.iter().map(|gone| (&gone.device, &gone.name)));
+            self.revoked.extend(listed.filter_map(|(device, name)| {
+                Some((peer.notices().get(device)?.callsign.clone(), name.clone()))
+            }));
+        }
+    }
+
+    /// The callsign of a revoked card that `typed` fits.
+    fn find_revoked<'a>(&'a self, peer: &'a Peer, typed: &Name) -> Option<&'a Name> {
+        let typed = Name::plain(typed.as_str());
+        let fits = |(callsign, name): &&(Name, Name)| {
+            let title = Name::plain(&format!("{name} {callsign}"));
+            typed.split(' ').all(|word| title.split(' ').any(|own| own == word))
+        };
+        let mut callsigns = peer.notices().iter().map(|notice| &notice.callsign);
+        let exact = callsigns.find(|callsign| Name::plain(callsign.as_str()) == typed);
+        exact.or_else(|| self.revoked.iter().find(fits).map(|(callsign, _)| callsign))
     }
 }
 
@@ -90,7 +115,8 @@ impl Session {
         self.next_review = self.next_review.map(|_| cx.now);
         let mut news = RingNews::new(&ring);
         if matches!(ring.state, RingState::Missed(Miss::Unreachable { .. })) {
-            revoked_callsign(cx, &ring.name).iter().for_each(|it| news.blame_revocation(it));
+            let revoked = self.rings.find_revoked(cx.peer, &ring.name);
+            revoked.iter().for_each(|it| news.blame_revocation(it));
         }
         let failure = ring_news::reason(&ring).map(|reason| reason.because(&news.message));
         // The other person's answer must not end a call for help.
@@ -157,6 +183,7 @@ impl Session {
 
     /// Sounds the ring again when that is due.
     pub(super) fn review_ring(&mut self, cx: &mut Context) {
+        self.rings.note_revoked(cx.peer);
         let ringing = cx.peer.current_ring().filter(|ring| ring.state == RingState::Ringing);
         let (Some(ring), Some(sound)) = (ringing, &self.sound) else { return };
         if self.rings.tone_at <= cx.now {
@@ -167,18 +194,4 @@ impl Session {
             });
         }
     }
-}
-
-/// That of a revoked card which `typed` fits: by its callsign, or by words of the name that a call
-/// has had for its device.
-fn revoked_callsign(cx: &Context, typed: &Name) -> Option<Name> {
-    let (typed, views) = (Name::plain(typed.as_str()), Vec::from_iter(cx.peer.newest_views()));
-    let fits = |Notice { device, callsign, .. }: &&Notice| {
-        let seated = views.iter().filter_map(|view| Some(&view.seat(device)?.name));
-        let gone = views.iter().filter_map(|view| Some(&view.absentee(device)?.name));
-        let mut titles = seated.chain(gone).map(|name| Name::plain(&format!("{name} {callsign}")));
-        Name::plain(callsign.as_str()) == typed
-            || titles.any(|it| typed.split(' ').all(|word| it.split(' ').any(|own| own == word)))
-    };
-    cx.peer.notices().iter().find(fits).map(|notice| notice.callsign.clone())
 }

@@ -15,12 +15,8 @@ async function ring(page, name) {
   await page.keyboard.press("Enter");
 }
 
-/** A new ring ignores taps at first. @param {Page} page @param {string} verb */
-async function respond(page, verb) {
-  await button(page, verb).waitFor();
-  await sleep(800);
-  await button(page, verb).tap();
-}
+/** @param {Page} page @param {string} verb */
+const respond = (page, verb) => button(page, verb).tap();
 
 test("a ring is heard, answered, talked on and hung up, or else declined or missed", async (t) => {
   const [ana, ben] = enrol(t, "<b>Ana Silva,MED-1,", "Ben Okafor,LOG-2,");

@@ -14,11 +14,12 @@ import { chromium } from "playwright-core";
 import { recordOutput, synthesize } from "./speech.js";
 
 /** @import { TestContext } from "node:test" */
-/** @import { Page } from "playwright-core" */
+/** @import { Locator, Page } from "playwright-core" */
 
 /** Only a test that has already failed waits this long. */
 const PATIENCE_MS = 60_000;
 export const TABLET = { width: 1180, height: 820 };
+export const LAPTOP = { width: 1366, height: 657 };
 export const PHONE = { width: 390, height: 844 };
 export const MUSTER =
   process.env.MUSTER ?? fileURLToPath(new URL("../../target/debug/muster", import.meta.url));
@@ -28,6 +29,15 @@ export const ENV = {
   ALSA_CONFIG_PATH: "/dev/null",
   PULSE_SERVER: "unix:/dev/null",
 };
+
+const QUIET = [
+  "--disable-gpu",
+  "--disable-quic",
+  "--no-first-run",
+  "--disable-background-networking",
+  "--disable-component-update",
+  "--disable-sync",
+];
 
 export const folder = mkdtempSync(join(tmpdir(), "muster-"));
 after(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
@@ -78,6 +88,13 @@ export class Peer {
     return this;
   }
 
+  /** @param {NodeJS.Signals} signal */
+  async stop(signal) {
+    assert(this.child);
+    this.child.kill(signal);
+    await once(this.child, "exit");
+  }
+
   /** The last event of a command. @param {string[]} args */
   ask(...args) {
     const printed = execFileSync(MUSTER, [...args, "--json", `--home=${this.home}`]);
@@ -103,9 +120,9 @@ export class Peer {
 }
 
 /**
- * Two devices of one organisation, each with one row of a roster as its card.
+ * Two devices of one organisation, each with one row of a roster as its card, and its office.
  * @param {TestContext} test @param {string} first @param {string} second
- * @returns {[Peer, Peer]}
+ * @returns {[Peer, Peer, Peer]}
  */
 export function enrol(test, first, second) {
   const office = new Peer(test, "Office");
@@ -119,7 +136,7 @@ export function enrol(test, first, second) {
     peer.ask("init", join(cards, `${callsign}.card`));
     return peer;
   };
-  return [device(first), device(second)];
+  return [device(first), device(second), office];
 }
 
 /**
@@ -142,7 +159,7 @@ export async function browse(test, address, { microphone = "file" } = {}) {
   const browser = await chromium.launch({
     executablePath: process.env.CHROMIUM ?? found,
     env: ENV,
-    args: ["--disable-gpu", "--disable-quic", ...flags[microphone]],
+    args: [...QUIET, ...flags[microphone]],
   });
   const context = await browser.newContext({ viewport: TABLET, hasTouch: true });
   context.setDefaultTimeout(PATIENCE_MS);
@@ -177,12 +194,15 @@ export const button = (page, name) => page.getByRole("button", { name });
 export const confirm = (page, verb) =>
   page.getByRole("dialog").getByRole("button", { name: verb }).click();
 
-/** Taps until the vote counts: a new question ignores taps at first. @param {Page} page @param {"Yes" | "No"} answer */
-export async function vote(page, answer) {
-  const choice = page.getByRole("button", { name: answer, exact: true });
-  await choice.waitFor();
-  await sleep(800);
-  await choice.tap();
+/** @param {Page} page @param {"Yes" | "No"} answer */
+export const vote = (page, answer) => page.getByRole("button", { name: answer, exact: true }).tap();
+
+/** The middle of a button, once a tap there would count. @param {Locator} target */
+export async function aim(target) {
+  await target.click({ trial: true });
+  const box = await target.boundingBox();
+  assert(box);
+  return { x: box.x + box.width / 2, y: box.y + box.height / 2 };
 }
 
 /** Puts a finger on the talk button, and leaves it there. @param {Page} page */
@@ -191,11 +211,11 @@ export async function hold(page) {
   await page.mouse.down();
 }
 
-/** Saves the page at both sizes, if `$SHOTS` names a folder. @param {Page} page @param {string} name */
+/** Saves the page at three sizes, if `$SHOTS` names a folder. @param {Page} page @param {string} name */
 export async function shoot(page, name) {
   if (!process.env.SHOTS) return;
   mkdirSync(process.env.SHOTS, { recursive: true });
-  for (const [size, viewport] of Object.entries({ phone: PHONE, tablet: TABLET })) {
+  for (const [size, viewport] of Object.entries({ phone: PHONE, laptop: LAPTOP, tablet: TABLET })) {
     await page.setViewportSize(viewport);
     await page.screenshot({ path: join(process.env.SHOTS, `${name}-${size}.png`) });
   }

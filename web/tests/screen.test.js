@@ -6,7 +6,6 @@ import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import jsQR from "jsqr";
 import {
   browse,
@@ -282,7 +281,6 @@ test("an answer counts for its own question, of two about one device", async (t)
   const answers = () => Object.fromEntries(polls(ben).map((poll) => [poll.motion, poll.mine]));
   /** @param {RegExp} hasText @param {string} answer */
   const tap = async (hasText, answer) => {
-    await sleep(1000);
     await page.locator("#questions > *", { hasText }).locator(answer).tap();
   };
   await tap(/Let Max/, ".yes");

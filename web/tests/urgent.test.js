@@ -1,9 +1,21 @@
 // The urgent press, on the page.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { button, eventually, hold, isUsable, Peer, sees, shoot } from "./rig.js";
+import {
+  aim,
+  button,
+  enrol,
+  eventually,
+  hold,
+  isUsable,
+  MUSTER,
+  Peer,
+  sees,
+  shoot,
+} from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -51,4 +63,40 @@ test("an urgent press takes two taps, marks its speaker, and does not stay on", 
   await speaker.close();
   await eventually("it has ended with its page", () => !isUrgent());
   assert.ok(Date.now() - pressedAt < 20_000);
+});
+
+test("a quick double tap makes an urgent press, which no more taps end, nor the big button", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const page = await ana.page();
+  await sees(page, "Hold to talk");
+  const [urgent, talk] = [await aim(page.locator("#urgent")), await aim(page.locator("#talk"))];
+  const doubleTap = async () => {
+    await page.touchscreen.tap(urgent.x, urgent.y);
+    await sleep(120);
+    await page.touchscreen.tap(urgent.x, urgent.y);
+  };
+  for (const act of [
+    doubleTap,
+    doubleTap,
+    () => page.mouse.click(talk.x, talk.y, { delay: 300 }),
+  ]) {
+    await act();
+    await sleep(1200);
+    assert.equal(ana.ask("status").calls[0].urgent.length, 1);
+  }
+});
+
+test("an urgent press stays on its channel when a ring is answered", async (t) => {
+  const [ana, ben] = enrol(t, "Ana,A-1,MED-1", "Ben,B-2,MED-1");
+  await ben.up(await ana.up());
+  const page = await ana.page();
+  await sees(page, "2 in the call.");
+  spawn(MUSTER, ["ring", "B-2", `--home=${ana.home}`]);
+  await sees(page, "Ringing Ben");
+  await pressUrgent(page);
+  ben.ask("answer");
+  await page.getByRole("alertdialog").waitFor({ state: "hidden" });
+  await sleep(500);
+  assert.equal(await page.innerText("#talk .headline"), "Urgent on MED-1");
+  await shoot(page, "urgent-answered");
 });

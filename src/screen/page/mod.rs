@@ -31,7 +31,7 @@ macro_rules! web_file {
 }
 
 /// Path, media type and text. None holds anything about this peer.
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 16] = [
     web_file!("/", "index.html", "text/html"),
     web_file!("/icon.svg", "icon.svg", "image/svg+xml"),
     web_file!("/page.css", "page.css", "text/css"),
@@ -39,10 +39,12 @@ const FILES: [(&str, &str, &str); 14] = [
     web_file!("/desk.js", "desk.js", "text/javascript"),
     web_file!("/dialogs.js", "dialogs.js", "text/javascript"),
     web_file!("/draw.js", "draw.js", "text/javascript"),
+    web_file!("/hint.js", "hint.js", "text/javascript"),
     web_file!("/line.js", "line.js", "text/javascript"),
     web_file!("/page.js", "page.js", "text/javascript"),
     web_file!("/people.js", "people.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),
+    web_file!("/steady.js", "steady.js", "text/javascript"),
     web_file!("/urgent.js", "urgent.js", "text/javascript"),
     web_file!("/worker.js", "worker.js", "text/javascript"),
     web_file!("/worklet.js", "worklet.js", "text/javascript"),

@@ -1,0 +1,65 @@
+// Which key or finger holds the talk button.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { aim, button, enrol, hold, Peer, sees } from "./rig.js";
+
+/** What the button says once the peer has had time to act. @param {import("playwright-core").Page} page */
+async function settled(page) {
+  await sleep(500);
+  return page.innerText("#talk .headline");
+}
+
+test("only the finger or key that began a press ends it", async (t) => {
+  const page = await (await new Peer(t, "Ana").start("call")).page();
+  await hold(page);
+  await sees(page, "Talking");
+  await page.keyboard.press("Space");
+  assert.equal(await settled(page), "Talking");
+  await page.mouse.up();
+
+  const thumb = { ...(await aim(button(page, "Hold to talk"))), id: 1 };
+  const finger = { x: thumb.x + 60, y: thumb.y + 40, id: 2 };
+  const screen = await page.context().newCDPSession(page);
+  /** @param {"touchStart" | "touchEnd"} type @param {(typeof thumb)[]} touchPoints */
+  const touch = (type, ...touchPoints) =>
+    screen.send("Input.dispatchTouchEvent", { type, touchPoints });
+  await touch("touchStart", thumb);
+  await sees(page, "Talking");
+  await touch("touchStart", thumb, finger);
+  await touch("touchEnd", finger);
+  assert.equal(await settled(page), "Talking");
+  await touch("touchEnd");
+  await sees(page, "Hold to talk");
+});
+
+test("a second Space after a vote does not talk, and a later one does", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  const page = await ana.page();
+  await sees(page, "Hold to talk");
+  await ana.invite("Ben", "--audio=none");
+  await button(page, "Yes").waitFor();
+  await sleep(800);
+  await button(page, "Yes").press("Space");
+  await button(page, "Yes").waitFor({ state: "hidden" });
+  await page.keyboard.down("Space");
+  assert.equal(await settled(page), "Hold to talk");
+  await page.keyboard.up("Space");
+  await sleep(3000);
+  await page.keyboard.down("Space");
+  await sees(page, "Talking");
+});
+
+test("Space talks on a channel that the keyboard has just chosen", async (t) => {
+  const [ana, ben] = enrol(t, "Ana,A-1,MED-1;LOG-1", "Ben,B-2,MED-1;LOG-1");
+  await ben.up(await ana.up());
+  const page = await ana.page();
+  for (const channel of ["MED-1", "LOG-1"]) {
+    await button(page, `${channel} 2 on the air`).press("Space");
+    await sees(page, `Hold to talk on ${channel}`);
+    await page.keyboard.down("Space");
+    await sees(page, `Talking on ${channel}`);
+    await page.keyboard.up("Space");
+  }
+});

@@ -1,0 +1,80 @@
+// A tap counts for the button that it was aimed at, or for none.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { aim, button, enrol, LAPTOP, MUSTER, Peer, sees, shoot, vote } from "./rig.js";
+
+test("a Yes is not moved by a notice, nor taken by the card that slides into its place", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  const page = await ana.page();
+  await sees(page, "Hold to talk");
+  const yes = (/** @type {string} */ hasText) =>
+    page.locator("fieldset", { hasText }).locator(".yes");
+  for (const name of ["Sam", "Eve", "Ben"]) {
+    await ana.invite(name, "--audio=none");
+    await yes(name).waitFor();
+  }
+  await shoot(page, "three-votes");
+  ana.ask("vote", "no", "Sam");
+  await sees(page, /The vote to let Sam.* has failed/);
+  await sleep(800);
+  const bens = await aim(yes("Ben"));
+  await page.getByText("has failed").waitFor({ state: "hidden" });
+  assert.deepEqual(await aim(yes("Ben")), bens);
+
+  ana.ask("vote", "no", "Ben");
+  await page.waitForFunction(() => document.querySelectorAll("fieldset").length === 1);
+  await page.touchscreen.tap(bens.x, bens.y);
+  await sees(page, "The page changed as you tapped.");
+  await shoot(page, "tap-refused");
+  assert.deepEqual(await aim(yes("Eve")), bens);
+  assert.equal(ana.ask("vote").polls[0].mine, null);
+  await vote(page, "Yes");
+  await sees(page, "2 in the call.");
+});
+
+test("a tap that was meant for one person does not pick the next", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const ben = await ana.admit("Ben", "--audio=none");
+  await ana.admit("Cy", "--audio=none");
+  const page = await ana.page();
+  await sees(page, "Hold to talk");
+  const { x, y } = await aim(button(page, "Ben"));
+  ben.child?.kill("SIGINT");
+  await page.waitForFunction(() => document.querySelectorAll(".people li").length === 2);
+  await page.touchscreen.tap(x, y);
+  assert.equal(await page.getByRole("dialog").count(), 0);
+  await sees(page, "The page changed as you tapped.");
+});
+
+test("neither a long line of speakers nor an alarm moves a tile", async (t) => {
+  const channels = "MED-1;SEARCH-AND-RESCUE-NORTH";
+  const [ana, ben] = enrol(
+    t,
+    `Ana Maria da Silva Santos,DISPATCH-1,${channels}`,
+    `Ben Okafor,B-2,${channels}`,
+  );
+  await ben.up(await ana.up());
+  const [page, bens] = await Promise.all([ana.page(), ben.page()]);
+  await page.setViewportSize(LAPTOP);
+  await button(page, "MED-1 2 on the air").tap();
+  await button(bens, /^SEARCH.* 2 on the air/).tap();
+  await sees(page, "Hold to talk on MED-1");
+  const places = () => Promise.all([/^MED-1/, /^Ana/].map((it) => button(page, it).boundingBox()));
+  const before = await places();
+  for (const one of [page, bens]) await button(one, "Keep microphone open").tap();
+  await sees(page, /Speaking: .*, /);
+  assert.deepEqual(await places(), before);
+  const press = spawn(MUSTER, [
+    "talk",
+    "SEARCH-AND-RESCUE-NORTH",
+    "--urgent",
+    `--home=${ben.home}`,
+  ]);
+  t.after(() => press.kill());
+  await sees(page, "URGENT: Ben");
+  assert.deepEqual(await places(), before);
+  await shoot(page, "alarm-among-channels");
+});
