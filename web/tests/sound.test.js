@@ -167,7 +167,7 @@ for (const [microphone, words] of /** @type {const} */ ([
     await bens.waitForTimeout(400);
     await button(bens, "Tap again").tap();
     await sees(anas, "URGENT: Ben");
-    await button(bens, /^Mute$/).tap();
+    await button(bens, /^End urgent$/).tap();
     await sees(bens, "Keep microphone open");
   });
 }
