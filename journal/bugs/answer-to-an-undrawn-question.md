@@ -16,5 +16,6 @@
 **A question that did not fit.** The tester of this fix was on five channels in a window of 24 rows. The chosen call is drawn last, and was cut off with its question, which `y` then answered.
 That question now stands in the foot, which is always drawn (`the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit`).
 
-**Still open.** If whatever reads the terminal hangs, the kernel's buffer takes the frame, and a key answers it (`a_question_that_waits_in_a_terminals_buffer_takes_no_answer`, marked).
+**What it left open.** If whatever reads the terminal hangs, the kernel's buffer takes the frame, and a key answers it (`a_question_that_waits_in_a_terminals_buffer_takes_no_answer`).
 Only an answer from the terminal, such as its cursor's position, would show that. But a terminal that gives none could then never vote. It was not tried.
+Both the receipts and that gap went when [answers got numbers](../answers-by-number.md).

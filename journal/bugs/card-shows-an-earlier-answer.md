@@ -1,4 +1,4 @@
-# Open: the page can show the answer to a newcomer's earlier try
+# The page showed the answer to a newcomer's earlier try
 
 **Found by** a tester of the last fixes, in three runs of five.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Each try is a question of its own, and they share a card. Of those that are answered the page draws the first, and a peer lists them by their random ids.
 
-**Fix.** None was tried. Listing the later try first would do. It changes the order in which a device answers, which came too late to be searched.
+**Fix.** [A later try replaces the earlier question](../answers-by-number.md).
 
-**Test.** `of_a_newcomers_two_tries_the_later_is_listed_first` in `traps`, marked.
+**Test.** "a newcomer's second try replaces the first, and its answer" in `web/tests/screen.test.js`.
