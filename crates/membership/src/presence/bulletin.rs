@@ -1,5 +1,7 @@
 //! The bulletin: what the hub knows of each seat, in one datagram.
 
+mod runs;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use muster_base::{DeviceId, Incarnation, Time, ms, wire};
 use muster_link::Links;
 use serde::{Deserialize, Serialize};
 
+use self::runs::Runs;
 use super::survey::tell_links;
 use super::{Presence, Reach};
 use crate::message::{Flag, Message, Status};
@@ -31,8 +34,7 @@ pub(crate) struct Bulletin {
     /// Most seats are alike, so each entry is given once.
     entries: Vec<BulletinEntry>,
     /// Which of them is each seat's.
-    #[serde(with = "serde_bytes")]
-    seats: Vec<u8>,
+    seats: Runs,
     /// The seats that have missed a beat and a probe, and their silence.
     late: Vec<(SeatIndex, u8)>,
 }
@@ -93,7 +95,7 @@ impl Presence {
             }
             return;
         };
-        let entry = |seat: usize| bulletin.entries.get(usize::from(*bulletin.seats.get(seat)?));
+        let entry = |seat: usize| bulletin.entries.get(usize::from(*bulletin.seats.0.get(seat)?));
         let own = view.index(&sender).and_then(|seat| entry(seat.into()));
         let (Some(own), Some(hub)) = (own, view.seats.get(usize::from(bulletin.hub))) else {
             return;
@@ -255,7 +257,7 @@ impl Presence {
             late.extend(is_late.then_some((index, ticks.try_into().unwrap_or(u8::MAX))));
         }
         let trip_ms = self.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
-        Bulletin { view: view.number, hub, claims, trip_ms, entries, seats, late }
+        Bulletin { view: view.number, hub, claims, trip_ms, entries, seats: Runs(seats), late }
     }
 }
 
