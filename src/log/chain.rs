@@ -2,21 +2,26 @@
 
 use std::sync::Arc;
 
+use muster_consensus::Cause;
+use muster_frozen as frozen;
 use muster_node::{
     CallId, ChainLink, DeviceId, Digest, Fate, Finding, Flaw, Name, View, ViewNumber,
 };
-use muster_v1 as v1;
 
-use super::files::FIRST_VERSION;
+use super::story::Happening;
+
+/// The last version whose links do not say their own format.
+const LAST_UNMARKED: u32 = 2;
 
 /// The view that the links so far lead to.
 #[derive(Default)]
 pub struct Auditor {
     last: Option<Arc<View>>,
-    last_of_v1: Option<v1::View>,
+    earlier: frozen::Chain,
+    number: Option<ViewNumber>,
 }
 
-/// What a link shows, in any version. The last two are as in [`Finding`].
+/// What a link shows, in any version.
 pub struct LinkFacts {
     pub call: CallId,
     pub name: Name,
@@ -24,82 +29,143 @@ pub struct LinkFacts {
     pub hash: Digest,
     pub seats: Vec<(DeviceId, Name)>,
     pub absent: Vec<(DeviceId, Name)>,
-    /// Not known for the first version.
     pub barred: Vec<DeviceId>,
     /// The calls that it regroups. A channel's calls all have its gate among them.
     pub ancestors: Vec<CallId>,
-    /// Those of `fates` whom the view before lists, as members or as absent.
-    pub listed: Vec<DeviceId>,
+    /// Whose votes chose the view. Nobody's, if the chain starts again here.
     pub voters: Vec<DeviceId>,
-    pub fates: Vec<(DeviceId, Fate, Vec<DeviceId>)>,
+    pub outcomes: Vec<Outcome>,
+}
+
+/// What a view did with one device.
+pub struct Outcome {
+    pub device: DeviceId,
+    pub event: Happening,
+    /// That of an expulsion, if the link has it.
+    pub cause: Option<Cause>,
+    /// The link shows that devices could give their `yeses` without asking their people.
+    pub is_upheld: bool,
+    pub yeses: Vec<DeviceId>,
 }
 
 impl Auditor {
     pub fn number(&self) -> Option<u32> {
-        let old = self.last_of_v1.as_ref().map(|view| view.number);
-        self.last.as_ref().map(|view| view.number.0).or(old)
+        self.number.map(|number| number.0)
     }
 
+    /// A file whose first line is damaged passes for one of today's `version`. Its links tell better.
     pub fn follow(&mut self, version: u32, link: &[u8], verify: bool) -> Result<LinkFacts, Flaw> {
-        if version == FIRST_VERSION {
-            return self.follow_v1(link, verify);
-        }
-        let Finding { view, voters, fates } =
-            ChainLink::follow(self.last.as_deref(), link, verify)?;
-        let seats = view.seats.iter().map(|seat| (seat.device, seat.name.clone())).collect();
-        let is_listed = |it: &View, who| it.seat(who).is_some() || it.absentee(who).is_some();
-        let subjects = fates.iter().map(|(who, ..)| who);
-        let listed = subjects.filter(|who| self.last.as_ref().is_some_and(|it| is_listed(it, who)));
-        let listed = listed.copied().collect();
-        let (name, number, hash) = (view.charter.name.clone(), view.number, view.hash());
-        Ok(LinkFacts {
-            barred: view.barred.iter().copied().collect(),
-            absent: view.absent.iter().map(|it| (it.device, it.name.clone())).collect(),
-            ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
-            call: self.last.insert(view).call(),
-            name,
-            number,
-            hash,
-            seats,
-            listed,
-            voters,
-            fates,
-        })
+        let facts = match link.first() {
+            Some(..ChainLink::FORMAT) => {
+                self.follow_earlier(version.min(LAST_UNMARKED), link, verify)
+            }
+            _ => self.follow_todays(link, verify),
+        };
+        facts.inspect(|facts| self.number = Some(facts.number))
     }
 
     /// Follows a step that comes after lost lines, from the `spare` that it brings of the view before.
     pub fn bridge(&mut self, version: u32, spare: &[u8], link: &[u8]) -> Option<LinkFacts> {
-        self.last = Some(ChainLink::follow(None, spare, false).ok()?.view);
-        self.follow(version, link, true).ok()
+        *self = Self::default();
+        self.follow(version, spare, false).and_then(|_| self.follow(version, link, true)).ok()
     }
 
-    fn follow_v1(&mut self, link: &[u8], verify: bool) -> Result<LinkFacts, Flaw> {
-        let found = v1::Finding::of(self.last_of_v1.as_ref(), link, verify);
-        let v1::Finding { view, voters, fates } = found.map_err(|flaw| match flaw {
-            v1::Flaw::Broken(after) => Flaw::Broken(ViewNumber(after)),
-            v1::Flaw::Uncertified(view) => Flaw::Uncertified(ViewNumber(view)),
-            v1::Flaw::Unsigned(view) => Flaw::Unsigned(ViewNumber(view)),
-        })?;
-        let today = |fate| match fate {
-            v1::Fate::Joined => Fate::Joined,
-            v1::Fate::Returned => Fate::Returned,
-            v1::Fate::Left => Fate::Left,
-            v1::Fate::Dropped => Fate::Dropped,
-            v1::Fate::Expelled => Fate::Expelled,
+    fn follow_todays(&mut self, link: &[u8], verify: bool) -> Result<LinkFacts, Flaw> {
+        let Finding { view, voters, fates } =
+            ChainLink::follow(self.last.as_deref(), link, verify)?;
+        let outcome = |(device, fate, yeses)| {
+            let (event, cause) = match fate {
+                Fate::Joined => (Happening::Joined, None),
+                Fate::Returned => (Happening::Returned, None),
+                Fate::Left => (Happening::Left, None),
+                Fate::Dropped => (Happening::Dropped, None),
+                Fate::Expelled(cause) => (Happening::Expelled, Some(cause)),
+            };
+            let is_upheld = cause.is_some_and(|cause| cause != Cause::Person);
+            Outcome { device, event, cause, is_upheld, yeses }
         };
-        let view = self.last_of_v1.insert(view);
+        let view = self.last.insert(view);
         Ok(LinkFacts {
-            call: view.charter.call,
+            call: view.call(),
             name: view.charter.name.clone(),
-            number: ViewNumber(view.number),
+            number: view.number,
             hash: view.hash(),
-            seats: view.members().map(|(device, name)| (device, name.clone())).collect(),
-            barred: Vec::new(),
-            absent: view.absentees().map(|(device, name)| (device, name.clone())).collect(),
+            seats: view.seats.iter().map(|seat| (seat.device, seat.name.clone())).collect(),
+            absent: view.absent.iter().map(|it| (it.device, it.name.clone())).collect(),
+            barred: view.barred.to_vec(),
             ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
-            listed: fates.iter().map(|(who, ..)| *who).collect(),
             voters,
-            fates: fates.into_iter().map(|(who, fate, yeses)| (who, today(fate), yeses)).collect(),
+            outcomes: fates.into_iter().map(outcome).collect(),
         })
+    }
+
+    fn follow_earlier(
+        &mut self,
+        format: u32,
+        link: &[u8],
+        verify: bool,
+    ) -> Result<LinkFacts, Flaw> {
+        let found = self.earlier.follow(format, link, verify).map_err(|flaw| match flaw {
+            frozen::Flaw::Broken(after) => Flaw::Broken(ViewNumber(after)),
+            frozen::Flaw::Uncertified(view) => Flaw::Uncertified(ViewNumber(view)),
+            frozen::Flaw::Unsigned(view) => Flaw::Unsigned(ViewNumber(view)),
+        })?;
+        let outcome = |(device, fate, yeses)| {
+            let event = match fate {
+                frozen::Fate::Joined => Happening::Joined,
+                frozen::Fate::Returned => Happening::Returned,
+                frozen::Fate::Left => Happening::Left,
+                frozen::Fate::Dropped => Happening::Dropped,
+                frozen::Fate::Expelled | frozen::Fate::Upheld => Happening::Expelled,
+            };
+            let is_upheld = matches!(fate, frozen::Fate::Upheld);
+            Outcome { device, event, cause: None, is_upheld, yeses }
+        };
+        let frozen::Finding { call, name, hash, seats, absent, barred, ancestors, voters, .. } =
+            found;
+        let (number, outcomes) =
+            (ViewNumber(found.number), found.fates.into_iter().map(outcome).collect());
+        Ok(LinkFacts {
+            call,
+            name,
+            number,
+            hash,
+            seats,
+            absent,
+            barred,
+            ancestors,
+            voters,
+            outcomes,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use data_encoding::BASE64;
+
+    use super::*;
+    use crate::log::LogEntry;
+    use crate::log::files::Reading;
+
+    /// It has signatures one by one and added up, and two certificates with a tie.
+    #[test]
+    fn no_byte_of_a_step_of_version_2_can_be_changed() {
+        let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/saved/4-team/Ann");
+        let (mut auditor, mut steps) = (Auditor::default(), 0);
+        for line in Reading::of_home(&home).ok().unwrap().lines {
+            let LogEntry::Link { link, .. } = line.entry else { continue };
+            let link = BASE64.decode(link.as_bytes()).unwrap();
+            // The first byte tells a step from a view, which is taken on trust.
+            for at in (1..link.len()).filter(|_| link[0] == 1) {
+                let mut forged = link.clone();
+                forged[at] ^= 1 << (at % 8);
+                assert!(auditor.follow(2, &forged, true).is_err(), "step {steps}, byte {at}");
+            }
+            steps += usize::from(!auditor.follow(2, &link, true).unwrap().voters.is_empty());
+        }
+        assert_eq!(steps, 21);
     }
 }

@@ -6,11 +6,10 @@ use std::path::PathBuf;
 
 use clap::Args;
 use jiff::tz::TimeZone;
-use muster_node::CallId;
 use serde_json::json;
 
 use super::files::{self, Reading};
-use super::story::{Happening, Story};
+use super::story::Story;
 use super::{LogEntry, LogLine, print};
 use crate::args::HomeArgs;
 use crate::failure::{Failure, Reason};
@@ -132,28 +131,9 @@ fn tell(lines: &[LogLine], verify: bool) -> BTreeMap<String, Story> {
     let together = lines.chunk_by(|one, next| one.time == next.time).enumerate();
     let placed = together.flat_map(|(place, lines)| lines.iter().map(move |line| (place, line)));
     let (papers, others): (Vec<_>, Vec<_>) = placed.partition(|(_, line)| line.entry.is_paper());
-    // Each device's expulsions by vote: the family of the call, and whether people were asked.
-    let mut expelled = BTreeMap::<_, Vec<(Vec<CallId>, bool)>>::new();
     for (place, line) in papers.into_iter().chain(others) {
         let mut story = stories.remove(&line.call).unwrap_or_default();
-        let told = story.rows.len();
         story.read(place, line, verify, &stories);
-        for row in story.rows[told..].iter_mut().filter(|row| row.event == Happening::Expelled) {
-            // Devices that remember the earlier expulsion say yes by themselves, and an earlier
-            // release does not mark that. But a successor may have upheld this very vote.
-            let family = &story.family;
-            let is_remembered = |(other, asked): &(Vec<CallId>, bool)| {
-                other.iter().any(|it| family.contains(it))
-                    && (*asked || !other[1..].contains(&family[0]))
-            };
-            let earlier = expelled.entry(row.device.clone()).or_default();
-            if earlier.iter().any(is_remembered) {
-                row.upheld_by.append(&mut row.approved_by);
-            }
-            if !row.members.is_empty() {
-                earlier.push((family.clone(), !row.approved_by.is_empty()));
-            }
-        }
         stories.insert(line.call.clone(), story);
     }
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());

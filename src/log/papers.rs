@@ -2,15 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use jiff::{SignedDuration, Timestamp};
 use muster_node::{Credential, Name, OrgId};
 use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
 
 use super::{LogEntry, LogLine};
-
-/// How long after an expulsion the notice that caused it may arrive.
-const SPREADS_IN: SignedDuration = SignedDuration::from_secs(10);
 
 /// They arrive after the joins that they explain, so all are read before any view.
 #[derive(Default)]
@@ -18,8 +14,8 @@ pub struct LoggedPapers {
     /// That of the device's last card in the call. None if it had no card to check others by.
     pub organisation: Option<OrgId>,
     credentials: BTreeMap<String, BTreeMap<OrgId, Credential>>,
-    /// The callsign of each revoked device, and the notice's first place and time in the log.
-    revoked: BTreeMap<(OrgId, String), (Name, usize, Timestamp)>,
+    /// The callsign of each revoked device, and the notice's first place in the log.
+    revoked: BTreeMap<(OrgId, String), (Name, usize)>,
 }
 
 /// What a row says of somebody besides their name.
@@ -41,7 +37,7 @@ impl LoggedPapers {
             }
             LogEntry::Revoked { notice: it } if it.is_from(it.organisation) => {
                 self.organisation = Some(it.organisation);
-                let held = (it.callsign.clone(), place, line.time);
+                let held = (it.callsign.clone(), place);
                 self.revoked.entry((it.organisation, it.device.to_string())).or_insert(held);
             }
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
@@ -50,12 +46,6 @@ impl LoggedPapers {
             _ => {}
         }
         Ok(())
-    }
-
-    /// The place of the notice about `device`, if that came at about `time`.
-    pub fn noticed_around(&self, device: &str, time: Timestamp) -> Option<usize> {
-        let (_, place, at) = self.revoked.get(&(self.organisation?, device.to_owned()))?;
-        (at.duration_since(time).abs() <= SPREADS_IN).then_some(*place)
     }
 
     /// That of a device which showed `name`, as of `place`, or else before any notice. Only one

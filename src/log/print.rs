@@ -3,12 +3,13 @@
 use std::io::{self, Write};
 
 use jiff::tz::TimeZone;
+use muster_consensus::Cause;
 
 use super::papers::{quoted, title};
 use super::story::{Happening, Row, Somebody, Story};
 use crate::names::tag;
 
-const COLUMNS: [&str; 14] = [
+const COLUMNS: [&str; 15] = [
     "time",
     "call",
     "view",
@@ -23,6 +24,7 @@ const COLUMNS: [&str; 14] = [
     "callsign",
     "upheld_by",
     "late",
+    "cause",
 ];
 
 /// One line. With `votes`, it says who voted.
@@ -36,7 +38,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         Happening::Returned => format!("{name} came back"),
         Happening::Left => format!("{name} left"),
         Happening::Dropped => format!("{name} was cut off, and dropped"),
-        Happening::Expelled if row.mark == Some("revoked") => {
+        Happening::Expelled if row.cause == Some(Cause::Notice) => {
             format!("{name} was expelled, because the card was revoked")
         }
         Happening::Expelled => format!("{name} was expelled"),
@@ -58,7 +60,10 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     if let Some(view) = row.view.filter(|_| votes) {
         what = format!("view {view}: {what}");
     }
-    if !row.approved_by.is_empty() {
+    if has_unknown_cause(row) && !row.approved_by.is_empty() {
+        let yeses = list(&row.approved_by);
+        what += &format!(", for an unknown cause, on the word of {yeses} or of their devices");
+    } else if !row.approved_by.is_empty() {
         what += &format!(", on the word of {}", list(&row.approved_by));
     }
     if !row.upheld_by.is_empty() {
@@ -94,7 +99,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
             time(row, zone),
             tag(&row.call_name, &row.call),
             row.view.map(|view| view.to_string()).unwrap_or_default(),
-            serde_json::to_value(row.event)?.as_str().unwrap_or_default().to_owned(),
+            word(row.event)?,
             row.name.clone().unwrap_or_default(),
             id(&row.device),
             row.seconds.map(|seconds| format!("{seconds:.1}")).unwrap_or_default(),
@@ -105,6 +110,10 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
             row.callsign.clone().unwrap_or_default(),
             list(&row.upheld_by),
             if row.late { "late" } else { "" }.to_owned(),
+            match has_unknown_cause(row) {
+                true => "unknown".to_owned(),
+                false => word(row.cause)?,
+            },
         ];
         table.write_record(cells.map(|cell| defused(&cell)))?;
     }
@@ -114,6 +123,16 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
         out.write_all("\u{feff}".as_bytes())?;
     }
     out.write_all(&bytes)
+}
+
+/// Whether it is a vote to expel, from a file that does not say why.
+fn has_unknown_cause(row: &Row) -> bool {
+    row.event == Happening::Expelled && row.cause.is_none() && !row.members.is_empty()
+}
+
+/// What JSON calls `value`.
+fn word(value: impl serde::Serialize) -> io::Result<String> {
+    Ok(serde_json::to_value(value)?.as_str().unwrap_or_default().to_owned())
 }
 
 fn list(people: &[Somebody]) -> String {

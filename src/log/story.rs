@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{CallId, DeviceId, Digest, Fate, Name, ViewNumber};
+use muster_consensus::Cause;
+use muster_node::{CallId, DeviceId, Digest, Name, ViewNumber};
 use serde::Serialize;
 
-use super::chain::{Auditor, LinkFacts};
+use super::chain::{Auditor, LinkFacts, Outcome};
 use super::papers::{LoggedPapers, Marks, title};
 use super::{LogEntry, LogLine};
 use crate::names::{label_among, tag};
@@ -35,7 +36,10 @@ pub struct Row {
     pub seconds: Option<f64>,
     /// Who was there, or else whose votes chose the view.
     pub members: Vec<Somebody>,
-    /// Whose people said yes, where they were asked.
+    /// Why an expulsion was put to the vote. Files before version 3 do not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause: Option<Cause>,
+    /// Whose people said yes. For an expulsion with no `cause`, their devices may have answered.
     pub approved_by: Vec<Somebody>,
     /// Whose devices said yes, where a device that knew of a revocation or an earlier expulsion
     /// did so without asking its person.
@@ -178,9 +182,8 @@ impl Story {
             absent,
             barred,
             ancestors,
-            listed,
             voters,
-            fates,
+            outcomes,
         } = shown;
         let known = self.hashes.insert(number, hash);
         if call.to_string() != line.call {
@@ -217,36 +220,22 @@ impl Story {
                 self.rows.push(self.about(line, Happening::Expelled, device.to_string()));
             }
         }
-        for (device, fate, yeses) in fates {
-            let event = match fate {
-                Fate::Joined => Happening::Joined,
-                Fate::Returned => Happening::Returned,
-                Fate::Left => Happening::Left,
-                Fate::Dropped => Happening::Dropped,
-                Fate::Expelled | Fate::Upheld => Happening::Expelled,
+        for Outcome { device, event, cause, is_upheld, yeses } in outcomes {
+            let (device, members) = (device.to_string(), self.names_of(&voters));
+            let mut row = Row { members, cause, ..self.about(line, event, device.clone()) };
+            *if is_upheld { &mut row.upheld_by } else { &mut row.approved_by } =
+                self.names_of(&yeses);
+            let notices_until = match cause {
+                // The view can outrun the notice that caused it.
+                Some(Cause::Notice) => Some(usize::MAX),
+                // A notice that came before the news of a vote may be from long after that vote.
+                Some(_) if row.late => None,
+                None if row.late && event == Happening::Expelled && !is_upheld => None,
+                _ => Some(self.place),
             };
-            let (members, approved_by) = (self.names_of(&voters), self.names_of(&yeses));
-            let mut row =
-                Row { members, approved_by, ..self.about(line, event, device.to_string()) };
-            // The view can outrun the notice that devices upheld.
-            let noticed = self.papers.noticed_around(&device.to_string(), line.time);
-            if let Some(place) = noticed.filter(|_| fate == Fate::Upheld) {
-                let Marks { mark, callsign } =
-                    self.papers.standing(&device.to_string(), None, Some(place));
-                (row.mark, row.callsign) = (mark, callsign);
-            }
-            // A notice that came before the news of a vote may be from long after that vote.
-            if row.late && fate == Fate::Expelled {
-                let name = self.names.get(&device.to_string()).map(|(name, _)| name);
-                let Marks { mark, callsign } =
-                    self.papers.standing(&device.to_string(), name, None);
-                (row.mark, row.callsign) = (mark, callsign);
-            }
-            // An earlier release marks no question. No person can ask about a device that is not listed.
-            let unasked = row.mark == Some("revoked") || !listed.contains(&device);
-            if fate == Fate::Upheld || (fate == Fate::Expelled && unasked) {
-                row.upheld_by = std::mem::take(&mut row.approved_by);
-            }
+            let name = self.names.get(&device).map(|(name, _)| name);
+            Marks { mark: row.mark, callsign: row.callsign } =
+                self.papers.standing(&device, name, notices_until);
             self.rows.push(row);
         }
     }
@@ -308,6 +297,7 @@ impl Story {
             callsign: None,
             seconds: None,
             members: Vec::new(),
+            cause: None,
             approved_by: Vec::new(),
             upheld_by: Vec::new(),
             successor: None,

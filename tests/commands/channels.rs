@@ -376,25 +376,24 @@ impl Switch {
 
 #[test]
 fn a_second_vote_by_people_is_logged_as_theirs() {
-    muster_known::issue("The log can take a vote for an upheld bar", "nobody is named", || {
-        let (site, [mut di, mut eve]) = barred_and_back();
-        let mut ann = site.start(0, &["join", "MED-1"]);
-        assert_eq!(ann.next("withheld")["barred"], serde_json::json!(["Eve"]));
-        di.next("poll");
-        site.devices[3].ask(&["vote", "no"]);
-        ann.until("withheld", |it| it["barred"] == serde_json::json!([]));
-        let polls = |person: usize| site.devices[person].ask(&["vote"])["polls"].clone();
-        eventually(|| [0, 3].map(polls).iter().all(|it| it[0].is_null()).then_some(()));
+    let (site, [mut di, mut eve]) = barred_and_back();
+    let mut ann = site.start(0, &["join", "MED-1"]);
+    assert_eq!(ann.next("withheld")["barred"], serde_json::json!(["Eve"]));
+    di.next("poll");
+    site.devices[3].ask(&["vote", "no"]);
+    ann.until("withheld", |it| it["barred"] == serde_json::json!([]));
+    let polls = |person: usize| site.devices[person].ask(&["vote"])["polls"].clone();
+    eventually(|| [0, 3].map(polls).iter().all(|it| it[0].is_null()).then_some(()));
 
-        site.devices[3].ask(&["expel", "Eve"]);
-        eventually(|| polls(0).get(0).cloned());
-        site.devices[0].ask(&["vote", "yes"]);
-        eve.fails(15, "barred");
-        let second = eventually(|| {
-            let log = site.devices[0].words(&["log", "--json"]);
-            let rows = log.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
-            rows.filter(|row| row["event"] == "expelled").nth(1)
-        });
-        assert_ne!(second["approved_by"], serde_json::json!([]), "nobody is named in {second}");
+    site.devices[3].ask(&["expel", "Eve"]);
+    eventually(|| polls(0).get(0).cloned());
+    site.devices[0].ask(&["vote", "yes"]);
+    eve.fails(15, "barred");
+    let second = eventually(|| {
+        let log = site.devices[0].words(&["log", "--json"]);
+        let rows = log.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
+        rows.filter(|row| row["event"] == "expelled").nth(1)
     });
+    assert_eq!(second["approved_by"].as_array().map(Vec::len), Some(2), "{second}");
+    assert!(second["cause"] == "person" && second["upheld_by"].is_null(), "{second}");
 }

@@ -77,6 +77,7 @@ fn the_log_tells_a_card_holder_from_a_guest_and_a_revocation_from_an_expulsion()
     let expulsion = rows(&ann, &[]).into_iter().find(|row| row["event"] == "expelled").unwrap();
     assert_eq!(expulsion["approved_by"], json!([]), "nobody was asked");
     assert_eq!(expulsion["upheld_by"], json!(["Ann", "Bo"]));
+    assert_eq!(expulsion["cause"], "notice");
 }
 
 #[test]
@@ -120,7 +121,7 @@ fn the_log_tells_who_came_went_and_spoke_and_anybody_can_verify_it() {
     assert!(refused(&[&lines[..5], &lines[6..]].concat()).contains("view"));
     assert!(refused(&[&lines[..7], &["{"]].concat()).contains("line 8"));
     assert!(refused(&["name,callsign"]).contains("not a log"));
-    assert!(refused(&["{\"muster_log\":3}"]).contains("another version"));
+    assert!(refused(&["{\"muster_log\":9}"]).contains("another version"));
 
     // No bit of the expulsion can be changed.
     let mut line: Value = serde_json::from_str(lines[5]).unwrap();

@@ -23,6 +23,12 @@ const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4");
 /// Of format 2: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
 
+/// Of format 4. Eleven were in the call Flood. Kim was dropped, Jon voted out and Ivy revoked, and
+/// three left. After a closing Cat lost power, and Ann and Bob regrouped. Bob restarted and broke a tie,
+/// before a second closing and after it. Lou then came with Cat's ticket, and has yet to press.
+/// On the channel MED, Max lost power while his vote to expel Pam was unfinished.
+const TEAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4-team");
+
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
@@ -98,27 +104,27 @@ fn write_the_saved_homes() {
 
 #[test]
 fn the_homes_of_format_1_open_whole() {
-    open_whole(SAVED, |log| log.contains("returned"));
+    open_whole(SAVED, have_merged);
 }
 
 #[test]
 fn the_homes_of_format_2_open_whole() {
-    open_whole(SECOND, has_successor);
+    open_whole(SECOND, have_merged);
 }
 
 #[test]
 fn the_homes_of_format_3_open_whole() {
-    open_whole(THIRD, has_successor);
+    open_whole(THIRD, have_merged);
 }
 
 #[test]
 fn the_homes_of_format_4_open_whole() {
-    open_whole(TODAYS, has_successor);
+    open_whole(TODAYS, have_merged);
 }
 
-/// The blackout closes the saved call, and its successor starts with both.
-fn has_successor(log: &str) -> bool {
-    log.matches(r#""started""#).count() == 3
+/// Each goes on in a successor of their own, and one then moves to the other's.
+fn have_merged(log: &str) -> bool {
+    log.contains("returned")
 }
 
 fn open_whole(format: &str, are_back: fn(&str) -> bool) {
@@ -158,14 +164,7 @@ fn open_whole(format: &str, are_back: fn(&str) -> bool) {
 
 #[test]
 fn a_bar_and_a_backup_of_format_2_still_hold() {
-    let [bob, dan, office] = [saved_in(BARRED, "Bob"), Device::new("Dan"), Device::new("office")];
-    let restored = office.ask(&["org", "restore", &format!("{BARRED}/backup")]);
-    assert_eq!(json!([restored["cards"], restored["revoked"]]), json!([4, 1]));
-    let (roster, cards) = (office.home.join("roster"), office.home.join("cards"));
-    fs::write(&roster, "name,callsign,channels\nDan,D1,MED\n").unwrap();
-    office.ask(&["org", "enrol", "--roster", text(&roster), "--out", text(&cards)]);
-    dan.ask(&["init", text(&cards.join("D1.card"))]);
-
+    let (bob, dan) = (saved_in(BARRED, "Bob"), from_backup(BARRED, "Dan", "D1,MED", [4, 1]));
     let (_bobs, address) = bob.up(&[]);
     assert_eq!(bob.ask(&["notice"])["notices"][0]["callsign"], "L1");
     let channels = bob.ask(&["status"])["channels"].clone();
@@ -214,6 +213,74 @@ fn a_team_that_upgrades_finds_itself_again_and_keeps_its_log() {
 }
 
 #[test]
+fn a_log_of_format_4_verifies_as_its_own_release_had_it() {
+    let (ann, audit) =
+        (saved_in(TEAM, "Ann"), fs::read_to_string(format!("{TEAM}/Ann.audit")).unwrap());
+    assert_eq!(ann.words(&["log", "--verify", "--json"]), audit);
+    let export = ann.home.with_file_name("export");
+    fs::write(&export, ann.words(&["log", "--export"])).unwrap();
+    assert_eq!(ann.words(&["log", "--verify", "--json", text(&export)]), audit);
+
+    let (words, table) = (ann.words(&["log"]), ann.words(&["log", "--csv"]));
+    assert!(
+        words.contains("Jon (J1) was expelled, for an unknown cause, on the word of"),
+        "{words}"
+    );
+    assert!(words.contains("Ivy (I1) was expelled, upheld by the devices of"), "{words}");
+    assert_eq!(table.lines().filter(|row| row.ends_with(",unknown")).count(), 2);
+
+    // A damaged step, or a damaged first line, costs no other row.
+    let file = ann.home.join("log/00000001.jsonl");
+    let whole = fs::read_to_string(&file).unwrap();
+    let step = whole.lines().filter(|line| line.contains("spare")).nth(3).unwrap();
+    for (line, lost) in [(step, 1), (whole.lines().next().unwrap(), 0)] {
+        fs::write(&file, whole.replacen(line, &line.replacen('{', "[", 1), 1)).unwrap();
+        assert_eq!(ann.words(&["log"]).lines().count() + lost, words.lines().count());
+    }
+}
+
+#[test]
+fn a_team_of_format_4_finds_itself_again_with_its_bars_and_its_waits() {
+    let [ann, cat, kim, lou] = ["Ann", "Cat", "Kim", "Lou"].map(|name| saved_in(TEAM, name));
+    let (mut anns, address) = ann.up(&[]);
+    let [_cats, _kims, mut lous] =
+        [&cat, &kim, &lou].map(|it| it.start(&["join", "--via", &address]));
+    let members = || ann.ask(&["status"])["calls"][0]["members"].as_array().map(Vec::len);
+    eventually(|| (members() == Some(4)).then_some(()));
+    lous.next("unverified");
+    anns.until("view", |view| view["members"].as_array().unwrap().len() == 4);
+    anns.until("hearing", |event| {
+        let speakers = event["speakers"].as_array().unwrap().iter();
+        let heard = Vec::from_iter(speakers.filter(|it| it["frames"] != 0).map(|it| &it["name"]));
+        assert!(!heard.contains(&&json!("Lou")), "{event}");
+        heard.len() == 2
+    });
+
+    let jon = from_backup(TEAM, "Jon", "J1,", [16, 1]);
+    jon.start(&["join", &kim.invite(&[])]).fails(15, "barred");
+}
+
+#[test]
+fn an_expulsion_that_format_4_left_unfinished_holds() {
+    let [max, pam] = ["Max", "Pam"].map(|name| saved_in(TEAM, name));
+    let (_maxs, address) = max.up(&[]);
+    fs::remove_dir_all(pam.home.join("calls")).unwrap();
+    pam.start(&["join", "MED", "--via", &address]).fails(15, "barred");
+}
+
+/// A device whose card is made anew, from the backup of `format`. That has so many cards, and revoked ones.
+fn from_backup(format: &str, name: &'static str, row: &str, counts: [usize; 2]) -> Device {
+    let [device, office] = [name, "office"].map(Device::new);
+    let restored = office.ask(&["org", "restore", &format!("{format}/backup")]);
+    assert_eq!(json!([restored["cards"], restored["revoked"]]), json!(counts));
+    let (roster, cards) = (office.home.join("roster"), office.home.join("cards"));
+    fs::write(&roster, format!("name,callsign,channels\n{name},{row}\n")).unwrap();
+    office.ask(&["org", "enrol", "--roster", text(&roster), "--out", text(&cards)]);
+    device.ask(&["init", text(&cards.join(format!("{}.card", &row[..2])))]);
+    device
+}
+
+#[test]
 fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
     let card = Path::new(SAVED).join("Ann/card");
     let (up, init) = (["up", "--listen", "127.0.0.1:0"], ["init", "--replace", text(&card)]);
@@ -230,7 +297,7 @@ fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
     for (name, file, label, command, status) in cases {
         let device = saved(name);
         let ours = fs::read_to_string(device.home.join(file)).unwrap();
-        let later = ours.replacen(&format!("{label}1"), &format!("{label}5"), 1);
+        let later = ours.replacen(&format!("{label}1"), &format!("{label}9"), 1);
         assert_ne!(later, ours, "{file}");
         fs::write(device.home.join(file), later).unwrap();
         let before = files(&device.home);

@@ -13,11 +13,10 @@ pub type Print = [u8; 10];
 
 /// Where a successor parted from an ancestor: enough to tell that call from a forgery of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "u128", into = "u128")]
 pub struct Parting {
     /// The ancestor's last known view.
     pub number: ViewNumber,
-    /// That view's [`View::print`]. A channel's gate has none, and nor has a call of format 1.
+    /// That view's [`View::print`]. A channel's gate has none, and nor has an ancestor that format 1 saved.
     pub print: Option<Print>,
 }
 
@@ -91,23 +90,6 @@ impl View {
 impl From<ViewNumber> for Parting {
     fn from(number: ViewNumber) -> Self {
         Self { number, print: None }
-    }
-}
-
-/// The number is the low 32 bits, so that without a print it is encoded as the number alone.
-impl From<Parting> for u128 {
-    fn from(Parting { number, print }: Parting) -> Self {
-        let mut bytes = [0; 16];
-        bytes[..4].copy_from_slice(&number.0.to_le_bytes());
-        bytes[4..14].copy_from_slice(&print.unwrap_or_default());
-        Self::from_le_bytes(bytes)
-    }
-}
-
-impl From<u128> for Parting {
-    fn from(packed: u128) -> Self {
-        let print = (packed >> 32).to_le_bytes().first_chunk().copied();
-        Self { number: ViewNumber(packed as u32), print: print.filter(|it| *it != [0; 10]) }
     }
 }
 

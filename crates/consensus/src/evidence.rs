@@ -181,6 +181,18 @@ pub enum Motion {
     Expel,
 }
 
+/// Why a question is put.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// A person has asked, and only people answer.
+    Person,
+    /// A device knows that a related call has expelled the subject.
+    Bar,
+    /// A device holds the notice that revokes the subject.
+    Notice,
+}
+
 /// A question to the people. It names no view, so answers add up while views change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
@@ -188,6 +200,8 @@ pub struct Question {
     pub id: PollId,
     /// What is asked.
     pub motion: Motion,
+    /// Why. Each answer signs it, so a log need not guess.
+    pub cause: Cause,
     /// About whom.
     pub subject: DeviceId,
     /// What the device calls itself.
@@ -206,30 +220,40 @@ pub struct Mandate {
 impl Question {
     /// Every member that is knocked at derives the same question, and it admits one incarnation.
     pub fn admit(claim: &Claim) -> Self {
-        Self::new(Motion::Admit, claim.device, claim.name.clone(), &claim.incarnation)
+        Self::new(
+            Motion::Admit,
+            Cause::Person,
+            claim.device,
+            claim.name.clone(),
+            &claim.incarnation,
+        )
     }
 
     /// Members who ask at the same moment ask the same question, so their answers do not split.
     pub fn expel(subject: DeviceId, name: Name, failed_before: usize) -> Self {
-        Self::new(Motion::Expel, subject, name, &failed_before)
+        Self::expel_for(Cause::Person, subject, name, failed_before)
     }
 
-    /// The same, for a device that says yes without asking its person. Such an id is below 2^32, so a
-    /// chain shows it, and an earlier release answers it first.
-    pub fn uphold(subject: DeviceId, name: Name, failed_before: usize) -> Self {
-        let question = Self::expel(subject, name, failed_before);
-        Self { id: PollId(question.id.0 >> 32), ..question }
+    /// The same, for any cause.
+    pub fn expel_for(cause: Cause, subject: DeviceId, name: Name, failed_before: usize) -> Self {
+        Self::new(Motion::Expel, cause, subject, name, &failed_before)
     }
 
-    /// Whether it is one of [`Self::uphold`].
+    /// Whether devices say yes to it without asking their people.
     pub fn upholds(&self) -> bool {
-        self.motion == Motion::Expel && self.id.0 >> 32 == 0
+        self.cause != Cause::Person
     }
 
-    fn new(motion: Motion, subject: DeviceId, name: Name, occasion: &impl Serialize) -> Self {
-        let hash = Digest::of("muster question", &(motion, subject, &name, occasion));
+    fn new(
+        motion: Motion,
+        cause: Cause,
+        subject: DeviceId,
+        name: Name,
+        occasion: &impl Serialize,
+    ) -> Self {
+        let hash = Digest::of("muster question", &(motion, cause, subject, &name, occasion));
         let id = PollId(u64::from_le_bytes(*hash.0.first_chunk().expect("a digest is longer")));
-        Self { id, motion, subject, name }
+        Self { id, motion, cause, subject, name }
     }
 
     /// Signs a person's yes or no.

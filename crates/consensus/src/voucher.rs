@@ -16,7 +16,8 @@ const PURPOSE: &str = "muster voucher";
 pub struct Voucher {
     /// The ticket's public half.
     pub ticket: DeviceId,
-    signature: Signature,
+    /// Its signature on the device.
+    pub signature: Signature,
 }
 
 /// This device's vouchers, newest last. Some are for tickets that only a relative has open.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{DeviceId, wire};
-use muster_consensus::{Act, Change, SignedAct};
+use muster_consensus::{Act, Cause, Change, SignedAct};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Certified;
@@ -53,10 +53,8 @@ pub enum Fate {
     Left,
     /// A majority could not reach it.
     Dropped,
-    /// A majority's people barred it.
-    Expelled,
-    /// A majority barred it, of which some devices did not ask their people.
-    Upheld,
+    /// A majority barred it.
+    Expelled(Cause),
 }
 
 /// Why a link does not continue a chain.
@@ -95,6 +93,9 @@ impl Passage {
 }
 
 impl ChainLink {
+    /// The first byte of a link. Those of formats 1 and 2 began with a lower one.
+    pub const FORMAT: u8 = 3;
+
     /// Starts a chain at a view that has to be taken on trust.
     pub fn base(view: Arc<View>) -> Self {
         Self(Piece::Base(view))
@@ -102,13 +103,14 @@ impl ChainLink {
 
     /// As bytes.
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode(self)
+        wire::encode(&(Self::FORMAT, self))
     }
 
     /// What the link in `bytes` shows after `last`. With `verify`, it checks every signature that
     /// the members checked.
     pub fn follow(last: Option<&View>, bytes: &[u8], verify: bool) -> Result<Finding, Flaw> {
         let broken = Flaw::Broken(last.map(|view| view.number).unwrap_or_default());
+        let bytes = bytes.strip_prefix(&[Self::FORMAT]).ok_or(broken)?;
         let Certified { step, certificate } = match wire::decode(bytes).ok_or(broken)? {
             Self(Piece::Base(view)) => {
                 return Ok(Finding { view, voters: Vec::new(), fates: Vec::new() });
@@ -136,8 +138,7 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
         Change::Notice(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
         Change::Notice(_) => return Vec::new(),
         Change::Drop(_) => (Fate::Dropped, None),
-        Change::Expel(mandate) if mandate.question.upholds() => (Fate::Upheld, Some(mandate)),
-        Change::Expel(mandate) => (Fate::Expelled, Some(mandate)),
+        Change::Expel(mandate) => (Fate::Expelled(mandate.question.cause), Some(mandate)),
     };
     let yeses = mandate.iter().flat_map(|mandate| &mandate.yeses);
     let yeses = yeses.filter_map(|(seat, _)| Some(view.seats.get(usize::from(*seat))?.device));

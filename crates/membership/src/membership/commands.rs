@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
-use muster_consensus::{Act, Change, MAX_BARRED, Mandate, Question, SignedAct, ViewNumber};
+use muster_consensus::{Act, Cause, Change, MAX_BARRED, Mandate, Question, SignedAct, ViewNumber};
 use muster_keys::Holder;
 
 use super::Membership;
@@ -112,7 +112,12 @@ impl Membership {
         if self.view().is_some_and(|view| view.barred.len() >= MAX_BARRED) {
             return Err(CommandError::TooManyBars);
         }
-        let id = self.polls.ask_to_expel(now, subject, name, upholds);
+        let cause = match upholds {
+            false => Cause::Person,
+            true if self.revoked(&subject) => Cause::Notice,
+            true => Cause::Bar,
+        };
+        let id = self.polls.ask_to_expel(now, subject, name, cause);
         let id = id.ok_or(CommandError::TooManyPolls)?;
         // An error only says that we have answered this question before.
         _ = self.answer_poll(id, true);

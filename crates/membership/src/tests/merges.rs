@@ -15,7 +15,7 @@ use crate::{Estate, Membership, Output, Ticket};
 /// Five members of a call that has relatives, and the founder of some other call.
 fn successor() -> (Room, Membership) {
     let mut room = Room::of(1);
-    let estate = Estate { legacy: Legacy::of(&room.newest()), addresses: Default::default() };
+    let estate = Estate::from(Legacy::of(&room.newest()));
     *room.at(0) = Membership::succeed(room.now, who(0), dice(2), estate);
     room.views.clear();
     room.advance(100);

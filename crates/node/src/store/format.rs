@@ -12,8 +12,8 @@
 use crate::CallId;
 
 /// Rises whenever this layout or the meaning of the entries changes.
-pub const VERSION: u32 = 2;
-/// It had the same layout, and other entries.
+pub const VERSION: u32 = 3;
+/// All from this one on have had the same layout, and other entries.
 pub const FIRST_VERSION: u32 = 1;
 
 const MAGIC: &[u8; 8] = b"MUSTERCL";

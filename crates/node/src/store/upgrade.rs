@@ -1,36 +1,47 @@
-//! Calls that format 1 saved. Their votes mean nothing today, so each goes on as a successor.
+//! Calls that an earlier format saved. Their votes mean nothing today, so each goes on as a successor.
 //!
-//! The old record stays until the successor's is durable. A crash in between leaves both, and the
-//! next start sees that the old one has been carried over.
+//! The old files stay until the successor's record is durable. A crash in between leaves both, and
+//! the next start sees that the old call has been carried over.
 
-use muster_membership::Legacy;
-use muster_membership::{Charter, Estate};
-use muster_v1::SavedCall;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
+use muster_consensus::{Parting, Voucher};
+use muster_frozen::SavedCall;
+use muster_membership::{Charter, Estate, Legacy};
+
+use super::archive::CHAIN;
 use super::{Disk, RECORD, Store, disk, file_name};
 use crate::{CallId, Peer, Time, ViewNumber};
 
 impl<D: Disk> Store<D> {
     /// Gives `peer` a successor of each call that its person was still in.
-    pub(super) fn carry_over(&mut self, peer: &mut Peer, now: Time, mut calls: Vec<SavedCall>) {
-        // Of two relatives, the one that the person had moved to comes first.
-        calls.sort_by_key(|saved| saved.retired);
+    pub(super) fn carry_over(&mut self, peer: &mut Peer, now: Time, calls: Vec<SavedCall>) {
+        let mut families = BTreeMap::<_, Vec<_>>::new();
         for saved in calls {
-            let old = saved.charter.call;
             // A ring ends once its two are parted, and a successor of one would never hang up.
-            let is_over = saved.leaving || saved.charter.rung;
-            let successor = (!is_over).then(|| peer.carry_over(now, estate(saved))).flatten();
-            match successor {
+            if saved.leaving || saved.is_fleeting {
+                _ = self.forget(saved.call);
+            } else {
+                let root = saved.ancestors.last().map_or(saved.call, |(root, _)| *root);
+                families.entry(root).or_default().push(saved);
+            }
+        }
+        for relatives in families.into_values() {
+            let old = Vec::from_iter(relatives.iter().map(|saved| saved.call));
+            match peer.carry_over(now, estate(relatives)) {
                 Some(successor) => _ = self.superseded.insert(successor, old),
-                None => _ = self.forget(old),
+                None => old.into_iter().for_each(|old| _ = self.forget(old)),
             }
         }
     }
 
-    /// Removes the old record that `successor` stands for, if there is one.
+    /// Removes the old calls that `successor` stands for. Nobody can ask for their long chains any more.
     pub(super) fn remove_superseded(&mut self, successor: CallId) -> std::io::Result<()> {
         if let Some(old) = self.superseded.get(&successor) {
-            disk::remove_if_present(&mut self.disk, &file_name(*old, RECORD))?;
+            for file in old.iter().flat_map(|old| [CHAIN, RECORD].map(|it| file_name(*old, it))) {
+                disk::remove_if_present(&mut self.disk, &file)?;
+            }
             self.disk.sync_folder()?;
             self.superseded.remove(&successor);
         }
@@ -38,19 +49,26 @@ impl<D: Disk> Store<D> {
     }
 }
 
-/// No ticket is carried over: they are all of the old version.
-fn estate(SavedCall { charter, number, members, barred, addresses, .. }: SavedCall) -> Estate {
-    let muster_v1::Charter { call, name, ask, rung, channel, ancestors } = charter;
-    let ancestors = ancestors.into_iter().map(|(call, at)| (call, ViewNumber(at).into())).collect();
-    let charter = Charter { call, name, ask, rung, side: false, channel, ancestors };
-    let legacy = Legacy {
-        charter,
-        parting: ViewNumber(number).into(),
-        members,
-        barred,
-        tickets: Vec::new(),
-    };
-    Estate { legacy, addresses }
+/// What one family of calls leaves. A peer that stopped in the middle of a move has several, and goes
+/// on from the one that it was moving to.
+fn estate(mut relatives: Vec<SavedCall>) -> Estate {
+    let ancestors = relatives.iter().flat_map(|saved| &saved.ancestors);
+    let followed = Vec::from_iter(ancestors.map(|(call, _)| *call));
+    relatives
+        .sort_by_key(|it| (it.retired, followed.contains(&it.call), Reverse(it.ancestors.len())));
+    let saved = relatives.remove(0);
+    let awaits_press =
+        saved.awaits_press || relatives.iter().any(|it| it.awaits_press && !it.retired);
+    let SavedCall {
+        call, name, ask, channel, members, barred, addresses, tickets, cancelled, ..
+    } = saved;
+    let today = |(number, print)| Parting { number: ViewNumber(number), print };
+    let ancestors = saved.ancestors.into_iter().map(|(call, at)| (call, today(at))).collect();
+    let charter = Charter { call, name, ask, rung: false, side: false, channel, ancestors };
+    let legacy = Legacy { charter, parting: today(saved.parting), members, barred, tickets };
+    let vouchers =
+        saved.vouchers.into_iter().map(|(ticket, signature)| Voucher { ticket, signature });
+    Estate { legacy, addresses, vouchers: vouchers.collect(), cancelled, awaits_press }
 }
 
 #[cfg(test)]
@@ -66,8 +84,8 @@ mod tests {
         let card = Home::peek_card(&home).unwrap().unwrap();
         let found = Store::new(Folder::open(home.join("calls")).unwrap()).load().unwrap();
         for rung in [false, true] {
-            let mut saved = SavedCall::read(found[0].entries.as_ref().unwrap()).unwrap();
-            saved.charter.rung = rung;
+            let mut saved = SavedCall::read(1, found[0].entries.as_ref().unwrap()).unwrap();
+            saved.is_fleeting = rung;
             let mut peer = Peer::new(Config {
                 identity: card.identity().clone(),
                 card: None,

@@ -109,7 +109,7 @@ fn a_record_under_another_calls_name_is_damaged() {
     disk.replace(&format!("{other}.call"), &sample().1).unwrap();
     assert_eq!(
         Store::new(disk).load().unwrap(),
-        [FoundRecord { call: other, entries: None, outdated: false }]
+        [FoundRecord { call: other, entries: None, outdated: None }]
     );
 }
 

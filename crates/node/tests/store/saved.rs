@@ -1,4 +1,4 @@
-//! What format 1 saved: its upgrade under power loss, and damage before and after it.
+//! What earlier formats saved: its upgrade under power loss, and damage before and after it.
 
 use std::path::{Path, PathBuf};
 
@@ -13,10 +13,15 @@ use crate::Memory;
 type Calls = Vec<(String, usize, usize)>;
 
 fn home(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved/1").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved").join(name)
 }
 
+/// A home of format 1.
 pub fn saved(name: &str) -> (Card, Memory) {
+    saved_at(&format!("1/{name}"))
+}
+
+fn saved_at(name: &str) -> (Card, Memory) {
     let (mut folder, mut disk) =
         (Folder::open(home(name).join("calls")).unwrap(), Memory::default());
     for file in folder.list().unwrap() {
@@ -59,15 +64,39 @@ pub fn start(
 #[test]
 fn an_upgrade_that_loses_power_at_any_step_leaves_each_call_once() {
     // On the channel, Eve was expelled, Gus left and Fay was dropped.
-    let whole = vec![("Asked".to_owned(), 2, 0), ("MED-1".to_owned(), 3, 1)];
+    loses_power("1/Cat", vec![("Asked".to_owned(), 2, 0), ("MED-1".to_owned(), 3, 1)]);
+}
+
+#[test]
+fn the_same_holds_of_format_4_and_no_old_file_is_left() {
+    // Ann's record has the end of a closed call. Cat still has that call's record, and its long chain.
+    for (name, belong, barred) in [("Ann", 7, 2), ("Cat", 6, 2), ("Kim", 11, 0), ("Lou", 7, 2)] {
+        loses_power(&format!("4-team/{name}"), vec![("Flood".to_owned(), belong, barred)]);
+    }
+}
+
+#[test]
+fn an_unfinished_vote_of_format_4_bars_its_subject() {
+    let (card, mut disk) = saved_at("4-team/Max");
+    ["bars", "bars.copy"].into_iter().for_each(|file| disk.remove(file).unwrap());
+    let calls = start(&card, &mut Store::new(disk), 1).unwrap().1;
+    assert_eq!(calls, Some(vec![("MED".to_owned(), 3, 1)]));
+}
+
+fn loses_power(name: &str, whole: Calls) {
     for (steps, seed) in (0..40).flat_map(|steps| (0..4).map(move |seed| (steps, seed))) {
-        let (card, disk) = saved("Cat");
+        let (card, disk) = saved_at(name);
         let mut store = Store::new(Memory { steps_left: Some(steps), ..disk });
         start(&card, &mut store, 1).unwrap();
         let mut store =
             Store::new(store.into_disk().after_power_loss(&mut Random::from_seed([seed; 32])));
         assert_eq!(start(&card, &mut store, 2).unwrap().1, Some(whole.clone()), "{steps} steps");
-        assert!(store.load().unwrap().iter().all(|record| !record.outdated), "{steps} steps");
+        assert!(
+            store.load().unwrap().iter().all(|record| record.outdated.is_none()),
+            "{steps} steps"
+        );
+        let (old, files) = (saved_at(name).1.list().unwrap(), store.disk().list().unwrap());
+        assert!(files.iter().all(|it| !it.ends_with(".chain") || !old.contains(it)), "{files:?}");
     }
 }
 

@@ -2,14 +2,14 @@
 
 use muster_base::{DeviceId, Digest};
 
-use crate::types::{Absentee, Act, Change, Seat, Step, View};
+use crate::types::{Absentee, Act, Change, Format, MAX_SEATS, Seat, Step, View};
 
 const MAX_TICKETS: usize = 8;
 /// How many a view remembered of those who were dropped, and of those who left.
 const REMEMBERED: [(bool, usize); 2] = [(true, 128), (false, 64)];
 
-impl Step {
-    pub fn apply(&self, view: &View) -> Option<View> {
+impl<F: Format> Step<F> {
+    pub fn apply(&self, view: &View<F>) -> Option<View<F>> {
         let mut next = view.clone();
         (next.number, next.previous) = (view.number.checked_add(1)?, view.hash());
         (next.leader, next.step) = (self.leader, Digest::of("muster step", self));
@@ -26,17 +26,18 @@ impl Step {
     }
 }
 
-impl Change {
+impl<F: Format> Change<F> {
     /// The devices whose seats it gives or takes.
-    pub fn subjects(&self, view: &View) -> Vec<DeviceId> {
+    pub fn subjects(&self, view: &View<F>) -> Vec<DeviceId> {
         match self {
             Change::Seat(request, _) => vec![request.claim.device],
             Change::Notice(leaver, Act::Leave(_), _) => vec![*leaver],
             Change::Notice(..) => Vec::new(),
             Change::Expel(mandate) => vec![mandate.question.subject],
             Change::Drop(query, witnesses) => {
+                let answers = Vec::from_iter(F::testimony(witnesses).take(MAX_SEATS));
                 let silent = |(suspect, bit): &(&DeviceId, u32)| {
-                    let agree = witnesses.iter().filter(|(_, silent, _)| silent >> bit & 1 == 1);
+                    let agree = answers.iter().filter(|silent| *silent >> bit & 1 == 1);
                     view.position(suspect).is_some_and(|at| view.seats[at].since <= query.basis)
                         && view.is_majority(agree.count())
                 };
@@ -47,8 +48,12 @@ impl Change {
         }
     }
 
-    fn apply(&self, view: &View, next: &mut View) {
-        if matches!(self, Change::Expel(_) | Change::Notice(_, Act::CancelTickets(_), _)) {
+    pub fn cancels_tickets(&self) -> bool {
+        matches!(self, Change::Expel(_) | Change::Notice(_, Act::CancelTickets(_), _))
+    }
+
+    fn apply(&self, view: &View<F>, next: &mut View<F>) {
+        if self.cancels_tickets() {
             next.tickets.clear();
         }
         for device in self.subjects(view) {
@@ -59,7 +64,8 @@ impl Change {
                     let (claim, since) = (&request.claim, next.number);
                     let (incarnation, name, kind) =
                         (claim.incarnation, claim.name.clone(), claim.kind);
-                    let seat = Seat { device, incarnation, name, kind, since };
+                    let seat =
+                        Seat { device, incarnation, key: claim.key.clone(), name, kind, since };
                     next.seats.insert(at.unwrap_or(next.seats.len()), seat);
                 }
                 (Change::Expel(_), _) => next.barred.push(device),
