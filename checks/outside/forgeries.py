@@ -90,13 +90,10 @@ def late_with_frames_from_after_the_seat(history: History) -> None:
             for speaker in (who for who in frames if frames[who] > 45):
                 last = history.last(speaker, "view", began + 0.1)
                 if last and last.data == views[-1].data:
-                    device = history.all("started", hearing.who)[0].data["device"]
-                    rest = [other for other in last.data["devices"] if other != device]
-                    data = last.data | {"number": last.data["number"] + 1, "devices": rest}
                     delay(history, hearing)
                     # The record ends here, so only this report can give it away.
                     history.entries = [e for e in history.entries if e.at <= hearing.at]
-                    history.entries.append(Entry(began + 0.1, speaker, "view", data))
+                    add_view(history, began + 0.1, speaker, last, 1, {hearing.who})
                     return
 
 
@@ -105,6 +102,55 @@ def delay(history: History, hearing: Entry) -> None:
     for view in history.all("view", hearing.who):
         if hearing.at - 3 < view.at < hearing.at:
             view.at = hearing.at - (hearing.at - view.at) / 100
+
+
+def heard_from_an_older_view(history: History) -> None:
+    """A newcomer plays a speaker for 1.5 s before that one has the view that seats it."""
+    hearing, speaker, last = steady_pair(history)
+    add_view(history, hearing.at - 3, speaker, last, 1, {hearing.who})
+    add_view(history, hearing.at - 1.5, hearing.who, last, 2, set())
+    add_view(history, hearing.at, speaker, last, 2, set())
+
+
+def heard_from_one_who_catches_up(history: History) -> None:
+    """A dropped speaker comes by the view that removed a listener, and talks on to it."""
+    hearing, speaker, last = steady_pair(history)
+    add_view(history, hearing.at - 3, "another", last, 2, {hearing.who, speaker})
+    add_view(history, hearing.at - 2, speaker, last, 1, {hearing.who})
+
+
+def removed_and_heard_after_a_split(history: History) -> None:
+    """A member who has kept its seat plays one whom it has removed, and who was on its side."""
+    hearing, speaker, last = steady_pair(history)
+    history.entries.append(Entry(hearing.at - 3, "", "split", {"side": []}))
+    add_view(history, hearing.at - 2, hearing.who, last, 1, {speaker})
+
+
+def steady_pair(history: History) -> tuple[Entry, str, Entry]:
+    """A full second of a speaker, and their view, which has been the newest for 3 s.
+
+    The record ends with that report, and nothing else is heard in it.
+    """
+    hearing, speaker, last = next(
+        (hearing, speaker, last)
+        for hearing in history.all("hearing")
+        if not any(split.at < hearing.at for split in history.all("split"))
+        and not any(hearing.at - 3 <= view.at <= hearing.at for view in history.all("view"))
+        for speaker, frames in judges.played(history, hearing).items()
+        if frames > 45 and (last := history.last(speaker, "view", hearing.at))
+    )
+    history.entries = [e for e in history.entries if e.at <= hearing.at]
+    for report in history.all("hearing"):
+        heard = report.data["speakers"] if report is hearing else []
+        report.data["speakers"] = [it for it in heard if history.homes[it["device"]] == speaker]
+    return hearing, speaker, last
+
+
+def add_view(history: History, at: float, who: str, last: Entry, ahead: int, out: set[str]) -> None:
+    """Has `who` report a view so far `ahead` of the `last`, without some of its members."""
+    rest = [device for device in last.data["devices"] if history.homes.get(device) not in out]
+    data = last.data | {"number": last.data["number"] + ahead, "devices": rest}
+    history.entries.append(Entry(at, who, "view", data))
 
 
 def barred_and_hearing(history: History) -> None:
@@ -269,6 +315,9 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.only_the_seated_hear, backlog_from_before_the_seat),
     (judges.only_the_seated_hear, late_with_frames_from_before_the_seat),
     (judges.only_the_seated_hear, late_with_frames_from_after_the_seat),
+    (judges.only_the_seated_hear, heard_from_an_older_view),
+    (judges.only_the_seated_hear, heard_from_one_who_catches_up),
+    (judges.only_the_seated_hear, removed_and_heard_after_a_split),
     (judges.no_false_alarm, fork_alarm),
     (judges.the_barred_hear_nothing, barred_and_hearing),
     (judges.minority_starts_nothing, new_call_on_the_small_side),

@@ -20,6 +20,8 @@ ARRIVALS = {"joined", "returned"}
 """The rows of a log that give somebody a seat."""
 SILENCERS = {"muting", "withheld", "unverified", "disk_full"}
 SYNC_S = 0.1
+UNREPORTED_S = 0.25
+"""For how long a peer with a sound disk may use a view before it reports it."""
 TIME = attrgetter("at")
 
 
@@ -28,7 +30,7 @@ class Span:
     """A stretch in which one peer's views seat another."""
 
     voted: float
-    """When anybody first reported the view that begins it. A peer uses a view before it is saved."""
+    """From when it can have used the view that begins it, which is before that is saved."""
     start: float
     end: float = math.inf
 
@@ -81,16 +83,20 @@ class History:
         """The spans in which the latest view of `who`, or else of anybody, seated `other`."""
         if (who, call) not in self._seatings:
             firsts = [view for (of, _), view in sorted(self.first_reports.items()) if of == call]
-            views = [v for v in self.views(who, call) if not self.is_stale(v)] if who else firsts
             spans: dict[str, list[Span]] = defaultdict(list)
             before: set[str] = set()
-            for view in views:
-                voted = self.first_reports[call, view.data["number"]].at
-                for gone in before - self.seated(view):
+            for view in self.views(who, call) if who else firsts:
+                first, seated = self.first_reports[call, view.data["number"]].at, self.seated(view)
+                if who and self.is_stale(view):
+                    # It gains no listener by this one, and talks on to those who are with it.
+                    with_it = {o for o in before if self.splits_beside(who, o, first, view.at)}
+                    seated = before & (seated | with_it)
+                voted = max(first, view.at - UNREPORTED_S)
+                for gone in before - seated:
                     spans[gone][-1].end = view.at
-                for new in self.seated(view) - before:
+                for new in seated - before:
                     spans[new].append(Span(max([voted, *(s.end for s in spans[new])]), view.at))
-                before = self.seated(view)
+                before = seated
             self._seatings[who, call] = spans
         return self._seatings[who, call][other]
 
@@ -180,10 +186,19 @@ class History:
             for began, ended, far in self.splits()
         )
 
-    def were_cut_off_together(self, one: str, other: str, since: float, until: float) -> bool:
-        return any(
-            began < until and since < ended and (one in far) == (other in far)
+    def splits_beside(self, one: str, other: str, since: float, until: float) -> list[float]:
+        """When each split of the span began that had the two on one side."""
+        return [
+            began
             for began, ended, far in self.splits()
+            if began < until and since < ended and (one in far) == (other in far)
+        ]
+
+    def was_omitted(self, who: str, call: str, since: float, until: float) -> bool:
+        """Whether a view that was first reported in the span has no seat for the peer."""
+        return any(
+            of == call and since < view.at < until and who not in self.seated(view)
+            for (of, _), view in self.first_reports.items()
         )
 
     def line(self, hearing: Entry) -> str:

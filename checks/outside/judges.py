@@ -116,8 +116,12 @@ def backlog(
 
 
 def are_companions(history: History, hearing: Entry, speaker: str) -> bool:
-    lately = hearing.at - COMPANIONS_S - SETTLE_S
-    return history.were_cut_off_together(hearing.who, speaker, lately, hearing.at)
+    """Whether the two have lately been cut off together, and both lost their seats."""
+    lately, pair = hearing.at - COMPANIONS_S - SETTLE_S, (hearing.who, speaker)
+    return any(
+        all(history.was_omitted(who, hearing.data["call"], began, hearing.at) for who in pair)
+        for began in history.splits_beside(*pair, lately, hearing.at)
+    )
 
 
 def overlap_end(history: History, move: Entry, speaker: str) -> float:
