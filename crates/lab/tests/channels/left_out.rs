@@ -505,3 +505,23 @@ fn a_press_follows_a_regroup_though_the_regrouper_stalls() {
         site.within(1_000, |site| site.hears(0, 1));
     }
 }
+
+/// The request waits in the socket of a leader that is suspended.
+#[test]
+fn a_newcomer_who_has_regrouped_is_not_heard_in_the_call_that_seats_it_afterwards() {
+    for_seeds(0..8, |seed| {
+        let mut site = site(3, seed);
+        open(&mut site, 0);
+        let first = site.calls(0);
+        site.join_channel("1", MED, WithCompany).within(SOON, |site| site.calls(1) == first);
+        site.make("0", "pause").advance(SOON);
+        site.command(1, |peer, now, call| peer.regroup(now, call)).unwrap();
+        // The new call is frozen, so no vote takes peer 1 back.
+        site.join_channel("2", MED, WithCompany).becomes_call_of("1,2", 2_000).make("2", "kill");
+        site.make("0", "resume");
+        for _ in 0..30 {
+            assert!(!site.advance(100).hears(0, 1));
+        }
+        assert_eq!(site.members(0), [0, 1]);
+    });
+}

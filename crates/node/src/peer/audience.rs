@@ -33,7 +33,7 @@ pub(super) struct Audience {
     mark: Time,
     /// When it gained the listeners that it has, and the last view before each time. Oldest first.
     gains: VecDeque<(Time, ViewNumber)>,
-    /// The last view that the person was shown, if they have gone on to another call.
+    /// The view at which the person last went on to another call, if it listed them.
     left: Option<Arc<View>>,
 }
 
@@ -130,19 +130,23 @@ impl Audience {
     }
 
     /// Notes whose microphone it hears. To another call's, all its seats are new.
-    pub fn follow(&mut self, now: Time, hears: Option<CallId>, view: Option<&Arc<View>>) {
+    pub fn follow(&mut self, now: Time, hears: Option<CallId>) {
         if std::mem::replace(&mut self.hears, hears) != hears {
             (self.mark, self.gains) = (now, [(now, ViewNumber::default())].into());
-            let is_left = |view: &Arc<View>| hears.is_some_and(|call| call != view.call());
-            self.left = self.left.take().or(view.cloned()).filter(is_left);
         }
     }
 
+    /// Notes that the person, whose device is `me`, goes on to another call from this `view`.
+    pub fn leave(&mut self, me: &DeviceId, view: Option<&Arc<View>>) {
+        self.left = view.filter(|view| view.seat(me).is_some() || view.dropped(me)).cloned();
+    }
+
     /// The view at which the person left this call, if it has since seated a device that they were
-    /// not shown.
+    /// not shown. It is view 0 if they left before their seat came: nobody there had heard them.
     pub fn outgrown(&self) -> Option<ViewNumber> {
-        let (left, view) = self.left.as_ref().zip(self.view.as_ref())?;
-        view.seats.iter().any(|seat| left.seat(&seat.device).is_none()).then_some(left.number)
+        let Some(left) = &self.left else { return Some(ViewNumber::default()) };
+        let mut seats = self.view.iter().flat_map(|view| &view.seats);
+        seats.any(|seat| left.seat(&seat.device).is_none()).then_some(left.number)
     }
 
     /// The last view all of whose seats are older than sound that [`Self::admits`] refuses. View 0

@@ -22,6 +22,7 @@ impl Peer {
         self.take_over(next, at);
         if let Ok([next, old]) = self.calls.get_disjoint_mut([next, at]) {
             next.membership.take_over_gates(now, &old.membership);
+            old.audience.leave(&self.who.identity.device(), old.membership.view());
             next.listening = old.listening;
             if let Some(press) = old.media.press() {
                 next.media.carry_press(press);
