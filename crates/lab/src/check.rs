@@ -20,6 +20,7 @@ mod findings;
 mod holds;
 mod keyless;
 mod keys;
+mod left_behind;
 mod left_out;
 mod mute;
 mod removed;
@@ -87,6 +88,7 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     alarms::check(case, &mut findings);
     bars::check(case, &mut findings);
     unasked::check(case, &mut findings);
+    left_behind::check(case, &mut findings);
     left_out::check(case, &mut findings);
     mute::check(case, &mut findings);
     disk::check(case, &mut findings);

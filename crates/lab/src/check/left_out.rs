@@ -125,9 +125,9 @@ impl Screen {
                 self.live.remove(&call);
                 self.asks &= note != Note::Leaving;
             }
-            Note::Acted => self.asks = self.live.is_empty(),
+            Note::Acted(_) => self.asks = self.live.is_empty(),
             Note::Refused(refusal) => self.refusal = Some(refusal),
-            Note::Offered => self.offered = true,
+            Note::Offered(_) => self.offered = true,
             _ => {}
         }
     }

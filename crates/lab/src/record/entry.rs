@@ -94,17 +94,28 @@ pub(crate) enum Note {
     /// The peer says that a quorum has agreed to a move to this call.
     Seconded(CallId),
     /// Its person has chosen Regroup or Open, or has given it a ticket.
-    Acted,
+    Acted(Act),
     /// The peer says that it is hanging up.
     Leaving,
     /// The peer warns of two views with one number.
     Forked,
     /// The peer warns that another device has its identity.
     Twin,
-    /// The peer offers its person to follow a regroup.
-    Offered,
+    /// The peer offers its person to follow a regroup to this call.
+    Offered(CallId),
     /// Whether the peer now shows a majority's yes to expelling this device.
     Condemned(DeviceId, bool),
+}
+
+/// What a person does to get into a call.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Act {
+    /// Gives the peer a ticket for this call.
+    Ticket(CallId),
+    /// Chooses Regroup, which sets out for this call.
+    Regroup(CallId),
+    /// Chooses to open the channel.
+    Open,
 }
 
 /// The entries of a record, up to its end or its first damage.

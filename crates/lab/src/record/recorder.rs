@@ -7,7 +7,7 @@ use muster_node::{
     Trace, Transmit, View,
 };
 
-use super::entry::{CallSlot, DELAY_UNIT_US, Header, Note, RecordEntry, ViewId, fingerprint};
+use super::entry::{Act, CallSlot, DELAY_UNIT_US, Header, Note, RecordEntry, ViewId, fingerprint};
 use super::{CallIndex, PeerIndex, Sink, capture_time, frames};
 
 /// Traffic is summed over this long, which is the most of it that a kill can hide.
@@ -119,10 +119,10 @@ impl<S: Sink> Recorder<S> {
         }
     }
 
-    /// The person has chosen Regroup or Open in `call`, or has given the peer its ticket.
-    pub fn acted(&mut self, now: Time, call: CallId) {
+    /// The person has acted to get into a call, and is in `call` meanwhile.
+    pub(crate) fn acted(&mut self, now: Time, call: CallId, act: Act) {
         if let Some(slot) = self.slot(call) {
-            self.note(now, slot, Note::Acted);
+            self.note(now, slot, Note::Acted(act));
         }
     }
 
@@ -302,7 +302,7 @@ impl<S: Sink> Recorder<S> {
             Event::Twin => self.note(now, slot, Note::Twin),
             Event::RegroupOffered { successor } => {
                 self.bind_successor(slot, *successor);
-                self.note(now, slot, Note::Offered);
+                self.note(now, slot, Note::Offered(*successor));
             }
             Event::Moved { successor } => {
                 self.bind_successor(slot, *successor);

@@ -10,9 +10,11 @@ use std::sync::Arc;
 use muster_membership::{Absentee, Charter, Content};
 use muster_node::*;
 
+use super::relatives::RELATIVE;
 use crate::check::certificate::format::{self, Proof, Tie};
 use crate::check::check;
 use crate::check::sframe::SframeKey;
+use crate::record::entry::Act;
 use crate::record::{self, Applied, CallPlan, Deed, DiskState, Log, PeerIndex, Recorder};
 use crate::report::RunReport;
 
@@ -41,7 +43,7 @@ enum Moment {
     Action(Action),
     Synced,
     Pressed(CallId),
-    Acted,
+    Acted(Act),
 }
 
 /// One view change: proposed at `at`, voted 20 ms later, chosen at 40, installed at 60, saved at 70.
@@ -131,9 +133,13 @@ impl Story {
         self.moments.push((ms(at), peer, Moment::Pressed(call)));
     }
 
-    /// The peer's person chooses Regroup.
+    /// The peer's person chooses Regroup, which sets out for [`RELATIVE`].
     pub fn regroup(&mut self, at: u64, peer: PeerIndex) {
-        self.moments.push((ms(at), peer, Moment::Acted));
+        self.choose(at, peer, Act::Regroup(RELATIVE));
+    }
+
+    pub fn choose(&mut self, at: u64, peer: PeerIndex, act: Act) {
+        self.moments.push((ms(at), peer, Moment::Acted(act)));
     }
 
     pub fn trace(&mut self, at: u64, peer: PeerIndex, trace: Trace) {
@@ -314,7 +320,7 @@ impl Story {
                 Moment::Action(action) => recorder.action(now, action),
                 Moment::Synced => recorder.write_done(now, CALL, true),
                 Moment::Pressed(call) => recorder.pressed(now, *call),
-                Moment::Acted => recorder.acted(now, CALL),
+                Moment::Acted(act) => recorder.acted(now, CALL, *act),
             }
         }
         let records = recorders.into_iter().map(|((peer, _), recorder)| record::LifeRecord {

@@ -9,9 +9,12 @@ use muster_node::{
 
 use super::promises::{assert_breaks, split};
 use super::relatives::{RELATIVE, as_first, found_relative};
-use super::story::{CALL, Change, Story, change};
-use crate::record::{Deed, PeerIndex};
+use super::story::{CALL, Change, Story, change, ms};
+use crate::record::entry::Act;
+use crate::record::{Deed, PeerIndex, next_sequence};
 use crate::report::Promise;
+
+const OTHER: CallId = CallId([8; 16]);
 
 /// Peers 0 and 1 are cut off from three others, and get the key of a relative. Some `act` first.
 fn seated_elsewhere(act: &[PeerIndex]) -> Story {
@@ -90,7 +93,12 @@ fn seat_in_relative(mut story: Story, who: PeerIndex, asked: u64) -> Story {
     let (number, device) = (ViewNumber(2), story.log.devices[who]);
     let seat = story.draft(&change(3500, &[0], &[who])).seat(&device).unwrap().clone();
     let seat = Arc::new(muster_node::Seat { since: number, ..(*seat).clone() });
-    story.act(asked, who, Action::Event(CALL, Event::RegroupOffered { successor: RELATIVE }));
+    // Only so does its record know of that call.
+    story.act(
+        asked.min(2300),
+        who,
+        Action::Event(CALL, Event::RegroupOffered { successor: RELATIVE }),
+    );
     story.act(asked, who, Action::Trace(RELATIVE, Trace::Incarnation(seat.incarnation)));
     let seats = first.seats.iter().cloned().chain([seat]).collect();
     let content = Content { number, seats, previous: first.hash(), ..Content::clone(&first) };
@@ -224,13 +232,14 @@ fn a_regroup_that_was_chosen_just_before_a_first_seat_covers_only_the_call_that_
         story.deed(1000, Deed::Join(5, 0));
         story.commit(Change { untold: vec![5], ..change(1100, &[0, 1, 2], &[0, 1, 2, 3, 4, 5]) });
         story.act(3010, 5, Action::Event(CALL, Event::RegroupOffered { successor: chosen }));
-        story.regroup(3020, 5);
+        story.choose(3020, 5, Act::Regroup(chosen));
         story.press(3020, 5, chosen);
         if hangs_up {
             phase(&mut story, 3030, 5, Phase::Leaving);
         }
         phase(&mut story, 3050, 5, Phase::Live);
-        !is_unasked(seated_later(story, 5, 3100), 5)
+        story.act(3600, 5, Action::Event(RELATIVE, Event::Phase(Phase::Live)));
+        !seated_later(story, 5, 3100).check().broke(Promise::Minority)
     };
     assert!(follows(RELATIVE, false));
     assert!(!follows(CallId([8; 16]), false) && !follows(RELATIVE, true));
@@ -238,7 +247,6 @@ fn a_regroup_that_was_chosen_just_before_a_first_seat_covers_only_the_call_that_
 
 #[test]
 fn a_hang_up_frees_a_device_of_a_second_record_that_it_restarted_with() {
-    const OTHER: CallId = CallId([8; 16]);
     let is_free = |hangs_up: bool| {
         let mut story = Story::new(5, 4000);
         story.restart(2200, 1);
@@ -254,8 +262,7 @@ fn a_hang_up_frees_a_device_of_a_second_record_that_it_restarted_with() {
 #[test]
 fn a_new_key_is_passed_over_only_in_a_seat_that_the_same_life_had_taken() {
     // Peer 1 is seated unasked in view 2 of a relative, and again in view 3.
-    let reported = |takes_first: bool, second_life: u8| {
-        let mut story = Story::new(5, 4000);
+    let after = |mut story: Story, takes_first: bool, second_life: u8| {
         story.deed(2000, split(&[0, 1], &[2, 3, 4]));
         story.regroup(2900, 0);
         let mut view = found_relative(&mut story, &[0], &[]);
@@ -277,7 +284,179 @@ fn a_new_key_is_passed_over_only_in_a_seat_that_the_same_life_had_taken() {
         let seatings = violations.iter().filter(|it| it.detail.contains("peer 1 was seated"));
         [2, 3].map(|n| seatings.clone().any(|it| it.detail.contains(&format!("in view {n} of"))))
     };
+    let reported = |takes_first, second_life| after(Story::new(5, 4000), takes_first, second_life);
     assert_eq!(reported(true, 7), [true, false]);
     assert_eq!(reported(true, 8), [true, true], "another life has entered");
     assert_eq!(reported(false, 7), [false, true], "the first seat was not judged");
+    // It had asked for the first seat, and has given that call up since.
+    let asked = || {
+        let mut story = Story::new(5, 4000);
+        story.regroup(3100, 1);
+        offer(&mut story, 3100, RELATIVE);
+        close(&mut story, 3520, CALL, OTHER);
+        story.act(3530, 1, Action::Forget(RELATIVE));
+        story
+    };
+    assert_eq!([7, 8].map(|life| after(asked(), false, life)), [[false, false], [false, true]]);
+}
+
+/// Whether peer 1, cut off at 2,000, may have its seat in the relative after what `happens`.
+fn may_be_seated(happens: impl FnOnce(&mut Story)) -> bool {
+    let mut story = Story::new(5, 4000);
+    happens(&mut story);
+    !is_unasked(seated_later(story, 1, 3100), 1)
+}
+
+fn offer(story: &mut Story, at: u64, successor: CallId) {
+    story.act(at, 1, Action::Event(CALL, Event::RegroupOffered { successor }));
+}
+
+#[test]
+fn a_ticket_or_a_regroup_is_consent_only_to_the_call_that_it_names() {
+    for act in [Act::Ticket, Act::Regroup] {
+        let is_seated = |named| may_be_seated(|story| story.choose(3050, 1, act(named)));
+        assert!(is_seated(RELATIVE) && !is_seated(OTHER));
+    }
+}
+
+#[test]
+fn a_regroup_goes_on_to_a_later_offer_though_its_own_call_has_given_it_a_voice() {
+    let mut story = Story::new(5, 4000);
+    story.deed(1000, Deed::Join(5, 0));
+    story.commit(Change { untold: vec![5], ..change(1100, &[0, 1, 2], &[0, 1, 2, 3, 4, 5]) });
+    story.choose(2500, 5, Act::Regroup(OTHER));
+    phase(&mut story, 2520, 5, Phase::CutOff);
+    story.act(3050, 5, Action::Event(CALL, Event::RegroupOffered { successor: RELATIVE }));
+    assert!(!is_unasked(seated_later(story, 5, 3100), 5));
+}
+
+#[test]
+fn a_ticket_opens_no_call_beside_a_frozen_one() {
+    let opens = |act| {
+        let mut story = Story::new(5, 4000);
+        story.deed(500, split(&[0, 1, 5], &[2, 3, 4]));
+        story.deed(500, Deed::Join(5, 0));
+        story.choose(2900, 5, act);
+        found_relative(&mut story, &[5], &[]);
+        !is_unasked(story, 5)
+    };
+    assert!(opens(Act::Open) && opens(Act::Regroup(RELATIVE)) && !opens(Act::Ticket(CALL)));
+}
+
+#[test]
+fn a_press_with_no_voice_follows_only_the_call_on_offer() {
+    let follows = |offered| {
+        may_be_seated(|story| {
+            story.restart(2200, 1);
+            offer(story, 2800, offered);
+            story.press(2900, 1, offered);
+        })
+    };
+    assert!(follows(RELATIVE) && !follows(OTHER));
+}
+
+#[test]
+fn a_quorum_is_no_consent_to_a_move_that_it_has_not_seconded() {
+    let moves = |seconded| {
+        let mut story = Story::new(5, 4000);
+        story.trace(3050, 1, Trace::Seconded(seconded));
+        !is_unasked(seat_in_relative(story, 1, 3100), 1)
+    };
+    assert!(moves(RELATIVE) && !moves(OTHER));
+}
+
+/// A closing of `closed` gives peer 1 its only seat in `heir`, and takes it there.
+fn close(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
+    let draft = story.draft(&change(at, &[1], &[1]));
+    let ancestors = vec![(closed, story.last().number.into())];
+    let charter = Arc::new(Charter { call: heir, ancestors, ..Charter::clone(&draft.charter) });
+    let first = as_first(Content { charter, step: Digest([1; 32]), ..Content::clone(&draft) });
+    story.act(at, 1, Action::Event(CALL, Event::Moved { successor: heir }));
+    story.act(at, 1, Action::Trace(heir, Trace::Installed(first.clone(), None)));
+    story.act(at, 1, Action::Trace(heir, Trace::Secret(first, EpochSecret([6; 32].into()))));
+    story.act(at, 1, Action::Event(heir, Event::Phase(Phase::Live)));
+}
+
+#[test]
+fn a_closing_is_consent_only_for_those_who_were_bound_for_the_closed_call() {
+    let closing_of = |closed| {
+        let mut story = Story::new(5, 4000);
+        close(&mut story, 2500, closed, RELATIVE);
+        story
+    };
+    assert!(!closing_of(CALL).check().broke(Promise::Minority));
+    assert_breaks(closing_of(OTHER), Promise::Minority, "peer 1 went to");
+}
+
+fn went_unasked(mut story: Story) -> bool {
+    story.act(3600, 1, Action::Event(RELATIVE, Event::Phase(Phase::Live)));
+    story.check().violations.iter().any(|it| it.detail.contains("peer 1 went to 0909"))
+}
+
+#[test]
+fn a_request_from_before_a_closing_may_be_granted_but_moves_nobody() {
+    let granted = |is_forgotten: bool| {
+        let mut story = Story::new(5, 4000);
+        story.restart(2200, 1);
+        offer(&mut story, 3010, RELATIVE);
+        story.press(3020, 1, RELATIVE);
+        close(&mut story, 3050, CALL, OTHER);
+        if is_forgotten {
+            story.act(3060, 1, Action::Forget(RELATIVE));
+        }
+        seated_later(story, 1, 3100)
+    };
+    assert!(!is_unasked(granted(false), 1) && went_unasked(granted(false)));
+    assert!(is_unasked(granted(true), 1), "it must have asked again");
+}
+
+#[test]
+fn a_hang_up_that_is_taken_back_ends_a_persons_act_but_not_a_quorums_choice() {
+    let moves = |consent: fn(&mut Story), hangs_up: bool| {
+        let mut story = Story::new(5, 4000);
+        consent(&mut story);
+        if hangs_up {
+            phase(&mut story, 2600, 1, Phase::Leaving);
+            phase(&mut story, 2700, 1, Phase::CutOff);
+        }
+        !went_unasked(seated_later(story, 1, 3100))
+    };
+    let regroups = |story: &mut Story| story.regroup(2500, 1);
+    assert!(moves(regroups, false) && !moves(regroups, true));
+    assert!(moves(|story| story.trace(1900, 1, Trace::Seconded(RELATIVE)), true));
+}
+
+#[test]
+fn a_member_who_has_just_woken_counts_itself_toward_the_majority_that_it_follows() {
+    let follows = |movers: &[PeerIndex]| {
+        may_be_seated(|story| {
+            story.deed(2100, Deed::Pause(1));
+            for &mover in movers {
+                story.act(3000, mover, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
+            }
+            story.deed(3050, Deed::Resume(1));
+            story.trace(3050, 1, Trace::Seconded(RELATIVE));
+        })
+    };
+    assert!(follows(&[2, 3]) && !follows(&[2]));
+}
+
+#[test]
+fn a_call_that_a_person_has_left_gains_no_listener_for_their_microphone() {
+    let leaks = |speaker: PeerIndex, members: &[PeerIndex], comes_back: bool| {
+        let mut story = Story::new(3, 4000);
+        story.silent.push(speaker);
+        story.deed(1500, Deed::Join(3, 0));
+        story.act(2000, speaker, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
+        story.commit(Change { untold: vec![speaker], ..change(2500, &[0, 2], members) });
+        if comes_back {
+            phase(&mut story, 2900, speaker, Phase::Live);
+        }
+        let sequence = next_sequence(&story.log.devices[speaker], ms(3000));
+        story.act(3020, speaker, story.seal(speaker, &story.last(), sequence, 0));
+        story.check().violations.iter().any(|it| it.detail.contains("which it had left"))
+    };
+    assert!(leaks(1, &[0, 1, 2, 3], false));
+    assert!(!leaks(1, &[0, 1, 2], false) && !leaks(1, &[0, 1, 2, 3], true));
+    assert!(leaks(3, &[0, 1, 2, 3], false), "it left before its seat came");
 }

@@ -1,0 +1,229 @@
+//! Which calls one life of a device holds, and to which it has consent to go, note by note.
+
+use std::collections::BTreeSet;
+
+use muster_node::CallId;
+
+use super::quorum::{had_quorum, was_seconded};
+use crate::check::witness::{CastIndex, Noted};
+use crate::check::{Case, Micros, SECOND};
+use crate::record::entry::{Act, Note};
+
+/// Once its own call has had a quorum for this long, a Regroup or an Open leads to no further call.
+const RECOVERED: Micros = 10 * SECOND;
+
+/// One life, as far as it has been [played](Self::advance).
+pub struct Consents<'a> {
+    case: &'a Case<'a>,
+    who: CastIndex,
+    notes: &'a [Noted],
+    played: usize,
+    holdings: Holdings,
+    /// The call that the person was last shown.
+    shown: Option<CallId>,
+    has_voice: bool,
+    standing: Vec<Consent>,
+    /// What the quorums of calls that it only tries have chosen. That counts once it is in one.
+    tried: Vec<Consent>,
+    /// Each may have left a request behind, and so covers one more seat, which nobody may use.
+    spent: Vec<Consent>,
+}
+
+#[derive(Clone, Copy)]
+struct Consent {
+    to: CallId,
+    /// The call in which it was given. To enter any other spends it.
+    given_in: CallId,
+    ground: Noted,
+}
+
+impl<'a> Consents<'a> {
+    /// The life that wrote `notes`, at its start.
+    pub fn new(case: &'a Case<'a>, who: CastIndex, notes: &'a [Noted]) -> Self {
+        let (played, holdings, shown, has_voice, standing, tried, spent) = Default::default();
+        Self { case, who, notes, played, holdings, shown, has_voice, standing, tried, spent }
+    }
+
+    /// The next note to play.
+    pub fn next(&self) -> Option<Noted> {
+        self.notes.get(self.played).copied()
+    }
+
+    /// The call that it holds, or the last that it entered of those.
+    pub fn own(&self) -> Option<CallId> {
+        self.holdings.held.last().map(|own| own.call)
+    }
+
+    /// Whether it may be in `call`.
+    pub fn cover(&self, call: CallId, at: Micros) -> bool {
+        self.standing.iter().rev().any(|it| self.leads(it, call, at))
+    }
+
+    /// Whether its person has asked for a new call, if there is none to follow.
+    pub fn may_open(&self, at: Micros) -> bool {
+        self.standing.iter().any(|it| self.is_open_ended(it, at))
+    }
+
+    /// Uses up a request for a seat in `call` that it had made with consent, if there is one.
+    pub fn take_request(&mut self, call: CallId, at: Micros) -> bool {
+        let spent = std::mem::take(&mut self.spent);
+        self.spent = spent.iter().copied().filter(|it| !self.leads(it, call, at)).collect();
+        self.spent.len() < spent.len()
+    }
+
+    pub fn advance(&mut self) {
+        let (noted, before) = (self.notes[self.played], self.own());
+        let Noted { call, note, at, .. } = noted;
+        self.holdings.advance(self.notes, self.played);
+        self.played += 1;
+        let (own, shown) = (self.own(), self.shown.or(before));
+        let is_theirs = [before, shown].contains(&Some(call));
+        if own == Some(call) && matches!(note, Note::Live(_) | Note::Ended) {
+            self.has_voice = note == Note::Live(true);
+        }
+        match note {
+            Note::Live(_) => self.shown = Some(call),
+            Note::Moved(to) if own.is_none() || self.cover(to, at) => self.shown = Some(to),
+            _ => {}
+        }
+        match note {
+            // A signer may go back to a call that it has closed at a past view.
+            Note::Live(true) if own != before => {
+                let case = self.case;
+                let is_closed =
+                    |it: &Consent| is_entry(it.ground.note) && closes(case, it.to, call);
+                self.spend(|it| it.given_in != call && !is_closed(it));
+                self.standing.extend(self.tried.extract_if(.., |it| it.given_in == call));
+            }
+            // A hang-up ends what the person has asked for. What the quorum has chosen stands.
+            Note::Leaving if is_theirs => self.spend(|it| {
+                let is_vote = matches!(it.ground.note, Note::Seconded(_));
+                (it.given_in == call || is_entry(it.ground.note)) && !is_vote
+            }),
+            Note::Seconded(to) if !is_theirs => {
+                self.tried.push(Consent { to, given_in: call, ground: noted })
+            }
+            // The keys that a seat would need have gone.
+            Note::Forgot => self.spent.retain(|it| it.to != call),
+            _ => {}
+        }
+        let consent = match note {
+            Note::Restored(_) | Note::Live(true) if own != before => Some((call, call)),
+            Note::Live(false) | Note::Incarnation(_) if own.is_none() => Some((call, call)),
+            Note::Moved(to) if self.shown == Some(to) => Some((to, to)),
+            Note::Acted(Act::Ticket(to) | Act::Regroup(to)) => Some((to, call)),
+            Note::Acted(Act::Open) => Some((call, call)),
+            Note::Offered(to) if self.may_open(at) => Some((to, call)),
+            Note::Seconded(to) if is_theirs => Some((to, call)),
+            // One who cannot talk in their own call follows an offer by an ordinary press.
+            Note::Pressed if own.is_none() || !self.has_voice => {
+                shown.filter(|it| *it != call).map(|shown| (call, shown))
+            }
+            _ => None,
+        };
+        self.standing.extend(consent.map(|(to, given_in)| Consent { to, given_in, ground: noted }));
+    }
+
+    fn spend(&mut self, is_spent: impl Fn(&Consent) -> bool) {
+        self.spent.extend(self.standing.extract_if(.., |it| is_spent(it)));
+    }
+
+    /// Whether `consent` is to `call`: by name, through closings, or as the call that its person opens.
+    fn leads(&self, consent: &Consent, call: CallId, at: Micros) -> bool {
+        let Self { case, who, .. } = *self;
+        let is_named = closes(case, consent.to, call);
+        let is_founded = || {
+            case.chain.get(call, 1).is_some_and(|first| first.by == who)
+                && !case.chain.follows_closing(call)
+        };
+        match consent.ground.note {
+            Note::Seconded(_) => {
+                is_named
+                    && (had_quorum(case, who, consent.given_in, at)
+                        || was_seconded(case, who, &consent.ground))
+            }
+            Note::Acted(Act::Regroup(_)) => {
+                is_named || is_founded() && self.is_open_ended(consent, at)
+            }
+            // It asks for the channel, in whichever call.
+            Note::Acted(Act::Open) => self.is_open_ended(consent, at),
+            _ => is_named,
+        }
+    }
+
+    fn is_open_ended(&self, Consent { ground, given_in, .. }: &Consent, at: Micros) -> bool {
+        let Self { case, who, .. } = *self;
+        matches!(ground.note, Note::Acted(Act::Regroup(_) | Act::Open))
+            && case.world.time(ground.at..at, |it| it.peers[who].home == Some(*given_in))
+                < RECOVERED
+    }
+}
+
+/// Whether `to` is `from`, or follows from it by closings alone.
+fn closes(case: &Case, from: CallId, to: CallId) -> bool {
+    let closed = |call: &CallId| {
+        let first = case.chain.get(*call, 1).filter(|_| case.chain.follows_closing(*call))?;
+        Some(first.view.charter.ancestors.first()?.0)
+    };
+    std::iter::successors(Some(to), closed).any(|it| it == from)
+}
+
+/// A move frees a life of no call, or it could go anywhere by dropping its record first.
+#[derive(Default)]
+struct Holdings {
+    held: Vec<Noted>,
+    moved: BTreeSet<CallId>,
+}
+
+/// The note with which each call that the life holds last became its own, in that order.
+pub fn held(notes: &[Noted]) -> Vec<Noted> {
+    let mut holdings = Holdings::default();
+    (0..notes.len()).for_each(|at| holdings.advance(notes, at));
+    holdings.held
+}
+
+impl Holdings {
+    fn advance(&mut self, notes: &[Noted], at: usize) {
+        let (Self { held, moved }, noted) = (self, &notes[at]);
+        let is_restored = |it: &Noted| matches!(it.note, Note::Restored(_));
+        let is_own = held.last().is_some_and(|own| own.call == noted.call);
+        match noted.note {
+            Note::Live(true) if is_led_on_after_a_hang_up(notes, at) => {}
+            note if is_entry(note) && !is_own => {
+                held.retain(|it| it.call != noted.call);
+                held.push(*noted);
+                moved.remove(&noted.call);
+            }
+            // Of two records that a restart finds, it shows one, and has moved on from the other.
+            Note::Live(false)
+                if held.iter().all(is_restored) && held.iter().any(|it| it.call == noted.call) =>
+            {
+                moved.extend(held.iter().map(|it| it.call).filter(|it| *it != noted.call));
+                held.sort_by_key(|it| it.call == noted.call);
+            }
+            Note::Moved(_) => _ = moved.insert(noted.call),
+            Note::Leaving | Note::Ended if !moved.contains(&noted.call) => {
+                held.retain(|it| it.call != noted.call && !moved.contains(&it.call));
+                // A hang-up also ends any second record that a restart had found.
+                if is_own && noted.note == Note::Leaving {
+                    held.retain(|it| !is_restored(it));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// One who hung up and asks again may be led on in the instant that note `at` takes its leave back.
+fn is_led_on_after_a_hang_up(notes: &[Noted], at: usize) -> bool {
+    let (before, after) = notes.split_at(at);
+    let is_here = |it: &&Noted| it.call == after[0].call;
+    let at_once = after.iter().take_while(|it| it.at == after[0].at);
+    let mut out = before.iter().rev().filter(is_here).take_while(|it| !is_entry(it.note));
+    at_once.filter(is_here).any(|it| it.note == Note::Ended)
+        && out.any(|it| it.note == Note::Leaving)
+}
+
+fn is_entry(note: Note) -> bool {
+    matches!(note, Note::Restored(_) | Note::Live(true))
+}
