@@ -286,12 +286,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_ticket_of_an_earlier_release_names_its_issuer() {
+    fn only_its_mark_names_a_ticket_s_issuer() {
         let (issuer, other) = (DeviceId([7; 32]), DeviceId([8; 32]));
         let secret = TicketSecret::new(&mut muster_base::Random::from_seed([1; 32]));
         let (holder, issued) = ((issuer, Incarnation([9; 32])), (ViewNumber(1), Print::default()));
         let ticket = Ticket::new(CallId([1; 16]), secret, holder, issued, []);
-        let earlier = Ticket { device: start(&issuer.0), ..ticket };
-        assert!(earlier.is_by(&issuer) && !earlier.is_by(&other));
+        assert!(ticket.is_by(&issuer) && !ticket.is_by(&other));
+        assert!(!Ticket { device: start(&issuer.0), ..ticket }.is_by(&issuer));
     }
 }
