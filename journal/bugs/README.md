@@ -26,5 +26,3 @@ These files have the causes and the failed tries for each of the README's [known
 | Spare tablets can unsettle a call of two | [twins-break-ties](twins-break-ties.md), [split-pair-closes-twice](split-pair-closes-twice.md) |
 | A rung call can end while two still talk | [rung-call-never-ended](rung-call-never-ended.md) |
 | A roster's swapped cells can pass | [rosters-misread-a-fourth-time](rosters-misread-a-fourth-time.md) |
-| A hung terminal can answer an unseen question | [answer-to-an-undrawn-question](answer-to-an-undrawn-question.md) |
-| The page can show an earlier answer | [card-shows-an-earlier-answer](card-shows-an-earlier-answer.md) |
