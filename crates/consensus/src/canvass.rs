@@ -42,12 +42,12 @@ fn value(report: LastVote) -> Option<Digest> {
 impl BallotPromise {
     /// The member's seat in the deciding view.
     pub fn seat(&self) -> SeatIndex {
-        self.0.seat()
+        self.0.seat
     }
 
-    /// The hash of the view that it last voted for. A tie-breaker reports none.
+    /// The hash of the view that it last voted for.
     pub fn reported(&self) -> Option<Digest> {
-        if let BallotAnswer::Sure(_, report, _) = self.0 { value(report) } else { None }
+        value(self.0.says)
     }
 }
 
@@ -58,7 +58,7 @@ impl Promises {
     /// that promise, and complete an older ballot with its vote.
     pub(crate) fn allow(&self, view: &View, ballot: Ballot, next: &View) -> bool {
         self.may_be_chosen().is_none_or(|hash| hash == next.hash())
-            && self.0.holds(view, ballot, promise_topic(view, ballot), expelled(view, next))
+            && self.0.holds(view, promise_topic(view, ballot), expelled(view, next))
     }
 
     /// Whether they are a quorum without `device`, and so allow a view that expels it.
@@ -67,7 +67,7 @@ impl Promises {
     }
 
     fn may_be_chosen(&self) -> Option<Digest> {
-        value(self.0.sure.groups.iter().map(|(report, _)| *report).max()?)
+        value(self.0.0.groups.iter().map(|(report, _)| *report).max()?)
     }
 }
 
@@ -85,7 +85,7 @@ impl Canvass {
 
     /// Whether the proposer's own promise would make a quorum.
     pub fn lacks_only_its_own(&self) -> bool {
-        self.promises.suffice_with(&self.view, self.promises.ballot.proposer)
+        self.view.is_majority(self.answered().with(self.promises.ballot.proposer))
     }
 
     /// Takes a promise, which must come with the step that it reports. False if it is no news.

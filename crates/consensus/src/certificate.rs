@@ -89,12 +89,7 @@ impl Certificate {
     /// Whether this shows that the members of `view` chose `next`.
     pub fn certifies(&self, view: &View, next: &View) -> bool {
         next.previous == view.hash()
-            && self.votes.holds(
-                view,
-                self.ballot,
-                vote_topic(next, self.ballot),
-                expelled(view, next),
-            )
+            && self.votes.holds(view, vote_topic(next, self.ballot), expelled(view, next))
     }
 
     /// The ballot.
@@ -115,7 +110,7 @@ impl Certificate {
     /// The seats of `own` whose very keys are among these votes of `view`. Anybody can make up a
     /// view that lists their devices, so only the keys show that they have built on it.
     pub fn endorsers(&self, view: &View, own: &View) -> Seats {
-        let voters = self.votes.sure.seats().of(view);
+        let voters = self.votes.seats().of(view);
         Seats::from_iter(voters.filter_map(|(_, voter)| {
             own.index(&voter.device).filter(|at| own.seats[usize::from(*at)].key == voter.key)
         }))
@@ -123,14 +118,14 @@ impl Certificate {
 
     /// The members of `view` whose seat keys signed both this and `other`.
     pub fn signers_in_common(&self, other: &Self, view: &View) -> Vec<DeviceId> {
-        devices(view, self.votes.sure.seats() & other.votes.sure.seats()).collect()
+        devices(view, self.votes.seats() & other.votes.seats()).collect()
     }
 }
 
 impl Vote {
     /// The voter's seat in the deciding view.
     pub fn seat(&self) -> SeatIndex {
-        self.0.seat()
+        self.0.seat
     }
 }
 

@@ -1,12 +1,16 @@
 //! Closing a call that can never vote again, so that its people go on in a successor.
 //!
-//! Once most of a view's members have restarted, no disk can prove that the view is still open. So
+//! Once half of a view's members have restarted, no disk can prove that the view is still open. So
 //! no further view is decided. Instead everybody signs one roll, which says what each remembers,
 //! and the successor's first view follows from that roll.
 //!
 //! Every entry holds a fresh incarnation, so all the signers were running when the roll was drawn
 //! up. Each signs only while its own entry is still true, and votes no more. The roll is therefore
 //! a snapshot of the whole call. `journal/closing.md` has the argument.
+//!
+//! A roll is signed with device keys, which a twin has too. So most signers must own their seats,
+//! and only owners have a vote in the successor. A seat has one owner at most, who goes on in one
+//! successor at most, so no two successors both have a quorum. See `journal/owners.md`.
 
 use std::sync::Arc;
 
@@ -14,10 +18,7 @@ use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
-use crate::{
-    Absentee, Change, Content, Legacy, MAX_LEFT, Say, Seat, Standing, Step, View, ViewNumber,
-    is_quorum,
-};
+use crate::{Absentee, Change, Content, Legacy, MAX_LEFT, Seat, SeatKey, Step, View, ViewNumber};
 
 /// A proposal to close one view. Its hash is the successor's id, so no id has two first views.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,8 +46,21 @@ pub struct RollEntry {
     pub place: SignerSeat,
     /// What its word is worth.
     pub memory: Memory,
+    /// The other lives that it answers for: this one, and those before it in the same home. An
+    /// unfinished vote that seats any but these may have seated a twin.
+    pub lives: Vec<LifePrint>,
     /// The hash of the view that it has voted for, and does not know the fate of.
     pub vote: Option<Digest>,
+}
+
+/// How an incarnation begins. That is enough to tell the lives of one device apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LifePrint([u8; 8]);
+
+impl From<Incarnation> for LifePrint {
+    fn from(life: Incarnation) -> Self {
+        Self(*life.0.first_chunk().expect("an incarnation is longer"))
+    }
 }
 
 /// What the successor's first view says of a member who signs.
@@ -63,9 +77,10 @@ pub enum SignerSeat {
 /// What a signer can remember of the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Memory {
-    /// It has no record, and may have voted for anything before it became this incarnation.
-    Blank(Incarnation),
-    /// It has a record, but has restarted or retired since it was seated.
+    /// It is a spare, a copy, an empty disk or a disk from before the seat. The seated life may have
+    /// voted for anything, and may still run.
+    Stranger,
+    /// It is in the home that held the seat, but has restarted or retired since it was seated.
     Record,
     /// It is the seated incarnation, and still votes.
     Sure,
@@ -102,16 +117,24 @@ impl Signer {
         now: &RollEntry,
         identity: &Identity,
     ) -> Option<Signature> {
-        let listed = closing.roll.iter().find(|entry| entry.seat.device == identity.device())?;
+        let listed = closing.entry(&identity.device())?;
         // To retire turns a sure memory into a record, which the roll need not know yet.
         let has_retired = (listed.memory, now.memory) == (Memory::Sure, Memory::Record);
-        let is_true = (&listed.seat, listed.vote) == (&now.seat, now.vote)
+        let is_true = (&listed.seat, &listed.lives, listed.vote)
+            == (&now.seat, &now.lives, now.vote)
             && (listed.memory == now.memory || has_retired)
             && (listed.place == now.place || listed.place == SignerSeat::Withheld);
         (is_true && closing.is_valid(view)).then(|| {
             self.closed = self.closed.max(Some(view.number));
             identity.sign("muster closing", &closing.hash())
         })
+    }
+}
+
+impl RollEntry {
+    /// Whether the successor's first view lists this signer's seat key.
+    pub fn has_vote(&self) -> bool {
+        self.place == SignerSeat::Seated && self.memory != Memory::Stranger
     }
 }
 
@@ -124,7 +147,7 @@ impl Closing {
     ) -> Vec<DeviceId> {
         let is_covered = |next: View| {
             let new = next.seats.iter().filter(|seat| view.seat(&seat.device).is_none()).count();
-            // Half of a list needs only a signer that has restarted since, to break the tie.
+            // A newcomer who is half of its list would be left behind there, frozen.
             next.majority() >= view.majority() + new && 2 * new < next.seats.len()
         };
         let steps = steps.into_iter().filter(|step| !step.apply(view).is_some_and(is_covered));
@@ -150,31 +173,43 @@ impl Closing {
         let expelled = self.expelled();
         let may_stay =
             |seat: &Seat| view.seat(&seat.device).is_some() && !expelled.contains(&seat.device);
-        let voice = |entry: &RollEntry| Say {
-            standing: if entry.memory == Memory::Sure {
-                Standing::Sure
-            } else {
-                Standing::Restarted
-            },
-            doubted: expelled.contains(&entry.seat.device),
+        let members = || self.roll.iter().take(view.seats.len());
+        let strangers = || members().filter(|entry| entry.memory == Memory::Stranger);
+        let still_votes = |entry: &&RollEntry| {
+            entry.memory == Memory::Sure && !expelled.contains(&entry.seat.device)
         };
-        // Every majority of such a list then has a member who would remember its part in a decision.
-        let remembers = |list: &View| {
-            let has_forgotten =
-                |entry: &&RollEntry| match (entry.memory, list.seat(&entry.seat.device)) {
-                    (Memory::Blank(life), Some(seat)) => seat.incarnation != life,
-                    _ => false,
-                };
-            self.roll.iter().filter(has_forgotten).count() < list.majority()
-        };
+        // The owner of a stranger's seat may go on elsewhere, so a quorum must not shrink for it.
+        let unseated = strangers().filter(|entry| entry.place != SignerSeat::Seated).count();
+        let seats = self.seats().count();
         self.view == view.hash()
             && self.roll.iter().map(|entry| entry.seat.device).eq(Self::signers(view, &self.steps))
             && votes().all(|vote| unfinished.iter().any(|next| next.hash() == vote))
             && unfinished.iter().all(|next| votes().any(|vote| vote == next.hash()))
-            && unfinished.iter().chain([view]).all(remembers)
-            && !is_quorum(view.seats.len(), self.roll[..view.seats.len()].iter().map(voice))
-            && self.seats().all(|seat| may_stay(seat) && seat.since == ViewNumber(1))
+            && view.seats.len() - strangers().count() >= view.majority()
+            && unfinished.iter().all(|next| self.rules_out(view, next))
+            && members().filter(still_votes).count() < view.majority()
+            && (seats + unseated) / 2 == seats / 2
+            && self.seats().all(|seat| may_stay(&seat) && seat.since == ViewNumber(1))
             && self.successor(view).is_some()
+    }
+
+    /// Whether every majority of `next` has a seat that some signer answers for. If that list had
+    /// decided anything, the signer would know.
+    fn rules_out(&self, view: &View, next: &View) -> bool {
+        let answers_for = |entry: &RollEntry, seat: &Seat| {
+            let is_kept = view.seat_of((seat.device, seat.incarnation)).is_some();
+            is_kept && entry.memory != Memory::Stranger
+                || entry.lives.contains(&seat.incarnation.into())
+        };
+        let is_unanswered = |seat: &&Arc<Seat>| {
+            self.entry(&seat.device).is_none_or(|entry| !answers_for(entry, seat))
+        };
+        next.seats.iter().filter(is_unanswered).count() < next.majority()
+    }
+
+    /// The line of `device`.
+    pub fn entry(&self, device: &DeviceId) -> Option<&RollEntry> {
+        self.roll.iter().find(|entry| entry.seat.device == *device)
     }
 
     /// Whom an unfinished vote would expel. Its step holds a majority's yes.
@@ -190,15 +225,20 @@ impl Closing {
         signer.signed("muster closing", &hash, signature)
     }
 
-    fn seats(&self) -> impl Iterator<Item = &Arc<Seat>> {
-        self.roll.iter().filter(|entry| entry.place == SignerSeat::Seated).map(|entry| &entry.seat)
+    /// The successor's seats. A stranger's has a key that nobody can sign for.
+    fn seats(&self) -> impl Iterator<Item = Arc<Seat>> {
+        let seated = self.roll.iter().filter(|entry| entry.place == SignerSeat::Seated);
+        seated.map(|entry| match entry.has_vote() {
+            true => entry.seat.clone(),
+            false => Arc::new(Seat { key: SeatKey::default(), ..Seat::clone(&entry.seat) }),
+        })
     }
 
     /// The successor's first view. Somebody must be seated.
     fn successor(&self, view: &View) -> Option<View> {
         let hash = self.hash();
         let call = CallId(*hash.0.first_chunk().expect("a digest is longer"));
-        let seats: Vec<_> = self.seats().cloned().collect();
+        let seats: Vec<_> = self.seats().collect();
         seats.first()?;
         let mut first = Content {
             leader: self.founder,

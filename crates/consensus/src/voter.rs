@@ -6,7 +6,7 @@ mod forging;
 
 use std::sync::Arc;
 
-use muster_base::{CallId, Digest, Identity, Random};
+use muster_base::{CallId, DeviceId, Digest, Random};
 use serde::Serialize;
 
 use crate::ballot::BallotAnswer;
@@ -15,7 +15,7 @@ use crate::certificate::vote_topic;
 use crate::seat_key::SeatSecret;
 use crate::{
     Accepted, Acceptor, Ballot, BallotPromise, Handover, Proposal, Query, SeatIndex, SeatKey,
-    Seats, Step, Testimony, TieBreaker, View, ViewNumber, Vote, Warrant, Warranted,
+    Seats, Step, Testimony, View, ViewNumber, Vote, Warrant, Warranted,
 };
 
 /// Promises, votes and proposes in one view at a time, and never goes back to one that it has left.
@@ -23,7 +23,7 @@ use crate::{
 /// A copy could say two things, so only tests can make one.
 #[cfg_attr(feature = "sabotage", derive(Clone))]
 pub struct Voter {
-    identity: Identity,
+    device: DeviceId,
     secret: SeatSecret,
     view: Option<Arc<View>>,
     acceptor: Acceptor,
@@ -35,9 +35,9 @@ pub struct Voter {
 
 impl Voter {
     /// Draws a seat key for a new incarnation of a device.
-    pub fn new(identity: Identity, random: &mut Random) -> Self {
+    pub fn new(device: DeviceId, random: &mut Random) -> Self {
         let (view, acceptor, spent, left) = Default::default();
-        Self { identity, secret: SeatSecret::new(random), view, acceptor, spent, left }
+        Self { device, secret: SeatSecret::new(random), view, acceptor, spent, left }
     }
 
     /// What its seat will list.
@@ -70,55 +70,43 @@ impl Voter {
         }
     }
 
-    /// The view, our device's seat in it, and whether that seat lists our key.
-    fn place(&self) -> Option<(&Arc<View>, SeatIndex, bool)> {
+    /// The view, and the seat in it that lists our key.
+    fn place(&self) -> Option<(&Arc<View>, SeatIndex)> {
         let is_past = |view: &View| {
             self.left.is_some_and(|(call, number)| call == view.call() && view.number <= number)
         };
         let view = self.view.as_ref().filter(|view| !is_past(view))?;
-        let seat = view.index(&self.identity.device())?;
-        Some((view, seat, view.seats[usize::from(seat)].key == self.secret.key))
+        let seat = view.index(&self.device)?;
+        (view.seats[usize::from(seat)].key == self.secret.key).then_some((view, seat))
     }
 
-    /// What a ballot must name for us to answer, if the seat is an earlier incarnation's and the
-    /// list can be tied.
-    pub fn tie_breaker(&self) -> Option<TieBreaker> {
-        let (view, seat, sure) = self.place()?;
-        (!sure && view.seats.len().is_multiple_of(2))
-            .then(|| TieBreaker::new(view, seat, self.secret.key.single, &self.identity))
-    }
-
-    fn answer<T: Default + Serialize>(
+    fn answer<T: Serialize>(
         &self,
-        ballot: Ballot,
+        view: &View,
+        seat: SeatIndex,
         topic: Digest,
         says: T,
-    ) -> Option<BallotAnswer<T>> {
-        if let (view, seat, true) = self.place()? {
-            let share = self.secret.share(view, (topic, &says));
-            return Some(BallotAnswer::Sure(seat, says, share));
-        }
-        let me = self.tie_breaker().filter(|me| ballot.tie_breaker == Some(me.name()))?;
-        Some(BallotAnswer::Tie(me, self.secret.sign((topic, &T::default()))))
+    ) -> BallotAnswer<T> {
+        BallotAnswer { seat, share: self.secret.share(view, (topic, &says)), says }
     }
 
     /// Promises `ballot`, if it may.
     pub fn promise(&mut self, ballot: Ballot) -> Option<BallotPromise> {
-        let (view, ..) = self.place()?;
+        let (view, seat) = self.place()?;
         // So a member whose expulsion is chosen never gets a quorum's promises to misreport.
         if ballot.round == 0 || self.acceptor.doubted().contains(&view.at(ballot.proposer)?.device)
         {
             return None;
         }
         let report = self.acceptor.accepted().map(|accepted| (accepted.ballot, accepted.view));
-        let promise = BallotPromise(self.answer(ballot, promise_topic(view, ballot), report)?);
+        let promise = BallotPromise(self.answer(view, seat, promise_topic(view, ballot), report));
         self.acceptor.promise(ballot).then_some(promise)
     }
 
     /// Votes for a proposal, if it may.
     pub fn vote(&mut self, Warranted { ballot, step, next }: &Warranted) -> Option<Vote> {
-        self.place().filter(|(view, ..)| view.hash() == next.previous)?;
-        let vote = Vote(self.answer(*ballot, vote_topic(next, *ballot), ())?);
+        let (view, seat) = self.place().filter(|(view, _)| view.hash() == next.previous)?;
+        let vote = Vote(self.answer(view, seat, vote_topic(next, *ballot), ()));
         let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
         self.acceptor.accept(accepted).then_some(vote)
     }
@@ -126,8 +114,7 @@ impl Voter {
     /// Whether `ballot` is ours, and unused. Only a seated incarnation has any, because only it
     /// knows which it has used.
     pub fn may_use(&self, ballot: Ballot) -> bool {
-        self.place().is_some_and(|(_, seat, sure)| sure && seat == ballot.proposer)
-            && self.spent < Some(ballot)
+        self.place().is_some_and(|(_, seat)| seat == ballot.proposer) && self.spent < Some(ballot)
     }
 
     fn spend(&mut self, ballot: Ballot) -> Option<Arc<View>> {
@@ -156,7 +143,7 @@ impl Voter {
 
     /// Answers a query, if we hold a seat. Bit `i` of `silent` is set if suspect `i` is.
     pub fn testify(&self, query: &Query, silent: Seats) -> Option<Testimony> {
-        let (view, ..) = self.place().filter(|(.., sure)| *sure)?;
+        let (view, _) = self.place()?;
         Some(Testimony { silent, share: self.secret.share(view, (query.topic(view), &silent)) })
     }
 }

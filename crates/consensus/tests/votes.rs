@@ -8,7 +8,7 @@ use muster_consensus::*;
 
 fn voter(seat: u8, life: u8) -> Voter {
     let mut random = Random::from_seed(Digest::of("life", &(seat, life)).0);
-    Voter::new(Identity::from_seed(&[seat; 32]), &mut random)
+    Voter::new(Identity::from_seed(&[seat; 32]).device(), &mut random)
 }
 
 fn content(members: u8) -> Content {
@@ -81,7 +81,7 @@ fn forged_votes_neither_count_nor_keep_the_real_ones_out() {
         let proposal = voters[0].propose(zero, Warrant::Leader, step.clone()).unwrap();
         let warranted = proposal.check(&view).unwrap();
         let mut tally = Tally::new(view.clone(), zero, step).unwrap();
-        for forged in (0..members).flat_map(|seat| voter(seat, 1).forge_votes(&view, &warranted)) {
+        for forged in (0..members).map(|seat| voter(seat, 1).forge_vote(&view, &warranted)) {
             assert!(tally.add(forged).is_none());
         }
         let last =
@@ -121,8 +121,7 @@ fn a_seat_weighs_differently_in_each_set_of_signers() {
         let mut tally = Tally::new(view.clone(), zero, step.clone()).unwrap();
         let chosen = [0, 1, 2, one, other].into_iter().find_map(|seat| tally.add(votes[seat]));
         let bytes = wire::encode(&chosen.unwrap().certified().certificate);
-        // After the sum there is only the lack of a tie-breaker.
-        Signature::uncompress(&bytes[bytes.len() - 97..][..96]).unwrap()
+        Signature::uncompress(&bytes[bytes.len() - 96..]).unwrap()
     };
     let total = |sets: [[usize; 2]; 2]| {
         AggregateSignature::aggregate(&sets.map(sum).each_ref(), true).unwrap().to_signature()

@@ -24,6 +24,8 @@ pub struct Briefing {
     pub peer: PeerIndex,
     /// How many lives it has had before.
     pub life: u32,
+    /// How often its home has been replaced by a copy.
+    pub copies: u32,
     /// The defence to switch off.
     pub sabotage: Option<Sabotage>,
     /// How its disk behaves.
@@ -181,6 +183,11 @@ impl Briefing {
             addresses: vec![address],
             probe: Probe { trace: true, sabotage: self.sabotage },
         }
+    }
+
+    /// Where its home is.
+    pub fn place(&self) -> muster_node::Place {
+        muster_node::Place::new([(self.peer, self.copies)])
     }
 }
 

@@ -36,9 +36,11 @@ pub use membership::{
 pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
-    Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Say, Seat,
-    SeatIndex, SeatKey, Seats, Standing, View, ViewNumber, Vote, is_quorum,
+    Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Seat,
+    SeatIndex, SeatKey, Seats, View, ViewNumber, Vote,
 };
 pub use neighbours::Neighbours;
 pub use output::*;
+use presence::Standing;
+pub use record::Place;
 pub use ticket::{Ticket, TicketError};

@@ -32,7 +32,7 @@ use crate::message::{Flag, Status};
 use crate::tuning::{
     BEAT, DROP_AFTER, FEW, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, slack,
 };
-use crate::{Say, SeatIndex, Standing, View, ViewNumber, is_quorum};
+use crate::{SeatIndex, View, ViewNumber};
 
 #[derive(Default)]
 pub(crate) struct Presence {
@@ -85,6 +85,15 @@ pub(crate) struct Contact {
     used_at: Time,
     chase: Chase,
     role: Role,
+}
+
+/// Which life of a seat's device is heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// The seated one, which alone has the seat key.
+    Sure,
+    /// Another, which has no vote.
+    Restarted,
 }
 
 /// How one seat is reached.
@@ -206,12 +215,14 @@ impl Presence {
                 contact.seated_at = Some(now);
                 contact.role = Role::Member;
                 self.words.remove(&seat.incarnation);
-                links.open(
-                    now,
-                    seat.incarnation,
-                    contact.role,
-                    addresses.get(&seat.device).copied(),
-                );
+                // An address that we have for this very life goes before that of the one it replaces.
+                let address_of = |life| links.health(life).and_then(|link| link.address);
+                let lives = self.contacts.iter().filter(|(_, it)| it.device == seat.device);
+                let hint = addresses.get(&seat.device).copied().filter(|hint| {
+                    address_of(&seat.incarnation).is_none_or(|own| own == *hint)
+                        || lives.clone().all(|(life, _)| address_of(life) != Some(*hint))
+                });
+                links.open(now, seat.incarnation, Role::Member, hint);
                 if links.camp_of(&seat.incarnation).is_none() {
                     links.set_camp(&seat.incarnation, camp);
                 }
@@ -318,7 +329,9 @@ impl Presence {
 
     /// Whether there would be a quorum if all the silent came back as they were.
     pub fn could_have_quorum(&self) -> bool {
-        are_quorum(&self.seats, &self.doubted, |seat| !seat.status.is(Flag::Closed))
+        are_quorum(&self.seats, &self.doubted, |seat| {
+            seat.standing == Standing::Sure && !seat.status.is(Flag::Closed)
+        })
     }
 
     /// Whether we reach a quorum, and so does somebody who can propose to it.
@@ -430,10 +443,8 @@ pub(crate) fn has_quorum(
 }
 
 fn are_quorum(seats: &[Reach], doubted: &[DeviceId], counts: impl Fn(&Reach) -> bool) -> bool {
-    let present = seats.iter().filter(|seat| counts(seat));
-    let voice =
-        |seat: &Reach| Say { standing: seat.standing, doubted: doubted.contains(&seat.device) };
-    is_quorum(seats.len(), present.map(voice))
+    let voters = seats.iter().filter(|seat| counts(seat) && !doubted.contains(&seat.device));
+    2 * voters.count() > seats.len()
 }
 
 impl Reach {
@@ -449,12 +460,7 @@ impl Reach {
 
     /// Whether it is there, and would answer a ballot.
     pub fn can_vote(&self) -> bool {
-        self.takes_part() && !self.status.is(Flag::Unwritable)
-    }
-
-    /// Whether it could start one too, which one that has restarted cannot.
-    fn can_propose(&self) -> bool {
-        self.can_vote() && self.standing == Standing::Sure
+        self.takes_part() && self.standing == Standing::Sure && !self.status.is(Flag::Unwritable)
     }
 
     /// Whether it is there, and says that it has the key.

@@ -1,6 +1,6 @@
 //! Checks every model within the given bounds, and fails if one forks.
 //!
-//! The arguments are members, rounds and restarts.
+//! The arguments are members, rounds and restarts. A device's first restart leaves a twin running.
 //!
 //! ```sh
 //! cargo run --release -p muster-model --features sabotage --example table -- 3 2 1
@@ -18,7 +18,7 @@ fn main() -> ExitCode {
     };
     let (models, mut states) = (Model::all(members, rounds.into(), restarts), 0);
     for model in &models {
-        let report = model.check();
+        let report = Model { twins: true, ..model.clone() }.check();
         states += report.states;
         if let Some(fork) = report.fork {
             println!("{model:?} forks: {fork:?}");

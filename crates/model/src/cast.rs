@@ -81,7 +81,7 @@ fn identity(seat: u8) -> Identity {
 }
 
 fn new_voter(seat: u8, life: u8) -> Voter {
-    Voter::new(identity(seat), &mut Random::from_seed(Digest::of("life", &(seat, life)).0))
+    Voter::new(identity(seat).device(), &mut Random::from_seed(Digest::of("life", &(seat, life)).0))
 }
 
 fn first_view(members: u8) -> View {
@@ -158,11 +158,6 @@ impl Cast {
         self.voters.get(voter).1
     }
 
-    /// What a ballot must say for `voter` to break a tie in it.
-    pub fn tie_breaker(&self, voter: Id) -> Option<[u8; 16]> {
-        self.voters.get(voter).2.tie_breaker().map(|it| it.name())
-    }
-
     pub fn next_view(&self, proposal: Id) -> &View {
         self.proposals.get(proposal).2.next()
     }
@@ -230,9 +225,8 @@ impl Cast {
                 forged.into_iter().filter(taken).map(keep).collect()
             }
             Call::ForgeVotes(id, proposal) => {
-                let votes =
-                    self.voters.get(id).2.forge_votes(&view, &self.proposals.get(proposal).2);
-                votes.map(|vote| (id, self.votes.put(wire::encode(&vote), vote))).into()
+                let vote = self.voters.get(id).2.forge_vote(&view, &self.proposals.get(proposal).2);
+                vec![(id, self.votes.put(wire::encode(&vote), vote))]
             }
             Call::ForgeProposals(id, ballot, ref promises, leader) => {
                 let warrants = self.warrants(ballot, promises, leader).into_iter().map(|it| it.0);

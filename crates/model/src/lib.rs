@@ -1,8 +1,8 @@
 //! An exhaustive check of the vote on one view, for small calls.
 //!
-//! [`Model::check`] tries every order of promises, proposals, handovers, votes and restarts. All of
-//! them are made, signed and checked by `muster_consensus` itself: the model holds no rule of its
-//! own. It looks for a fork: two different successors of the view, each with a certificate.
+//! [`Model::check`] tries every order of promises, proposals, handovers, votes, restarts and twins.
+//! All of them are made, signed and checked by `muster_consensus` itself: the model holds no rule
+//! of its own. It looks for a fork: two different successors of the view, each with a certificate.
 //!
 //! Once a successor is chosen, anybody may be a former member. From then on every device's disk is
 //! in hostile hands, and so is the running program of whomever that successor expels.
@@ -29,6 +29,8 @@ pub struct Model {
     pub rounds: Vec<(u8, Wish)>,
     /// How many restarts there may be in all. Each finds an intact, an old or an empty disk.
     pub restarts: u8,
+    /// Whether a device's first restart is on a copy of its disk, so that the earlier life runs on.
+    pub twins: bool,
     /// The rule as shipped, or a change to it.
     pub rule: Rule,
 }
@@ -47,10 +49,8 @@ pub enum Wish {
 pub enum Rule {
     /// As shipped.
     Shipped,
-    /// The seat key survives a restart, so that every voter counts as sure.
+    /// The seat key survives a restart, and a twin has it too.
     SeatKeyOnDisk,
-    /// A ballot can name a tie-breaker that has yet to start.
-    NoNaming,
     /// A leader can use round 0 and give it away too.
     ZeroTwice,
     /// The last seat's key is copied out of the running member, though nothing expels it.
@@ -61,7 +61,7 @@ impl Model {
     /// The shipped rule, with no heir, in which each of `proposers` wants a view of its own.
     pub fn new(members: u8, proposers: &[u8], restarts: u8) -> Self {
         let rounds = proposers.iter().map(|seat| (*seat, Wish::Rekey)).collect();
-        Self { members, heir: None, rounds, restarts, rule: Rule::Shipped }
+        Self { members, heir: None, rounds, restarts, twins: false, rule: Rule::Shipped }
     }
 
     /// Every way to share `rounds` rounds among `members`, with and without an heir, in which at

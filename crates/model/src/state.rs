@@ -13,7 +13,7 @@ use crate::{Model, Rule};
 /// What a member can do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Act {
-    /// Promise this round. The first promise finds its ballot just made.
+    /// Promise this round.
     Promise(u32),
     /// Propose in this round.
     Propose(u32),
@@ -23,17 +23,19 @@ pub enum Act {
     Vote(u32),
     /// Restart, with some disk.
     Restart,
+    /// Let the device's other running life act.
+    Twin,
 }
 
 #[derive(Clone, Hash)]
 pub(crate) struct State {
     /// The running incarnation of each seat's device.
     voters: Vec<Id>,
+    /// The other life of each, which runs beside it.
+    twins: Vec<Option<Id>>,
     /// What each had on its disk after its first vote.
     backups: Vec<Option<Id>>,
     restarts: u8,
-    /// The ballot of each round after 0, once it is made.
-    ballots: Vec<Option<Ballot>>,
     handed_over: bool,
     promises: BTreeSet<(u32, Id)>,
     proposals: BTreeSet<(u32, Id)>,
@@ -53,9 +55,9 @@ impl State {
         let (promises, proposals, votes) = Default::default();
         Self {
             voters: (0..model.members).map(|seat| cast.start(seat, 0, None)).collect(),
+            twins: vec![None; model.members.into()],
             backups: vec![None; model.members.into()],
             restarts: 0,
-            ballots: vec![None; model.rounds.len()],
             handed_over: false,
             promises,
             proposals,
@@ -103,12 +105,8 @@ impl State {
         let (hostile, mut steps) = (self.hostile(model, cast), Vec::new());
         let mut proposals = self.proposals.clone();
         for (round, (seat, _)) in (0..).zip(&model.rounds) {
-            for ballot in self.ballots_of(model, cast, &hostile, round) {
-                self.promise(cast, ballot, &mut steps);
-            }
-            let made =
-                if round == 0 { Some(Ballot::zero(0)) } else { self.ballots[round as usize] };
-            let Some(ballot) = made else { continue };
+            let ballot = Ballot { round, proposer: (*seat).into() };
+            self.promise(cast, ballot, &mut steps);
             let mut promises: Vec<_> = of(&self.promises, round).collect();
             for &(_, forger) in hostile.iter().filter(|_| round > 0) {
                 for call in [Call::ForgePromises(forger, ballot), Call::Promise(forger, ballot)] {
@@ -148,32 +146,6 @@ impl State {
         steps
     }
 
-    /// The ballot of `round`, or each that it could be. One made earlier could only name fewer.
-    fn ballots_of(
-        &self,
-        model: &Model,
-        cast: &mut Cast,
-        hostile: &[(u8, Id)],
-        round: u32,
-    ) -> Vec<Ballot> {
-        if round == 0 || self.ballots[round as usize].is_some() {
-            return Vec::from_iter(self.ballots[round as usize]);
-        }
-        let mut running: Vec<_> =
-            hostile.iter().map(|it| it.1).chain(self.voters.clone()).collect();
-        if model.rule == Rule::NoNaming {
-            running.extend((0..model.members).map(|seat| cast.start(seat, 1, None)));
-        }
-        let mut names: BTreeSet<_> = running.into_iter().map(|it| cast.tie_breaker(it)).collect();
-        // To name somebody takes no answer away.
-        if names.len() > 1 {
-            names.remove(&None);
-        }
-        let proposer = model.rounds[round as usize].0;
-        let proposer = proposer.into();
-        names.into_iter().map(|tie_breaker| Ballot { round, proposer, tie_breaker }).collect()
-    }
-
     fn after(&self, seat: u8, voter: Id) -> Self {
         let mut next = self.clone();
         next.voters[usize::from(seat)] = voter;
@@ -184,7 +156,6 @@ impl State {
         for (voter, seat) in self.voters.iter().zip(0..) {
             for &(voter, promise) in cast.call(Call::Promise(*voter, ballot)).iter() {
                 let mut next = self.after(seat, voter);
-                next.ballots[ballot.round as usize] = Some(ballot);
                 next.promises.insert((ballot.round, promise));
                 steps.push(((seat, Act::Promise(ballot.round)), next));
             }
@@ -232,7 +203,15 @@ impl State {
         for disk in disks.into_iter().filter(|_| self.restarts < model.restarts) {
             let mut next = self.after(seat, cast.start(seat, cast.life(voter) + 1, disk));
             next.restarts += 1;
+            if model.twins {
+                next.twins[usize::from(seat)].get_or_insert(voter);
+            }
             steps.push(((seat, Act::Restart), next));
+        }
+        if let Some(twin) = self.twins[usize::from(seat)] {
+            let mut next = self.after(seat, twin);
+            next.twins[usize::from(seat)] = Some(voter);
+            steps.push(((seat, Act::Twin), next));
         }
     }
 }

@@ -16,6 +16,13 @@ fn two_members_never_fork() {
 }
 
 #[test]
+fn twins_never_fork() {
+    for model in [Model::new(2, &[0, 1], 2), Model::new(3, &[0, 1], 2)] {
+        assert!(!forks(&Model { twins: true, ..model }));
+    }
+}
+
+#[test]
 fn three_members_hold_through_a_handover_or_a_restart() {
     assert!(!forks(&Model { heir: Some(1), ..Model::new(3, &[0, 2], 0) }));
     assert!(!forks(&Model::new(3, &[0, 1], 1)));
@@ -34,7 +41,7 @@ fn a_member_who_is_expelled_cannot_fork_with_its_seat_key() {
 fn each_safeguard_is_needed() {
     for (rule, model) in [
         (Rule::SeatKeyOnDisk, Model::new(3, &[0, 1], 1)),
-        (Rule::NoNaming, Model::new(2, &[0, 0, 1], 2)),
+        (Rule::SeatKeyOnDisk, Model { twins: true, ..Model::new(3, &[0, 1], 1) }),
         (Rule::ZeroTwice, Model { heir: Some(1), ..Model::new(3, &[0, 2], 0) }),
         (Rule::SeatKeyCopied, Model::new(3, &[0, 2], 0)),
     ] {

@@ -3,12 +3,9 @@
 use std::sync::Arc;
 
 use super::Voter;
-use crate::ballot::BallotAnswer;
 use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
-use crate::{
-    Ballot, BallotPromise, Proposal, SeatIndex, Step, TieBreaker, View, Vote, Warrant, Warranted,
-};
+use crate::{Ballot, BallotPromise, Proposal, SeatIndex, Step, View, Vote, Warrant, Warranted};
 
 impl Voter {
     /// A copy that has forgotten all that it said: what somebody has who took the seat key out of a
@@ -23,16 +20,9 @@ impl Voter {
         self.spent
     }
 
-    /// Votes for `next` as though the seat were ours, and as though the ballot named us.
-    pub fn forge_votes(
-        &self,
-        view: &View,
-        Warranted { ballot, next, .. }: &Warranted,
-    ) -> [Vote; 2] {
-        let (seat, statement) = (self.seat_in(view), (vote_topic(next, *ballot), &()));
-        let me = TieBreaker::new(view, seat, self.secret.key.single, &self.identity);
-        let sure = BallotAnswer::Sure(seat, (), self.secret.share(view, statement));
-        [Vote(sure), Vote(BallotAnswer::Tie(me, self.secret.sign(statement)))]
+    /// Votes for `next` as though the seat were ours.
+    pub fn forge_vote(&self, view: &View, Warranted { ballot, next, .. }: &Warranted) -> Vote {
+        Vote(self.answer(view, self.seat_in(view), vote_topic(next, *ballot), ()))
     }
 
     /// Promises as though the seat were ours, and claims to have voted for any view in any ballot.
@@ -43,8 +33,7 @@ impl Voter {
         vote: Option<(Ballot, &View)>,
     ) -> BallotPromise {
         let report = vote.map(|(ballot, next)| (ballot, next.hash()));
-        let share = self.secret.share(view, (promise_topic(view, ballot), &report));
-        BallotPromise(BallotAnswer::Sure(self.seat_in(view), report, share))
+        BallotPromise(self.answer(view, self.seat_in(view), promise_topic(view, ballot), report))
     }
 
     /// Proposes in any ballot.
@@ -59,6 +48,6 @@ impl Voter {
     }
 
     fn seat_in(&self, view: &View) -> SeatIndex {
-        view.index(&self.identity.device()).expect("its device is listed")
+        view.index(&self.device).expect("its device is listed")
     }
 }

@@ -83,6 +83,7 @@ fn live(setup: Setup, lab: Framed<UnixStream>) -> Result<()> {
     let folder = FaultyDisk::open(&site.home(briefing.peer), disk.clone(), site.loses_power);
     let mut store = Store::new(folder.context("cannot open its home")?);
     let mut peer = Peer::new(Config { random: fresh_random(), ..briefing.config(address) });
+    peer.set_place(briefing.place());
     let now = site.clock.now();
     store.restore(&mut peer, now)?;
 

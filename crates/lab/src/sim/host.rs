@@ -95,6 +95,7 @@ impl SimHost {
             (config.identity, config.card) = (card.identity().clone(), Some(card.clone()));
         }
         let mut peer = Peer::new(config);
+        peer.set_place(briefing.place());
         // Nothing here harms what was synced, so a damaged record is the peer's own doing.
         let restored = self.store.restore(&mut peer, now);
         if !restored.as_ref().is_ok_and(Vec::is_empty) {
@@ -129,6 +130,10 @@ impl SimHost {
 
     pub fn snapshot(&mut self) {
         self.snapshot = self.store.disk().copy();
+    }
+
+    pub fn copy_home(&mut self, original: &mut Self) {
+        (self.card, *self.store.disk()) = (original.card.clone(), original.store.disk().copy());
     }
 
     /// A peer that has started from a copy of the snapshot.

@@ -39,7 +39,7 @@ impl Forger {
             Arc::new(Step { changes: vec![], leader, ticket: None, keying: Digest([0; 32]) });
 
         // In a view that seats only itself, under a new key, it can certify whatever it likes.
-        let mut voter = Voter::new(stolen.who.identity.clone(), &mut stolen.random);
+        let mut voter = Voter::new(leader, &mut stolen.random);
         let seat =
             Seat { incarnation, key: voter.key().clone(), ..Seat::clone(view.seat(&leader)?) };
         let (number, seats) = (view.number.next(), vec![Arc::new(seat)]);

@@ -54,12 +54,6 @@ impl Membership {
             self.emit(Event::Writable(false));
             self.stirred = true;
         }
-        // In one write with the view, whose seat a restart would otherwise take for its own.
-        if let Some(twin) = self.possible_twin()
-            && self.notes.possible_twin.replace(twin) != Some(twin)
-        {
-            self.save(RecordItem::PossibleTwin(twin), None);
-        }
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
             record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));
@@ -88,12 +82,13 @@ impl Membership {
         self.release(now, released);
     }
 
-    pub(super) fn release(&mut self, now: Time, released: VecDeque<AfterWrite>) {
+    fn release(&mut self, now: Time, released: VecDeque<AfterWrite>) {
         self.stirred = true;
         for held in released {
             match held {
                 AfterWrite::Send(to, message) => self.send(now, to, message),
                 AfterWrite::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
+                AfterWrite::Lives => {}
                 AfterWrite::Saved(view) => {
                     if view.seat_of(self.me).is_some() {
                         self.emit(Event::View(view.clone()));

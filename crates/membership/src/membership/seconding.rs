@@ -12,7 +12,7 @@ use super::Membership;
 use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::tuning::{GUEST_LIFE, PROBE_EVERY, REPEAT_EVERY};
-use crate::{Say, Standing, Ticket, Trace, View, is_quorum};
+use crate::{Standing, Ticket, Trace, View};
 
 /// A move that somebody has put to us.
 pub(super) struct Move {
@@ -82,12 +82,8 @@ impl Membership {
     fn canvass_move(&mut self, now: Time, view: &View, it: &mut Move) {
         let second = |seat: &Reach| {
             // A disk that has failed counts toward no quorum, though its member may follow one.
-            if seat.status.is(Flag::Unwritable) {
-                return None;
-            }
-            let lives = it.seconds.iter().filter(|life| life.0 == seat.device);
-            let is_sure = lives.map(|life| view.seat_of(*life).is_some()).max()?;
-            Some(if is_sure { Standing::Sure } else { Standing::Restarted })
+            let is_seated = |life: &Holder| life.0 == seat.device && view.seat_of(*life).is_some();
+            !seat.status.is(Flag::Unwritable) && it.seconds.iter().any(is_seated)
         };
         if self.is_quorum_with_movers(second) {
             it.carried = true;
@@ -97,15 +93,16 @@ impl Membership {
             self.trace(Trace::Seconded(it.ticket.call()));
             return self.merge(now, it.ticket.clone());
         }
-        let agrees =
-            |seat: &&Reach| second(seat).is_some() || self.scout.movers.contains_key(&seat.device);
+        let agrees = |seat: &&Reach| second(seat) || self.scout.movers.contains_key(&seat.device);
         let seats = self.presence.seats();
         let agreed = seats.iter().filter(agrees).filter(|it| !self.doubts(&it.device)).count();
         let lacking = view.majority().saturating_sub(agreed);
         // Everybody is asking, so each begins with the next seats, and with few more than it needs.
         let me = view.index(&self.me.0).map_or(0, usize::from);
         let others = seats.iter().cycle().skip(me).take(seats.len());
-        let others = others.filter(|seat| seat.in_touch && !agrees(seat)).map(|seat| seat.voice);
+        let others = others
+            .filter(|seat| seat.in_touch && seat.standing == Standing::Sure && !agrees(seat))
+            .map(|seat| seat.voice);
         let asked: Vec<_> = others.take((lacking + 1) << it.asking.tries().min(8)).collect();
         // All ask all at once, so on a radio the first answers are late.
         let least = if self.links.is_short(now) { 2 * REPEAT_EVERY } else { PROBE_EVERY };
@@ -117,17 +114,13 @@ impl Membership {
         self.wake_by(it.asking.due_at());
     }
 
-    /// Whether the seats that have a `standing` are a quorum, together with those who have gone.
+    /// Whether the seats that pass `counts` are a quorum, together with those who have gone.
     /// Those may answer no more, but have said what they think.
-    pub(super) fn is_quorum_with_movers(
-        &self,
-        standing: impl Fn(&Reach) -> Option<Standing>,
-    ) -> bool {
-        let voice = |seat: &Reach| {
-            let moved = self.scout.movers.contains_key(&seat.device).then_some(Standing::Sure);
-            Some(Say { standing: moved.or(standing(seat))?, doubted: self.doubts(&seat.device) })
-        };
-        is_quorum(self.presence.seats().len(), self.presence.seats().iter().filter_map(voice))
+    pub(super) fn is_quorum_with_movers(&self, counts: impl Fn(&Reach) -> bool) -> bool {
+        let seats = self.presence.seats();
+        let agreed =
+            seats.iter().filter(|it| counts(it) || self.scout.movers.contains_key(&it.device));
+        2 * agreed.filter(|seat| !self.doubts(&seat.device)).count() > seats.len()
     }
 
     pub(super) fn second(

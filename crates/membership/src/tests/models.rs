@@ -9,45 +9,13 @@ use muster_consensus::Step;
 use super::dice;
 use super::room::Room;
 use crate::history::{Certified, History, Leg};
-use crate::{Ballot, Certificate, Content, Say, Seat, Standing, View, ViewNumber, is_quorum};
-
-/// Every way for `members` to answer or not, each with any standing, doubted or not.
-fn every_answer(members: u32) -> impl Iterator<Item = Vec<Option<Say>>> {
-    (0..5_usize.pow(members)).map(move |code| {
-        let voice = |seat| {
-            let digit = code / 5_usize.pow(seat) % 5;
-            let standing = *[Standing::Sure, Standing::Restarted].get(digit / 2)?;
-            Some(Say { standing, doubted: digit % 2 == 1 })
-        };
-        (0..members).map(voice).collect()
-    })
-}
-
-#[test]
-fn the_quorum_rule_is_the_one_that_the_manual_states() {
-    for members in 1..=6 {
-        let half = f64::from(members) / 2.0;
-        for answers in every_answer(members) {
-            let count = |test: fn(&Say) -> bool| {
-                answers.iter().flatten().filter(|v| test(v)).count() as f64
-            };
-            let majority = count(|voice| !voice.doubted) > half;
-            let half_sure =
-                count(|voice| !voice.doubted && voice.standing == Standing::Sure) >= half;
-            assert_eq!(
-                is_quorum(members as usize, answers.iter().flatten().copied()),
-                majority && half_sure,
-                "{answers:?}"
-            );
-        }
-    }
-}
+use crate::{Ballot, Certificate, Content, Seat, View, ViewNumber};
 
 /// A certificate that only says which seats voted.
 fn unsigned_certificate(voters: &[usize]) -> Certificate {
     let seats = voters.iter().fold(0_u128, |seats, seat| seats | 1 << seat);
-    let (no_signatures, no_tie) = ([0_u8, 0], 0_u8);
-    wire::decode(&wire::encode(&(Ballot::default(), vec![seats], no_signatures, no_tie))).unwrap()
+    let no_signatures = [0_u8, 0];
+    wire::decode(&wire::encode(&(Ballot::default(), vec![seats], no_signatures))).unwrap()
 }
 
 /// A view, and the voters who chose it.

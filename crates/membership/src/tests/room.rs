@@ -63,7 +63,14 @@ pub fn identity(peer: usize) -> Identity {
 
 pub fn who(peer: usize) -> Who {
     let (name, probe) = ("peer".parse().unwrap(), Probe { trace: true, sabotage: None });
-    Who { identity: identity(peer), card: None, name, kind: Default::default(), probe }
+    Who {
+        identity: identity(peer),
+        card: None,
+        name,
+        kind: Default::default(),
+        place: crate::Place::new([peer]),
+        probe,
+    }
 }
 
 pub fn address(peer: usize) -> SocketAddr {

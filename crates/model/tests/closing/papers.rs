@@ -1,18 +1,20 @@
 //! The real views, steps and rolls that stand behind the model's small states.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use muster_base::{CallId, Digest, Identity, Incarnation, Name, Signature};
+use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Random, Signature};
 use muster_consensus::{
     Act, Charter, Claim, Closing, Content, Mandate, Memory, Question, Request, RollEntry, Seat,
-    SignedAct, SignedClosing, Signer, SignerSeat, Step, View, ViewNumber, Voucher,
+    SeatKey, SignedAct, SignedClosing, Signer, SignerSeat, Step, View, ViewNumber, Voter, Voucher,
 };
 
 pub const MOST: usize = 4;
+/// The life of a device's twin.
+pub const TWIN: u8 = 7;
 const CALL: CallId = CallId([1; 16]);
 
-/// How often each device has restarted.
+/// A life of each device: how often it has restarted, or [`TWIN`].
 pub type Lives = [u8; MOST];
 /// What each device has offered to sign.
 pub type Lines = [Option<Line>; MOST];
@@ -36,6 +38,8 @@ pub enum Change {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Line {
     pub life: u8,
+    /// The lives that it answers for, as bits.
+    pub lives: u8,
     pub sure: bool,
     pub has_record: bool,
     pub has_voted: bool,
@@ -143,6 +147,21 @@ impl Papers {
         successor.barred.contains(&self.devices[self.members - 1].device())
     }
 
+    /// The successor's first view, if all the members sign these entries, and have no unfinished vote.
+    pub fn successor(&mut self, entries: &[(Memory, SignerSeat)]) -> Option<View> {
+        let line = Line { life: 1, lives: 0, sure: false, has_record: true, has_voted: false };
+        let lines = std::array::from_fn(|who| (who < self.members).then_some(line));
+        let mut closing = self.closing([0; MOST], lines);
+        for (entry, (memory, place)) in closing.roll.iter_mut().zip(entries) {
+            (entry.memory, entry.place) = (*memory, *place);
+        }
+        closing.founder =
+            closing.roll.iter().find(|it| it.place == SignerSeat::Seated)?.seat.device;
+        let sign = |(entry, device)| Signer::default().sign(&self.first, &closing, entry, device);
+        let signatures = closing.roll.iter().zip(&self.devices).map(sign).collect::<Option<_>>()?;
+        SignedClosing { closing: Arc::new(closing), signatures }.verify(&self.first)
+    }
+
     fn closing(&mut self, lives: Lives, lines: Lines) -> Closing {
         let unfinished = lines.iter().flatten().any(|line| line.has_voted);
         let steps = Vec::from_iter(unfinished.then(|| self.step(lives).0));
@@ -158,11 +177,13 @@ impl Papers {
         let memory = match line {
             Line { sure: true, .. } => Memory::Sure,
             Line { has_record: true, .. } => Memory::Record,
-            _ => Memory::Blank(incarnation(who, line.life)),
+            _ => Memory::Stranger,
         };
         let seat = seat(&self.devices[who], incarnation(MOST + who, line.life));
         let vote = line.has_voted.then(|| self.step(lives).1.hash());
-        RollEntry { seat, place: SignerSeat::Seated, memory, vote }
+        let known = (0..=TWIN).filter(|life| line.lives >> life & 1 == 1);
+        let lives = known.map(|life| incarnation(who, life).into()).collect();
+        RollEntry { seat, place: SignerSeat::Seated, memory, lives, vote }
     }
 }
 
@@ -175,7 +196,11 @@ fn incarnation(who: usize, life: u8) -> Incarnation {
 }
 
 fn seat(device: &Identity, incarnation: Incarnation) -> Arc<Seat> {
-    let (key, kind) = Default::default();
+    // Any key but the default, which marks a stranger's seat.
+    static KEY: LazyLock<SeatKey> = LazyLock::new(|| {
+        Voter::new(DeviceId([0; 32]), &mut Random::from_seed([0; 32])).key().clone()
+    });
+    let (key, kind) = (KEY.clone(), Default::default());
     Arc::new(Seat {
         device: device.device(),
         incarnation,

@@ -1,19 +1,21 @@
 //! Every order in which a small call can vote on two views, restart, and close the first.
 //!
 //! That one step at most wins a view is checked in `forks.rs`, so there is only the winner here. A
-//! ballot names every restarted device that runs when it opens, and may be given up for another.
+//! ballot may be given up for another. A device's twin runs beside it, in a home of its own.
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
-use muster_consensus::{Say, Signer, Standing, is_quorum};
+use muster_consensus::Signer;
 
-use crate::papers::{Change, Line, Lines, Lives, MOST, Papers};
+use crate::papers::{Change, Line, Lines, Lives, MOST, Papers, TWIN};
 
 /// What a restart can do to a device's disk, at worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Disk {
     Intact,
+    /// Intact, but a spare or a copy runs beside it.
+    Twinned,
     Empty,
     Old,
 }
@@ -25,7 +27,7 @@ pub enum Lapse {
     HidesItsVote,
     ClaimsARecord,
     SignsAStaleEntry,
-    InheritsTwice,
+    AnswersForItsTwin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,36 +69,39 @@ enum Stage {
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
-struct Device {
+struct Home {
     stage: Stage,
     /// Whether that is on disk.
     has_record: bool,
+    /// The earlier lives that it knows to have been its own, as bits.
+    outlived: u8,
     /// It has the closed call's record, and that does not say that it ever had one of this call.
     may_inherit: bool,
     signer: Signer,
-    has_signed: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct State {
-    devices: [Device; MOST],
+    /// Those of the devices, and then those of their twins.
+    homes: [Home; 2 * MOST],
     lives: Lives,
     /// The lives that the second view seats, once it is proposed.
     proposed: Option<Lives>,
-    /// The lives that the open ballot of each view names, and its votes.
-    named: [Option<Lives>; 2],
-    votes: [[Option<Standing>; MOST]; 2],
+    /// Those in the open ballot of each view.
+    votes: [[bool; MOST]; 2],
     lines: Lines,
+    signed: [bool; MOST],
 }
 
 impl Model {
     pub fn check(&self, papers: &mut Papers) -> Report {
         let mut start = State::default();
-        start.devices[..papers.members].iter_mut().for_each(|device| device.has_record = true);
+        start.homes[..papers.members].iter_mut().for_each(|home| home.has_record = true);
         for who in self.unheard() {
             start.lives[who] = 1;
-            start.devices[who] = Device { may_inherit: true, ..Device::default() };
+            start.homes[who] = Home { may_inherit: true, ..Home::default() };
         }
+        let homes = Vec::from_iter((0..papers.devices()).chain(self.twinned().map(|it| MOST + it)));
         let (mut seen, mut open) = (HashSet::from([start.clone()]), vec![start]);
         let (mut report, mut judged) = (Report::default(), HashSet::new());
         while let Some(state) = open.pop() {
@@ -112,25 +117,23 @@ impl Model {
                     report.faults.insert(Fault::BarLost);
                 }
             }
+            let mut next = self.proposals(&state);
             for view in (0..2).filter(|view| !chosen[*view]) {
-                let mut next = state.clone();
-                (next.named[view], next.votes[view]) = Default::default();
-                open.extend(seen.insert(next.clone()).then_some(next));
+                next.push(state.with(|it| it.votes[view] = Default::default()));
             }
-            for who in 0..papers.devices() {
-                let mut next = self.restarts(&state, who);
-                if state.devices[who].may_inherit && !state.devices[who].has_record {
-                    next.push(self.inherit(&state, who));
-                    open.extend(next.into_iter().filter(|next| seen.insert(next.clone())));
+            for &at in &homes {
+                next.extend(self.restarts(&state, at));
+                if state.homes[at].may_inherit {
+                    next.push(state.inherit(at));
                     continue;
                 }
-                next.extend(self.vote(papers, &state, who));
+                next.extend(self.vote(papers, &state, at));
                 for modest in [false].into_iter().chain(self.modest.then_some(true)) {
-                    next.extend(self.close(papers, &state, who, modest));
+                    next.extend(self.close(papers, &state, at, modest));
                 }
-                next.extend(chosen[0].then(|| state.learn(papers, who)));
-                open.extend(next.into_iter().filter(|next| seen.insert(next.clone())));
+                next.extend(chosen[0].then(|| state.learn(papers, at)));
             }
+            open.extend(next.into_iter().filter(|next| seen.insert(next.clone())));
         }
         println!("{} states", seen.len());
         report
@@ -140,101 +143,117 @@ impl Model {
         self.disks.len() - self.unheard..self.disks.len()
     }
 
-    /// Begins a record at the first view, before anything else is done in the call.
-    fn inherit(&self, state: &State, who: usize) -> State {
-        let mut next = state.clone();
-        next.devices[who].has_record = true;
-        next.devices[who].may_inherit = self.lapse == Some(Lapse::InheritsTwice);
-        next
+    fn twinned(&self) -> impl Iterator<Item = usize> {
+        (0..self.disks.len()).filter(|who| self.disks[*who] == Disk::Twinned)
     }
 
-    fn restarts(&self, state: &State, who: usize) -> Vec<State> {
-        let disk = self
-            .disks
-            .get(who)
-            .copied()
-            .unwrap_or(self.disks.iter().copied().fold(Disk::Empty, Disk::min));
-        let Device { stage, has_record, may_inherit, has_signed, .. } = state.devices[who];
-        let kept = (if has_record { stage } else { Stage::First }, has_record);
-        let wiped = (disk >= Disk::Empty).then_some((Stage::First, false));
-        let old = [Stage::First, Stage::Voted]
-            .into_iter()
-            .filter(|old| disk == Disk::Old && *old < kept.0);
-        let disks = old.map(|old| (old, true)).chain(wiped).chain([kept]);
-        let restarted = state.lives[who] - u8::from(self.unheard().contains(&who));
-        let disks = disks.filter(|_| restarted < self.restarts);
-        let disks =
-            disks.flat_map(|it| [(it, may_inherit), (it, may_inherit && disk == Disk::Intact)]);
-        let restart = |((stage, has_record), may_inherit)| {
-            let mut next = state.clone();
-            next.lives[who] += 1;
-            next.devices[who] =
-                Device { stage, has_record, may_inherit, signer: Signer::default(), has_signed };
-            next
+    /// The step seats the lives that run when it is made: of twins, either.
+    fn proposals(&self, state: &State) -> Vec<State> {
+        let mut lists = Vec::from_iter(state.proposed.is_none().then_some(state.lives));
+        for who in self.twinned() {
+            for mut lives in lists.clone() {
+                lives[who] = TWIN;
+                lists.push(lives);
+            }
+        }
+        lists.into_iter().map(|lives| state.with(|it| it.proposed = Some(lives))).collect()
+    }
+
+    /// A twin that restarted would be one more stranger, so it does not.
+    fn restarts(&self, state: &State, at: usize) -> Vec<State> {
+        if at >= MOST || state.lives[at] - u8::from(self.unheard().contains(&at)) >= self.restarts {
+            return Vec::new();
+        }
+        let best = self.disks.iter().copied().fold(Disk::Empty, Disk::min);
+        let (disk, was) = (self.disks.get(at).copied().unwrap_or(best), &state.homes[at]);
+        let outlived = was.outlived | 1 << state.lives[at];
+        let record = |stage| Home { stage, has_record: true, outlived, ..Home::default() };
+        let kept = match was.has_record {
+            true => record(was.stage),
+            false => Home { may_inherit: was.may_inherit, ..Home::default() },
         };
-        disks.map(restart).collect()
+        let wiped = (disk >= Disk::Empty).then(Home::default);
+        let old = [Stage::First, Stage::Voted].into_iter();
+        let old = old.filter(|old| disk == Disk::Old && *old < kept.stage).map(record);
+        let restart =
+            |home| state.with(|it| (it.homes[at], it.lives[at]) = (home, it.lives[at] + 1));
+        old.chain(wiped).chain([kept.clone()]).map(restart).collect()
     }
 
-    fn vote(&self, papers: &mut Papers, state: &State, who: usize) -> Option<State> {
-        let (mut next, device) = (state.clone(), &state.devices[who]);
-        let seated = *next.proposed.get_or_insert(state.lives);
-        let (view, at, seats, life) = match device.stage {
+    fn vote(&self, papers: &mut Papers, state: &State, at: usize) -> Option<State> {
+        let (seated, home, who) = (state.proposed?, &state.homes[at], at % MOST);
+        let (view, ballot, seats, life) = match home.stage {
             Stage::Second => (papers.step(seated).1, 1, papers.stay(), seated[who]),
             _ => (papers.first.clone(), 0, papers.members, 0),
         };
-        let retired = device.signer.is_retired(&view) && self.lapse != Some(Lapse::VotesOn);
-        let standing = if state.lives[who] == life { Standing::Sure } else { Standing::Restarted };
-        let named = next.named[at].get_or_insert(state.lives)[who] == state.lives[who];
-        next.votes[at][who] = Some(standing);
-        next.devices[who].stage = device.stage.max(Stage::Voted);
-        (who < seats && !retired && (named || standing == Standing::Sure)).then_some(next)
+        let retired = home.signer.is_retired(&view) && self.lapse != Some(Lapse::VotesOn);
+        (who < seats && state.life(at) == life && !retired).then(|| {
+            state.with(|it| {
+                it.votes[ballot][who] = true;
+                it.homes[at].stage = home.stage.max(Stage::Voted);
+            })
+        })
     }
 
     /// Offers an entry, or else signs the roll of all entries so far. The first signature fixes it.
-    fn close(&self, papers: &mut Papers, state: &State, who: usize, modest: bool) -> Option<State> {
-        let (mut next, device, life) = (state.clone(), &state.devices[who], state.lives[who]);
+    fn close(&self, papers: &mut Papers, state: &State, at: usize, modest: bool) -> Option<State> {
+        let (home, who, life) = (&state.homes[at], at % MOST, state.life(at));
+        let twin = u8::from(self.lapse == Some(Lapse::AnswersForItsTwin)) << TWIN;
         let now = Line {
             life,
+            lives: home.outlived | 1 << life | twin,
             sure: life == 0 && who < papers.members && !modest,
-            has_record: device.has_record || self.lapse == Some(Lapse::ClaimsARecord),
-            has_voted: device.stage == Stage::Voted && self.lapse != Some(Lapse::HidesItsVote),
+            has_record: home.has_record || self.lapse == Some(Lapse::ClaimsARecord),
+            has_voted: home.stage == Stage::Voted && self.lapse != Some(Lapse::HidesItsVote),
         };
         match state.lines[who] {
-            _ if device.stage == Stage::Second || device.has_signed => return None,
-            None if state.devices.iter().any(|device| device.has_signed) => return None,
-            None => next.lines[who] = Some(now),
+            _ if home.stage == Stage::Second || state.signed[who] => None,
+            None if state.signed.contains(&true) => None,
+            None => Some(state.with(|it| it.lines[who] = Some(now))),
             Some(offered) => {
                 let now = if self.lapse == Some(Lapse::SignsAStaleEntry) { offered } else { now };
                 let lives = state.proposed.unwrap_or_default();
                 let (signer, _) = papers.sign(lives, state.lines, who, now)?;
-                next.devices[who] = Device { signer, has_signed: true, ..device.clone() };
+                Some(state.with(|it| (it.homes[at].signer, it.signed[who]) = (signer, true)))
             }
         }
-        Some(next)
     }
 }
 
 impl State {
+    fn with(&self, change: impl FnOnce(&mut Self)) -> Self {
+        let mut next = self.clone();
+        change(&mut next);
+        next
+    }
+
+    /// The life that runs in a home.
+    fn life(&self, at: usize) -> u8 {
+        self.lives.get(at).copied().unwrap_or(TWIN)
+    }
+
     fn has_chosen(&self, papers: &Papers, view: usize) -> bool {
         let doubted = |who| view == 0 && papers.change == Change::Expel && who == papers.stay();
-        let votes = self.votes[view].iter().enumerate();
-        let voices =
-            votes.filter_map(|(who, vote)| Some(Say { standing: (*vote)?, doubted: doubted(who) }));
-        is_quorum([papers.members, papers.stay()][view], voices)
+        let votes = (0..MOST).filter(|who| self.votes[view][*who] && !doubted(*who));
+        2 * votes.count() > [papers.members, papers.stay()][view]
     }
 
     fn is_closed(&self) -> bool {
-        let mut all = self.devices.iter().zip(self.lines);
-        self.lines[0].is_some() && all.all(|(device, line)| device.has_signed == line.is_some())
+        self.lines[0].is_some() && self.signed == self.lines.map(|line| line.is_some())
+    }
+
+    /// Begins a record at the first view, before anything else is done in the call.
+    fn inherit(&self, at: usize) -> Self {
+        self.with(|it| it.homes[at] = Home { has_record: true, outlived: 1, ..Home::default() })
     }
 
     /// A device writes no record until a view seats its present incarnation.
-    fn learn(&self, papers: &Papers, who: usize) -> Self {
-        let mut next = self.clone();
-        let seated =
-            who < papers.stay() && self.proposed.is_some_and(|it| it[who] == self.lives[who]);
-        next.devices[who].stage = Stage::Second;
-        next.devices[who].has_record |= seated;
-        next
+    fn learn(&self, papers: &Papers, at: usize) -> Self {
+        let (who, life) = (at % MOST, self.life(at));
+        let seated = who < papers.stay() && self.proposed.is_some_and(|it| it[who] == life);
+        self.with(|it| {
+            it.homes[at].stage = Stage::Second;
+            it.homes[at].has_record |= seated;
+        })
     }
 }

@@ -76,6 +76,7 @@ impl Site {
             addresses: vec![address(at)],
             probe: Probe::default(),
         });
+        peer.set_place(Place::new([at]));
         peer.set_nearby((0..PEERS).map(address).collect());
         self.disks[at].retain(|call, entries| peer.restore(self.now, *call, entries).is_ok());
         peer

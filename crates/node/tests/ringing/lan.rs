@@ -105,7 +105,7 @@ impl Lan {
     }
 
     fn start(&mut self, index: usize, card: &Card) -> Peer {
-        Peer::new(Config {
+        let mut peer = Peer::new(Config {
             identity: card.identity().clone(),
             name: card.credential().name.clone(),
             card: Some(card.clone()),
@@ -113,7 +113,9 @@ impl Lan {
             random: self.random.fork(),
             addresses: vec![address(index)],
             probe: Probe::default(),
-        })
+        });
+        peer.set_place(muster_node::Place::new([index]));
+        peer
     }
 
     pub fn restart(&mut self, who: usize) {

@@ -48,6 +48,7 @@ pub fn start(
             probe: Default::default(),
         }),
     );
+    peer.set_place(muster_node::Place::new(["here"]));
     let lost = store.restore(&mut peer, now)?;
     while let Some(action) = peer.poll_action(now) {
         if let Action::Save(call, write) = action {

@@ -74,12 +74,17 @@ impl Membership {
         seats.all(|seat| seat.in_touch || count.signatures.contains_key(&seat.device))
     }
 
-    /// Whether a closing would have the newcomers that it needs, as far as our own vote shows.
+    /// Whether a closing would have the owners that it needs, and the newcomers, as far as our own
+    /// vote shows.
     pub(in crate::membership) fn may_close(&self) -> bool {
         let step = self.voter.acceptor().accepted().map(|accepted| &accepted.step);
+        let owners = self.presence.seats().iter().filter(|it| !it.status.is(Flag::Stranger));
         self.view().is_some_and(|view| {
             let signers = Closing::signers(view, step);
-            signers[view.seats.len()..].iter().all(|newcomer| self.voice_of(newcomer).is_some())
+            owners.count() >= view.majority()
+                && signers[view.seats.len()..]
+                    .iter()
+                    .all(|newcomer| self.voice_of(newcomer).is_some())
         })
     }
 
@@ -105,7 +110,12 @@ impl Membership {
     /// The members, in the order in which they would found a successor. All knock at the leader.
     fn founders(&self, view: &View) -> Vec<DeviceId> {
         let mut seats: Vec<_> = self.presence.seats().iter().collect();
-        seats.sort_by_key(|seat| (seat.status.is(Flag::Leaving), seat.device != view.leader));
+        seats.sort_by_key(|seat| {
+            (
+                [Flag::Stranger, Flag::Leaving].map(|it| seat.status.is(it)),
+                seat.device != view.leader,
+            )
+        });
         seats.into_iter().map(|seat| seat.device).collect()
     }
 
@@ -113,7 +123,8 @@ impl Membership {
         let ours = self.closings.gathering.take().filter(|ours| ours.view == view.hash());
         let called_for = ours.as_ref().is_some_and(|ours| ours.count.is_some())
             || !self.presence.could_have_quorum();
-        if !called_for || view.seat(&self.me.0).is_none() || self.closings.done.is_some() {
+        let is_owner = view.seat(&self.me.0).is_some() && !self.is_stranger();
+        if !called_for || !is_owner || self.closings.done.is_some() {
             return;
         }
         let mut ours = ours.unwrap_or_else(|| Gathering::new(now, view));

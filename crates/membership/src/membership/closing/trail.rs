@@ -153,6 +153,19 @@ impl Membership {
         patient
     }
 
+    /// Sets out for the successor of a closing that we have signed, whose `first` view keeps a seat for us.
+    pub(super) fn track_to(&mut self, now: Time, first: Arc<View>) {
+        let (patient_until, reached) = (now + self.trail_patience(), Some(first));
+        self.closings.tracking =
+            Some(Tracking { patient_until, ask_at: now, reached, ticket: None });
+        self.seeker.start_over();
+    }
+
+    /// Whether a trail is being followed.
+    pub(in crate::membership) fn is_tracking(&self) -> bool {
+        self.closings.tracking.is_some()
+    }
+
     fn trail_patience(&self) -> Duration {
         TRAIL_PATIENCE + 4 * self.presence.round_trip()
     }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use muster_base::{CallId, Incarnation, Time};
+use muster_base::{CallId, Time};
 
 use crate::{Ending, Event, Membership, Refusal, View, ViewNumber};
 
@@ -52,13 +52,6 @@ impl Membership {
             }
             self.enrolment.twin.met_at = Some(now);
         }
-    }
-
-    /// The life in our device's seat, if that is neither this one nor the one whose disk we have. It may
-    /// still run, and vote in the other half of the list, so we must break no tie in its place.
-    pub(in crate::membership) fn possible_twin(&self) -> Option<Incarnation> {
-        let seated = self.view()?.seat(&self.me.0)?.incarnation;
-        Some(seated).filter(|life| *life != self.me.1 && Some(*life) != self.outlived)
     }
 
     pub(in crate::membership) fn has_twin(&self, now: Time) -> bool {
