@@ -19,7 +19,7 @@ pub enum Standing {
     /// It has not restarted since it was seated.
     Sure,
     Restarted,
-    /// It has lost its record since.
+    /// It has lost its record since, or cannot show that its home held the seat.
     Blank,
 }
 
@@ -28,8 +28,7 @@ pub enum Standing {
 pub struct VoteCount {
     voters: usize,
     blank: usize,
-    /// Those who count toward a majority, and how many of them are sure.
-    counted: usize,
+    /// Those who count toward a majority.
     sure: usize,
 }
 
@@ -37,19 +36,21 @@ impl VoteCount {
     pub fn add(&mut self, standing: Standing, expelled: bool) {
         self.voters += 1;
         self.blank += usize::from(standing == Standing::Blank);
-        if !expelled {
-            self.counted += 1;
-            self.sure += usize::from(standing == Standing::Sure);
-        }
+        self.sure += usize::from(standing == Standing::Sure && !expelled);
     }
 
-    /// A majority of which at least half the members are sure.
+    /// A majority who are sure.
     pub fn is_quorum(&self, members: usize) -> bool {
-        2 * self.counted > members && 2 * self.sure >= members
+        2 * self.sure > members
     }
 
-    /// Everybody, unless most are blank. They decide no view, but can go on under a new id.
+    /// Everybody, unless half are blank. They decide no view, but can go on under a new id.
     pub fn can_close(&self, members: usize) -> bool {
+        self.voters == members && 2 * self.blank < members
+    }
+
+    /// Everybody, unless most are blank. One of them would know if their list had decided anything.
+    pub fn rules_out(&self, members: usize) -> bool {
         self.voters == members && 2 * self.blank <= members
     }
 }
@@ -93,8 +94,8 @@ fn verify(before: &Commit, commit: &Commit, encoded: &[u8]) -> Result<(), String
     let certificate: Certificate =
         postcard::from_bytes(encoded).map_err(|_| "that cannot be read")?;
     let mut count = VoteCount::default();
-    for (seat, standing) in certificate.signers(&before.view, commit.id.hash)? {
-        count.add(standing, commit.view.barred.contains(&before.view.seats[seat].device));
+    for seat in certificate.signers(&before.view, commit.id.hash)? {
+        count.add(Standing::Sure, commit.view.barred.contains(&before.view.seats[seat].device));
     }
     let members = before.view.seats.len();
     let VoteCount { voters, sure, .. } = count;

@@ -213,6 +213,7 @@ impl Director {
             seed: self.scenario.seed,
             peer,
             life: person.lives,
+            copies: 0,
             sabotage: self.sabotage,
             disk: person.disk,
             channels: person.channels.clone(),

@@ -7,8 +7,6 @@ use blst::{BLST_ERROR, MultiPoint};
 use muster_node::{Ballot, Digest, View};
 use serde::{Deserialize, Serialize};
 
-use super::Standing;
-
 const SUITE: &[u8] = b"MUSTER_BLS12381G2_XMD:SHA-256_SSWU_RO_";
 
 #[derive(Serialize, Deserialize)]
@@ -17,21 +15,12 @@ pub struct Certificate {
     /// One set of seats, as bits.
     pub sure: Vec<u128>,
     pub proof: Proof,
-    pub tie: Option<Tie>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Proof {
     Each(Vec<Vec<u8>>),
     Sum(Vec<u8>),
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Tie {
-    pub seat: u8,
-    pub key: [u8; 32],
-    pub by_device: Vec<u8>,
-    pub vote: Vec<u8>,
 }
 
 fn bytes(purpose: &str, value: &impl Serialize) -> Vec<u8> {
@@ -45,11 +34,6 @@ fn hash(purpose: &str, value: &impl Serialize) -> [u8; 32] {
 /// What every voter for the view with hash `next` signs.
 pub fn topic(next: Digest, ballot: Ballot) -> [u8; 32] {
     hash("muster vote", &(next, ballot))
-}
-
-/// What a ballot calls a tie-breaker.
-pub fn name(seat: u8, key: [u8; 32]) -> [u8; 16] {
-    *hash("muster tie-breaker", &(seat, key)).first_chunk().expect("32 bytes")
 }
 
 fn signed(key: &[u8], purpose: &str, value: &impl Serialize, signature: &[u8]) -> bool {
@@ -74,12 +58,10 @@ fn is_sum(view: &View, seats: &[usize], topic: &[u8], sum: &[u8]) -> Option<bool
 
 impl Certificate {
     /// The seats of `view` that have signed for `next`, or what is wrong with it.
-    pub fn signers(&self, view: &View, next: Digest) -> Result<Vec<(usize, Standing)>, String> {
+    pub fn signers(&self, view: &View, next: Digest) -> Result<Vec<usize>, String> {
         let [sure @ (1..)] = self.sure[..] else { return Err("without one set of voters".into()) };
         let seats: Vec<usize> = (0..128).filter(|seat| sure >> seat & 1 == 1).collect();
-        let tie = self.tie.as_ref().map(|tie| usize::from(tie.seat));
-        let stray = seats.iter().chain(&tie).find(|seat| **seat >= view.seats.len());
-        if let Some(seat) = stray.copied().or(tie.filter(|tie| seats.contains(tie))) {
+        if let Some(seat) = seats.iter().find(|seat| **seat >= view.seats.len()) {
             return Err(format!("with a vote too many from seat {seat}"));
         }
         let topic = topic(next, self.ballot);
@@ -94,16 +76,6 @@ impl Certificate {
             Proof::Sum(sum) if is_sum(view, &seats, &topic, sum) == Some(true) => {}
             _ => return Err("with bad signatures".into()),
         }
-        if let Some(Tie { seat, key, by_device, vote }) = &self.tie {
-            let device = view.seats[usize::from(*seat)].device;
-            if self.ballot.tie_breaker != Some(name(*seat, *key))
-                || !signed(&device.0, "muster tie-breaker", &(view.hash(), key), by_device)
-                || !signed(key, "muster seat", &topic, vote)
-            {
-                return Err(format!("with a bad tie-breaker in seat {seat}"));
-            }
-        }
-        let sure = seats.into_iter().map(|seat| (seat, Standing::Sure));
-        Ok(sure.chain(tie.map(|seat| (seat, Standing::Restarted))).collect())
+        Ok(seats)
     }
 }

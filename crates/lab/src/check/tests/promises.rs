@@ -1,6 +1,6 @@
 //! Each check fires on its violation, and is silent where the contract exempts.
 
-use muster_node::{Action, EpochSecret, Event, Sealed, Standing, Trace, ViewNumber};
+use muster_node::{Action, EpochSecret, Event, Sealed, Trace, ViewNumber};
 
 use super::story::{CALL, Change, Story, change, recode};
 use crate::check::certificate::format;
@@ -43,20 +43,22 @@ fn two_lists_for_one_number_break_one_view() {
 }
 
 #[test]
-fn a_certificate_needs_a_majority_of_which_half_are_sure() {
-    use Standing::Restarted;
-    for (voters, standings, holds) in [
-        (&[0][..], &[][..], false),
-        (&[0, 1], &[], true),
-        (&[0, 1], &[(1, Restarted)], false),
-        (&[0, 1, 2], &[(0, Restarted), (1, Restarted), (2, Restarted)], false),
-        (&[0, 1, 2], &[(1, Restarted), (2, Restarted)], false),
-        (&[0, 1, 2], &[(2, Restarted)], true),
-        (&[0, 0], &[], false),
+fn a_certificate_needs_a_majority_of_seat_keys() {
+    for (members, voters, restarted, holds) in [
+        (3, &[0][..], &[][..], false),
+        (3, &[0, 1], &[], true),
+        (3, &[0, 1], &[1], false),
+        (3, &[0, 1, 2], &[0, 1, 2], false),
+        (3, &[0, 1, 2], &[1, 2], false),
+        (3, &[0, 1, 2], &[2], false),
+        (3, &[0, 0], &[], false),
+        (4, &[0, 1], &[], false),
+        (4, &[0, 1, 2], &[2], false),
+        (4, &[0, 1, 2], &[], true),
     ] {
-        let mut story = joining(3000);
-        story.commit(Change { standings: standings.into(), ..change(2000, voters, &[0, 1, 2, 3]) });
-        assert_eq!(!story.check().broke(Promise::OneView), holds, "{voters:?} {standings:?}");
+        let mut story = if members == 3 { joining(3000) } else { Story::new(4, 3000) };
+        story.commit(Change { restarted: restarted.into(), ..change(2000, voters, &[0, 1, 2, 3]) });
+        assert_eq!(!story.check().broke(Promise::OneView), holds, "{voters:?} {restarted:?}");
     }
 }
 

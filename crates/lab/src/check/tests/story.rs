@@ -11,7 +11,7 @@ use muster_membership::{Absentee, Charter, Content};
 use muster_node::*;
 
 use super::relatives::RELATIVE;
-use crate::check::certificate::format::{self, Proof, Tie};
+use crate::check::certificate::format::{self, Proof};
 use crate::check::check;
 use crate::check::sframe::SframeKey;
 use crate::record::entry::Act;
@@ -35,7 +35,6 @@ pub struct Story {
     pub clock_offsets: Vec<u64>,
     /// By how much the checker is misinformed of those.
     pub clock_error_us: i64,
-    identities: Vec<Identity>,
     moments: Vec<(Time, PeerIndex, Moment)>,
 }
 
@@ -57,8 +56,8 @@ pub struct Change {
     /// Those who have gone by their own leave.
     pub left: Vec<PeerIndex>,
     pub barred: Vec<PeerIndex>,
-    /// Voters whose standing is not sure.
-    pub standings: Vec<(PeerIndex, Standing)>,
+    /// Voters who have lost their seat keys.
+    pub restarted: Vec<PeerIndex>,
     /// Members who are not told.
     pub untold: Vec<PeerIndex>,
 }
@@ -109,7 +108,6 @@ impl Story {
             stale_keys,
             clock_offsets,
             clock_error_us,
-            identities,
             moments,
         };
         story.deed(100, Deed::Found(0, 0));
@@ -255,35 +253,23 @@ impl Story {
         }))
     }
 
-    /// The first restarted voter breaks the tie. Any others sign as though they held their seats.
+    /// Restarted voters sign as though they held their seats.
     fn certify(&self, view: &View, change: &Change) -> format::Certificate {
         let (before, new_key) = (self.last(), Identity::from_seed(&[99; 32]));
         let seat = |peer: &PeerIndex| before.index(&self.log.devices[*peer]).unwrap() as u8;
-        let restarted: Vec<_> = change.standings.iter().map(|(peer, _)| seat(peer)).collect();
-        let (key, tie) = (new_key.device().0, restarted.first().copied());
-        let ballot =
-            Ballot { tie_breaker: tie.map(|it| format::name(it, key)), ..Ballot::default() };
+        let restarted: Vec<_> = change.restarted.iter().map(seat).collect();
+        let ballot = Ballot::default();
         let vote = |key: &Identity| {
             key.sign("muster seat", &format::topic(view.hash(), ballot)).0.to_vec()
         };
-        let sure = change.voters.iter().map(seat).filter(|seat| Some(*seat) != tie);
+        let sure = change.voters.iter().map(seat);
         let sure = std::collections::BTreeSet::from_iter(sure);
         let votes = sure.iter().map(|seat| match restarted.contains(seat) {
             true => vote(&new_key),
             false => vote(&seat_secret(before.seats[usize::from(*seat)].incarnation)),
         });
-        let tie = change.standings.first().map(|(peer, _)| {
-            let by_device =
-                self.identities[*peer].sign("muster tie-breaker", &(before.hash(), key));
-            Tie { seat: seat(peer), key, by_device: by_device.0.to_vec(), vote: vote(&new_key) }
-        });
         let proof = Proof::Each(votes.collect());
-        format::Certificate {
-            ballot,
-            sure: vec![sure.iter().map(|seat| 1 << seat).sum()],
-            proof,
-            tie,
-        }
+        format::Certificate { ballot, sure: vec![sure.iter().map(|seat| 1 << seat).sum()], proof }
     }
 
     pub fn secret(&self, view: &View) -> [u8; 32] {

@@ -363,7 +363,7 @@ impl<'a> Builder<'a> {
             let newcomers = list.iter().filter(|(who, _)| !view.seats.contains_key(who)).count();
             let old_disks_needed = (list.len() / 2 + 1).saturating_sub(newcomers);
             let is_covered = 2 * old_disks_needed > view.seats.len() && 2 * newcomers < list.len();
-            count.can_close(list.len()) && (is_covered || !unheard)
+            count.rules_out(list.len()) && (is_covered || !unheard)
         })
     }
 
@@ -435,12 +435,19 @@ fn standing(witness: &Witness, view: &Commit, who: CastIndex, life: usize) -> St
     let lost_record = |life: usize| {
         let (born, disk) = witness.part.restarts[life - 1];
         let mut notes = witness.notes_from(born).iter().take_while(|noted| noted.life <= life);
-        let restored =
-            notes.any(|noted| noted.call == view.call && matches!(noted.note, Note::Restored(_)));
+        // An old disk from before the seat makes a stranger.
+        let since = if disk == DiskState::Old { view.seats[&who].since } else { 0 };
+        let restored = notes.any(|noted| {
+            noted.call == view.call
+                && matches!(noted.note, Note::Restored(id) if id.number >= since)
+        });
         disk == DiskState::Empty || (witness.recorded_until.contains_key(&life) && !restored)
     };
     let mut since_seated = view.seats[&who].life + 1..=life;
+    // A closing lists a stranger under a key that nobody has.
+    let is_empty = view.view.seat(&witness.device).is_some_and(|it| it.key == Default::default());
     match since_seated.is_empty() {
+        _ if is_empty => Standing::Blank,
         true => Standing::Sure,
         false if since_seated.any(lost_record) => Standing::Blank,
         false => Standing::Restarted,
