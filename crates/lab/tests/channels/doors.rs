@@ -98,13 +98,13 @@ fn an_expelled_device_is_refused_and_its_own_call_draws_nobody() {
 }
 
 #[test]
-fn a_member_whose_disk_was_lost_thaws_a_call_of_two() {
+fn a_member_whose_disk_was_lost_is_back_in_a_call_of_two_by_one_regroup() {
     let mut site = site(2, 1);
     gather(&mut site, "0,1");
     let call = site.calls(0);
     site.restart("1", "empty").advance(3_000).show_lan("1", 0);
-    site.join_channel("1", MED, WithCompany).becomes_call_of("0,1", 2_000);
-    // It could be a twin, so it breaks no tie, and the two close the call.
+    // It could be a twin, so the two cannot close the call.
+    site.join_channel("1", MED, WithCompany).takes_one_regroup(0, 1);
     let successor = site.status(1).unwrap().view.unwrap();
     assert_eq!([successor.charter.ancestors[0].0], call[..]);
 }

@@ -38,12 +38,12 @@ fn a_member_that_left_and_restarted_does_not_help_an_old_disk_to_decide_a_view_a
     call.advance(100).restart("1", "intact").restart("0", "old").take_traces();
     call.join("1", &ticket).advance(5_000);
     assert!(!call.take_traces().iter().any(|(_, trace)| matches!(trace, Trace::Chosen(_))));
+    call.restart("1", "intact").join("1", &ticket).takes_one_regroup(0, 1);
     assert_ne!(call.calls(0), [ticket.call()], "they may go on only as another call");
 }
 
-#[test]
-fn a_newcomer_founds_a_new_group_if_the_only_holder_of_the_key_restarts() {
-    let mut call = Incident::by_hand(2);
+fn a_newcomer_has_no_key() -> Incident {
+    let mut call = Incident::by_hand(3);
     let ticket = call.start(0, false);
     // The view gets through, and the Welcome does not.
     call.drop_datagrams(|sender, _, bytes| sender == 0 && bytes.len() > 600);
@@ -51,7 +51,25 @@ fn a_newcomer_founds_a_new_group_if_the_only_holder_of_the_key_restarts() {
         *peer == 1 && matches!(trace, Trace::Installed(view, _) if view.seats.len() == 2)
     };
     call.join("1", &ticket).within(200, |call| call.take_traces().iter().any(seats));
+    call
+}
+
+#[test]
+fn a_call_of_two_closes_if_the_only_holder_of_the_key_restarts() {
+    let mut call = a_newcomer_has_no_key();
     call.restart("0", "intact").drop_nothing().becomes_call_of("0,1", 2_000);
+    assert!(took_path(&mut call, "closing"));
+}
+
+#[test]
+fn a_newcomer_founds_a_new_group_if_the_only_holder_of_the_key_restarts() {
+    let mut call = a_newcomer_has_no_key();
+    // It votes for a second newcomer, whose Welcome is lost too.
+    let ticket = call.drop_datagrams(|_, to, bytes| to == 2 && bytes.len() > 600).invite(0);
+    let proposes = |(_, trace): &(_, Trace)| matches!(trace, Trace::Proposed(_));
+    call.join("2", &ticket).within(200, |call| call.take_traces().iter().any(proposes));
+    call.drop_datagrams(|_, _, bytes| bytes.len() > 600).within(200, |it| it.view_number(0) == 3);
+    call.restart("0", "intact").drop_nothing().becomes_call_of("0-2", 2_000);
     assert!(took_path(&mut call, "new group"));
 }
 

@@ -18,8 +18,8 @@ fn a_view_dies_with_its_chooser(disk: &str) -> Incident {
 }
 
 #[test]
-fn a_wiped_device_helps_to_finish_the_view_that_its_ticket_names() {
-    a_view_dies_with_its_chooser("intact").becomes_call_of("0,1", 2_000);
+fn a_wiped_device_whose_ticket_names_a_lost_view_is_back_by_one_regroup() {
+    a_view_dies_with_its_chooser("intact").takes_one_regroup(1, 0);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! One card on two tablets.
 
+mod copies;
+
 use muster_lab::sim::Incident;
 use muster_node::{Ending, Event, Person, Refusal, Trace};
 
@@ -91,7 +93,7 @@ fn spare_tablets_on_both_sides_of_an_even_split_make_no_two_lists_of_one_number(
 
 /// The first tablet has saved a view with the spare's seat, which is no proof that the spare is off.
 #[test]
-fn a_tablet_that_comes_back_beside_its_spare_breaks_no_tie_however_often_it_restarts() {
+fn a_tablet_that_comes_back_beside_its_spare_has_no_vote_however_often_it_restarts() {
     let mut call = two_tablets("");
     let ticket = call.start(0, false);
     for peer in ["1", "2", "3"] {
@@ -123,51 +125,56 @@ fn in_a_call_of_two_the_later_tablet_stays_and_the_call_keeps_its_id() {
 }
 
 #[test]
-fn a_lost_tablet_gives_way_to_the_spare_with_which_its_partner_has_closed_the_call() {
+fn a_spare_takes_the_place_of_a_lost_tablet_in_a_call_of_two_by_one_regroup() {
     let mut call = two_tablets("");
     let ticket = call.start(0, false);
-    call.join("3", &ticket).advance(2_000).split(&["0,4", "3"]).join("4", &ticket).advance(4_000);
-    assert!(call.hears(SECOND, 0));
+    call.join("3", &ticket).advance(2_000).split(&["0,4", "3"]).join("4", &ticket);
+    call.takes_one_regroup(0, SECOND).heal().advance(15_000);
+    assert!(call.is_told(FIRST) && !call.hears(FIRST, 0) && call.hears(SECOND, 0));
+}
+
+#[test]
+fn a_lost_tablet_gives_way_to_the_spare_with_which_the_others_have_closed_the_call() {
+    let mut call = two_tablets("");
+    let ticket = call.start(0, false);
+    call.join("1,3", &ticket).advance(2_000).split(&["0,1,4", "3"]).restart("1", "intact");
+    assert!(call.join("4", &ticket).advance(4_000).hears(SECOND, 0));
     call.heal().advance(15_000);
     assert!(call.calls(FIRST).is_empty() && call.hears(SECOND, 0));
 }
 
 #[test]
 fn both_spares_of_a_call_of_two_stay_if_they_come_on_together() {
-    muster_known::issue("Spare tablets can unsettle a call of two", "the wrong tablets", || {
-        for seed in 0..8 {
-            let network = "network = { delay_ms = 50, jitter_ms = 3 }";
-            let mut call = two_tablets(&format!("seed = {seed}\n{network}"));
-            let name = || "Bee".parse().unwrap();
-            let person = Person { name: name(), callsign: name(), channels: Vec::new() };
-            let card = call.authority().card(&person, 0);
-            let ticket = call.enrol(0, &card).enrol(1, &card).start(0, false);
-            call.join("3", &ticket).advance(2_000 + 97 * seed);
-            let tickets = [call.invite(FIRST), call.invite(0)];
-            call.join("1", &tickets[0]).join("4", &tickets[1]).advance(15_000);
-            let have_gone = call.calls(0).is_empty() && call.calls(FIRST).is_empty();
-            assert!(have_gone && call.hears(1, SECOND), "the wrong tablets stay on seed {seed}");
-        }
-    });
+    for seed in 0..8 {
+        let network = "network = { delay_ms = 50, jitter_ms = 3 }";
+        let mut call = two_tablets(&format!("seed = {seed}\n{network}"));
+        let name = || "Bee".parse().unwrap();
+        let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+        let card = call.authority().card(&person, 0);
+        let ticket = call.enrol(0, &card).enrol(1, &card).start(0, false);
+        call.join("3", &ticket).advance(2_000 + 97 * seed);
+        let tickets = [call.invite(FIRST), call.invite(0)];
+        call.join("1", &tickets[0]).join("4", &tickets[1]).advance(15_000);
+        let have_gone = call.calls(0).is_empty() && call.calls(FIRST).is_empty();
+        assert!(have_gone && call.hears(1, SECOND), "the wrong tablets stay on seed {seed}");
+    }
 }
 
 /// Each member sees only what it would if its partner had come back with an empty disk.
 #[test]
 fn a_split_call_of_two_with_a_spare_on_each_side_admits_on_one_side_at_most() {
-    muster_known::issue("Spare tablets can unsettle a call of two", "both sides admitted", || {
-        let mut call = Incident::by_hand_with(6, "");
-        for (name, tablets) in [("Ann", [0, 3]), ("Bee", [1, 2])] {
-            let name = || name.parse().unwrap();
-            let person = Person { name: name(), callsign: name(), channels: Vec::new() };
-            let card = call.authority().card(&person, 0);
-            tablets.iter().for_each(|it| _ = call.enrol(*it, &card));
-        }
-        let ticket = call.start(0, false);
-        call.join("1", &ticket).advance(2_000);
-        let tickets = [call.invite(0), call.invite(1)];
-        call.split(&["0,2,4", "1,3,5"]).advance(4_000);
-        call.join("2", &tickets[0]).join("3", &tickets[1]).advance(5_000);
-        call.join("4", &tickets[0]).join("5", &tickets[1]).advance(5_000);
-        assert!(!(call.hears(4, 0) && call.hears(5, 1)), "both sides admitted a newcomer");
-    });
+    let mut call = Incident::by_hand_with(6, "");
+    for (name, tablets) in [("Ann", [0, 3]), ("Bee", [1, 2])] {
+        let name = || name.parse().unwrap();
+        let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+        let card = call.authority().card(&person, 0);
+        tablets.iter().for_each(|it| _ = call.enrol(*it, &card));
+    }
+    let ticket = call.start(0, false);
+    call.join("1", &ticket).advance(2_000);
+    let tickets = [call.invite(0), call.invite(1)];
+    call.split(&["0,2,4", "1,3,5"]).advance(4_000);
+    call.join("2", &tickets[0]).join("3", &tickets[1]).advance(5_000);
+    call.join("4", &tickets[0]).join("5", &tickets[1]).advance(5_000);
+    assert!(!(call.hears(4, 0) && call.hears(5, 1)), "both sides admitted a newcomer");
 }

@@ -104,6 +104,19 @@ impl Incident {
         panic!("{peers} do not all hear each other after {millis} ms");
     }
 
+    /// Requires that a `stranger` who has just come gets no seat beside `member`, and that both are
+    /// told within 3 s. Then the member's one Regroup, and a press, must have them talking.
+    #[track_caller]
+    pub fn takes_one_regroup(&mut self, member: PeerIndex, stranger: PeerIndex) -> &mut Self {
+        let (both, call) = (format!("{member},{stranger}"), self.calls(member));
+        self.within(3_000, |it| it.is_told(member) && it.is_told(stranger));
+        assert!(self.advance(5_000).are_apart(&member.to_string(), &stranger.to_string()));
+        assert_eq!((self.calls(member), self.view_number(stranger)), (call, 0));
+        self.command(member, Peer::regroup).unwrap();
+        self.within(2_000, |it| it.advance(200).press(&stranger.to_string()).all_hear(&both));
+        self
+    }
+
     /// The calls that `peer` is in, oldest first.
     pub fn calls(&mut self, peer: PeerIndex) -> Vec<CallId> {
         let now = self.sim.now;

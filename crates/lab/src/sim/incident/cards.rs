@@ -21,6 +21,14 @@ impl Incident {
         self.restart(&peer.to_string(), "empty")
     }
 
+    /// Starts `twin` on a copy of the home of `original`, which has a card and may run on.
+    pub fn copy_home(&mut self, original: PeerIndex, twin: PeerIndex) -> &mut Self {
+        self.make(&twin.to_string(), "kill");
+        let [from, to] = self.sim.hosts.get_disjoint_mut([original, twin]).expect("two peers");
+        to.copy_home(from);
+        self.restart(&twin.to_string(), "intact")
+    }
+
     /// Enrols these peers with [`Self::authority`], on these channels.
     pub fn issue_cards(&mut self, peers: &str, channels: &[&str]) -> &mut Self {
         let channels: Vec<Channel> = channels.iter().map(|name| name.parse().unwrap()).collect();
