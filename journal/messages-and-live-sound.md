@@ -35,7 +35,8 @@ because one slip would then silence a gateway for good. A file on standard input
   Other commands prefer a rung call to a channel. For a message that preference is a guess, so several calls need `--call`.
 - **It moves on only as frames go out.** The session hands out each frame's samples and takes back the encoded frame, so the encoder stays off the peer's thread.
   A held speaker learns of room only by talking, so a held message sends silence in the meantime.
-- **Once it plays, a poor listener does not stop it.** At first it waited whenever nobody followed. After 10 s of a full network, a message of 10 s then came in scraps for 57 s.
+- **Once it plays, a poor listener does not stop it.** At first it waited whenever nobody followed. After 10 s of a full network, a message of 10 s then came in 21 scraps over 57 s, and 364 of its 511 frames arrived.
+  Now it comes in 5 parts over 17 s, and 300 arrive. Each is one run, beside four talkers who share 400 kbit/s.
   Nobody acknowledges frames, so what the network loses stays lost, as in any talk.
 - **It gives way to the microphone.** A device numbers its frames across all calls, so it cannot talk on two at once, and mixing would garble both.
   Live sound cannot wait, and a message can. Each has its own encoder, so neither shapes the other's frames.

@@ -127,7 +127,14 @@ impl Session {
     fn audible_call(&mut self, cx: &Context, at: usize) -> Option<CallId> {
         let id = self.audience.waiter(self.messages.queue[at].until)?.call;
         self.calls.get(&id).filter(|call| call.is_shown() && call.view.is_some())?;
-        if cx.peer.listeners(cx.now, id).is_empty() {
+        if !cx.peer.has_consent(id) {
+            self.refuse_messages(id);
+            return None;
+        }
+        // Listeners who lose frames do not count as following. Pausing for them would only chop it up.
+        let goes_on = self.messages.queue[at].state == MessageState::Playing
+            && cx.peer.not_following(cx.now, id).iter().any(|device| *device != self.device);
+        if !goes_on && cx.peer.listeners(cx.now, id).is_empty() {
             return None;
         }
         self.calls[&id].withheld_from.is_empty().then_some(id)

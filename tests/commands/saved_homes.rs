@@ -261,6 +261,18 @@ fn a_team_of_format_4_finds_itself_again_with_its_bars_and_its_waits() {
 }
 
 #[test]
+fn a_message_is_no_press_so_a_device_that_waits_for_one_refuses_it() {
+    let [ann, cat, kim, lou] = ["Ann", "Cat", "Kim", "Lou"].map(|name| saved_in(TEAM, name));
+    let (_anns, address) = ann.up(&[]);
+    let _others = [&cat, &kim].map(|it| it.start(&["join", "--via", &address]));
+    let mut lous = Process::spawn(crate::sound::peer(&lou, &["join", "--via", &address]));
+    lous.next("unverified");
+    let file = lou.home.with_file_name("in.wav");
+    crate::sound::save_tune(&file);
+    assert!(lou.run(&["say", text(&file)]).fails(3, "not_possible").contains("muster talk"));
+}
+
+#[test]
 fn an_expulsion_that_format_4_left_unfinished_holds() {
     let [max, pam] = ["Max", "Pam"].map(|name| saved_in(TEAM, name));
     let (_maxs, address) = max.up(&[]);

@@ -40,7 +40,7 @@ impl Peer {
     }
 
     /// Whether the microphone may be heard in the person's `call`, and in those that they have left for it.
-    pub(in crate::peer) fn has_consent(&self, call: CallId) -> bool {
+    pub fn has_consent(&self, call: CallId) -> bool {
         self.position(call).is_some_and(|at| !self.calls[at].membership.awaits_press())
     }
 }
