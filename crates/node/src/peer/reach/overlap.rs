@@ -2,35 +2,25 @@
 //!
 //! A speaker marks such frames with its [`Life`], in which no two have one number. So a window of
 //! numbers tells a copy, however late it comes, and the frames of a restarted speaker are not taken for any.
-//! A speaker of an earlier release marks nothing. Its copy is known by coming soon, through another call.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Time, Window, ms};
+use muster_base::{CallId, DeviceId, Time, Window};
 use muster_media::Life;
 
 use crate::Peer;
 
 /// The most lives that are remembered, of which the longest unheard goes.
 const MAX_LIVES: usize = 512;
-/// How long an unmarked frame is remembered. It is short, since a speaker that restarts counts anew.
-const UNMARKED_FOR: Duration = ms(1_000);
-/// And how many of one speaker are at most.
-const MAX_UNMARKED: usize = 100;
 
 /// A family of calls, and one life of a speaker there.
 type Voice = (CallId, DeviceId, Life);
-
-/// When each frame was played, its number, and the call that it came through. Oldest first.
-type Lately = VecDeque<(Time, u32, CallId)>;
 
 /// The frames that have been played. Clones are the same, and each call has one.
 #[derive(Clone, Default)]
 pub(in crate::peer) struct Overlap {
     marked: Arc<Mutex<BTreeMap<Voice, (Time, Window)>>>,
-    unmarked: Arc<Mutex<BTreeMap<(CallId, DeviceId), Lately>>>,
 }
 
 impl Overlap {
@@ -48,28 +38,6 @@ impl Overlap {
             oldest.inspect(|voice| _ = voices.remove(voice));
         }
         false
-    }
-
-    /// The same for an unmarked frame of a family's `speaker`, which has come through `call`.
-    pub fn repeats_unmarked(
-        &self,
-        now: Time,
-        speaker: (CallId, DeviceId),
-        call: CallId,
-        sequence: u32,
-    ) -> bool {
-        let mut speakers = self.unmarked.lock().expect("only one thread has it");
-        let is_fresh = |(at, ..): &(Time, u32, CallId)| now < *at + UNMARKED_FOR;
-        if !speakers.contains_key(&speaker) {
-            speakers.retain(|_, played| played.back().is_some_and(is_fresh));
-        }
-        let played = speakers.entry(speaker).or_default();
-        while played.len() >= MAX_UNMARKED || played.front().is_some_and(|it| !is_fresh(it)) {
-            played.pop_front();
-        }
-        let is_copy = played.iter().any(|(_, number, by)| *number == sequence && *by != call);
-        played.extend((!is_copy).then_some((now, sequence, call)));
-        is_copy
     }
 }
 
@@ -121,22 +89,6 @@ mod tests {
     fn a_speaker_that_restarts_and_counts_anew_is_heard() {
         let overlap = moving();
         assert!(!repeats(&overlap, 1_000, 0, 1, 1) && repeats(&overlap, 1_000, 0, 0, 1));
-    }
-
-    #[test]
-    fn an_unmarked_frame_is_a_repeat_only_soon_and_through_another_call() {
-        let overlap = Overlap::default();
-        let repeats = |millis, speaker, call, sequence| {
-            let (now, speaker) = (Time::default() + ms(millis), DeviceId([speaker; 32]));
-            overlap.repeats_unmarked(now, (CallId([0; 16]), speaker), CallId([call; 16]), sequence)
-        };
-        for sequence in 0..200 {
-            let (at, first) = (20 * u64::from(sequence), sequence as u8 % 2);
-            assert!(!repeats(at, 0, first, sequence) && !repeats(at, 1, 1 - first, sequence));
-            assert!(repeats(at + 5, 0, 1 - first, sequence));
-        }
-        // A speaker has restarted.
-        assert!(!repeats(4_000, 0, 0, 198) && !repeats(4_000, 0, 1, 0));
     }
 
     #[test]
