@@ -260,6 +260,22 @@ fn a_hang_up_frees_a_device_of_a_second_record_that_it_restarted_with() {
 }
 
 #[test]
+fn a_second_record_that_was_never_shown_is_not_held_once_the_first_call_has_ended() {
+    let is_free = |ends: bool| {
+        may_be_seated(|story| {
+            story.restart(2200, 1);
+            offer(story, 2200, OTHER);
+            story.act(2200, 1, Action::Trace(OTHER, Trace::Restored(story.last())));
+            phase(story, 2200, 1, Phase::Returning);
+            if ends {
+                story.act(2400, 1, Action::Event(CALL, Event::Ended(Ending::Left)));
+            }
+        })
+    };
+    assert!(is_free(true) && !is_free(false));
+}
+
+#[test]
 fn a_new_key_is_passed_over_only_in_a_seat_that_the_same_life_had_taken() {
     // Peer 1 is seated unasked in view 2 of a relative, and again in view 3.
     let after = |mut story: Story, takes_first: bool, second_life: u8| {

@@ -186,6 +186,15 @@ impl Holdings {
     fn advance(&mut self, notes: &[Noted], at: usize) {
         let (Self { held, moved }, noted) = (self, &notes[at]);
         let is_restored = |it: &Noted| matches!(it.note, Note::Restored(_));
+        // Of two records that a restart finds, it shows one, and has moved on from the other.
+        if matches!(noted.note, Note::Live(_) | Note::Moved(_))
+            && held.iter().all(is_restored)
+            && held.iter().any(|it| it.call == noted.call)
+        {
+            moved.extend(held.iter().map(|it| it.call));
+            moved.remove(&noted.call);
+            held.sort_by_key(|it| it.call == noted.call);
+        }
         let is_own = held.last().is_some_and(|own| own.call == noted.call);
         match noted.note {
             Note::Live(true) if is_led_on_after_a_hang_up(notes, at) => {}
@@ -193,13 +202,6 @@ impl Holdings {
                 held.retain(|it| it.call != noted.call);
                 held.push(*noted);
                 moved.remove(&noted.call);
-            }
-            // Of two records that a restart finds, it shows one, and has moved on from the other.
-            Note::Live(false)
-                if held.iter().all(is_restored) && held.iter().any(|it| it.call == noted.call) =>
-            {
-                moved.extend(held.iter().map(|it| it.call).filter(|it| *it != noted.call));
-                held.sort_by_key(|it| it.call == noted.call);
             }
             Note::Moved(_) => _ = moved.insert(noted.call),
             Note::Leaving | Note::Ended if !moved.contains(&noted.call) => {
