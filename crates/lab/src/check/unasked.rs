@@ -51,7 +51,7 @@ fn flaws(
     let (mut flaws, mut judged) = (Vec::new(), BTreeMap::new());
     for view in seats.iter().map(Some).chain([None]) {
         while let Some(noted) = life.next().filter(|it| view.is_none_or(|view| it.at <= view.at)) {
-            if let Some((call, own)) = noted.home().zip(life.own())
+            if let Some((call, own)) = life.destination(&noted).zip(life.own())
                 && !life.cover(call, noted.at)
             {
                 let at = case.script.clock(noted.at);

@@ -383,6 +383,11 @@ fn a_quorum_is_no_consent_to_a_move_that_it_has_not_seconded() {
 
 /// A closing of `closed` gives peer 1 its only seat in `heir`, and takes it there.
 fn close(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
+    sign_closing(story, at, closed, heir);
+    story.act(at, 1, Action::Event(heir, Event::Phase(Phase::Live)));
+}
+
+fn sign_closing(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
     let draft = story.draft(&change(at, &[1], &[1]));
     let ancestors = vec![(closed, story.last().number.into())];
     let charter = Arc::new(Charter { call: heir, ancestors, ..Charter::clone(&draft.charter) });
@@ -390,7 +395,6 @@ fn close(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
     story.act(at, 1, Action::Event(CALL, Event::Moved { successor: heir }));
     story.act(at, 1, Action::Trace(heir, Trace::Installed(first.clone(), None)));
     story.act(at, 1, Action::Trace(heir, Trace::Secret(first, EpochSecret([6; 32].into()))));
-    story.act(at, 1, Action::Event(heir, Event::Phase(Phase::Live)));
 }
 
 #[test]
@@ -424,6 +428,20 @@ fn a_request_from_before_a_closing_may_be_granted_but_moves_nobody() {
     };
     assert!(!is_unasked(granted(false), 1) && went_unasked(granted(false)));
     assert!(is_unasked(granted(true), 1), "it must have asked again");
+}
+
+#[test]
+fn the_closing_of_a_call_that_was_hung_up_may_not_bring_its_person_back() {
+    let is_lawful = |then: Phase| {
+        let mut story = Story::new(5, 4000);
+        phase(&mut story, 2200, 1, Phase::Leaving);
+        offer(&mut story, 2300, OTHER);
+        story.act(2300, 1, Action::Event(OTHER, Event::Phase(Phase::Live)));
+        sign_closing(&mut story, 2500, CALL, RELATIVE);
+        story.act(2500, 1, Action::Event(RELATIVE, Event::Phase(then)));
+        !story.check().broke(Promise::Minority)
+    };
+    assert!(is_lawful(Phase::Leaving) && !is_lawful(Phase::Live));
 }
 
 #[test]

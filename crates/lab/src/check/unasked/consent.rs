@@ -54,6 +54,16 @@ impl<'a> Consents<'a> {
         self.holdings.held.last().map(|own| own.call)
     }
 
+    /// Where the `next` note takes the person. Nobody goes with the closing of a call that they have
+    /// hung up, though their device signs it.
+    pub fn destination(&self, next: &Noted) -> Option<CallId> {
+        let is_held = || self.holdings.held.iter().any(|it| it.call == next.call);
+        match next.note {
+            Note::Moved(to) if !is_held() && closes(self.case, next.call, to) => None,
+            _ => next.home(),
+        }
+    }
+
     /// Whether it may be in `call`.
     pub fn cover(&self, call: CallId, at: Micros) -> bool {
         self.standing.iter().rev().any(|it| self.leads(it, call, at))
