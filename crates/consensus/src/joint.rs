@@ -6,11 +6,11 @@
 //! never saw.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use blst::min_pk::Signature as Point;
 use blst::{BLST_ERROR, MultiPoint};
-use muster_base::{Digest, Signature, wire};
+use muster_base::{Digest, Proven, Signature, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::seat_key::{SUITE, Share, is_summed};
@@ -103,14 +103,8 @@ fn weights(view: &View, seats: Seats) -> Vec<u8> {
 /// A sum takes a millisecond or two to check, and is often seen again: in a proposal that is
 /// repeated, in a chain, or by the next peer of a simulation.
 fn remembering(claim: Digest, check: impl FnOnce() -> bool) -> bool {
-    thread_local!(static GOOD: RefCell<VecDeque<Digest>> = const { RefCell::new(VecDeque::new()) });
-    GOOD.with_borrow_mut(|good| {
-        if !good.contains(&claim) && check() {
-            good.truncate(REMEMBERED - 1);
-            good.push_front(claim);
-        }
-        good.contains(&claim)
-    })
+    thread_local!(static GOOD: RefCell<Proven> = const { RefCell::new(Proven::new(REMEMBERED)) });
+    GOOD.with_borrow_mut(|good| good.holds(claim, check))
 }
 
 impl<T: Clone + Ord + Serialize> Pool<T> {

@@ -41,6 +41,9 @@ pub struct View {
     content: Content,
     #[serde(skip_serializing)]
     hash: Digest,
+    /// Each seat with its device's [`prefix`], in order. Members look seats up for every message.
+    #[serde(skip_serializing)]
+    by_device: Box<[(u16, SeatIndex)]>,
 }
 
 /// What a view's hash covers.
@@ -189,7 +192,10 @@ impl View {
     }
 
     fn hashed(content: Content) -> Self {
-        Self { hash: Digest::of("muster view", &content), content }
+        let prefixes = content.seats.iter().map(|seat| prefix(&seat.device));
+        let mut by_device: Box<[_]> = prefixes.zip(0..).collect();
+        by_device.sort_unstable();
+        Self { hash: Digest::of("muster view", &content), content, by_device }
     }
 
     /// The hash that votes sign and the next view names.
@@ -204,7 +210,7 @@ impl View {
 
     /// The seat of `device`.
     pub fn seat(&self, device: &DeviceId) -> Option<&Arc<Seat>> {
-        self.seats.iter().find(|seat| seat.device == *device)
+        self.at(self.index(device)?)
     }
 
     /// The seat of this very incarnation of a device.
@@ -219,7 +225,9 @@ impl View {
 
     /// The position of `device` in the list.
     pub fn index(&self, device: &DeviceId) -> Option<SeatIndex> {
-        self.seats.iter().position(|seat| seat.device == *device).map(|at| at as SeatIndex)
+        let from = self.by_device.partition_point(|(it, _)| *it < prefix(device));
+        let alike = self.by_device[from..].iter().take_while(|(it, _)| *it == prefix(device));
+        alike.map(|(_, seat)| *seat).find(|seat| self.seats[usize::from(*seat)].device == *device)
     }
 
     /// What the view remembers of a former member.
@@ -259,10 +267,41 @@ impl Content {
     }
 }
 
+/// Enough of an id to tell nearly all members of a call apart.
+fn prefix(device: &DeviceId) -> u16 {
+    u16::from_be_bytes([device.0[0], device.0[1]])
+}
+
 impl Deref for View {
     type Target = Content;
 
     fn deref(&self) -> &Content {
         &self.content
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn devices_whose_ids_begin_alike_each_find_their_own_seat() {
+        let device = |n: u8| DeviceId(std::array::from_fn(|at| if at < 31 { n % 3 } else { n }));
+        let name: Name = "x".parse().unwrap();
+        let seat = |n| Seat {
+            device: device(n),
+            incarnation: Incarnation([n; 32]),
+            key: SeatKey::default(),
+            name: name.clone(),
+            kind: Kind::default(),
+            since: ViewNumber(1),
+        };
+        let seats = (0..20).map(seat).map(Arc::new).collect();
+        let (ask, rung, side, channel, ancestors) = Default::default();
+        let charter = Charter { call: CallId([0; 16]), name, ask, rung, side, channel, ancestors };
+        let view = View::hashed(Content::first(charter, seats));
+        for n in 0..40 {
+            assert_eq!(view.index(&device(n)), (n < 20).then_some(n.into()));
+        }
     }
 }

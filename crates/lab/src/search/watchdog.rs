@@ -20,6 +20,8 @@ pub fn play_apart(seed: u64, flags: &[String]) -> SearchResults {
     let unfinished = |kind, detail| SearchResults::of_unfinished(seed, kind, detail);
     let mut command = Command::new("/proc/self/exe");
     command.args(["lab", "search", "--confined", "--seed", &seed.to_string()]).args(flags);
+    // Large calls wait mostly for memory, and less with huge pages.
+    command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     let output = match command.env("RAYON_NUM_THREADS", "1").env("RUST_BACKTRACE", "0").output() {
         Ok(output) => output,
         Err(error) => return unfinished("unchecked", format!("cannot start a process: {error}")),
