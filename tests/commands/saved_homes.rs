@@ -148,7 +148,7 @@ fn open_whole(format: &str, are_back: fn(&str) -> bool) {
     assert_eq!(status["channels"][0]["place"], "out");
     assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
     assert_eq!(bob.ask(&["status"])["name"], "Bob");
-    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 4\n");
+    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 5\n");
 
     // The old links and the new verify side by side, at home and in an export.
     eventually(|| are_back(&ann.words(&["log", "--json"])).then_some(()));
