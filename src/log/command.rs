@@ -9,7 +9,7 @@ use jiff::tz::TimeZone;
 use serde_json::json;
 
 use super::files::{self, Reading};
-use super::story::Story;
+use super::story::{Story, tell};
 use super::{LogEntry, LogLine, print};
 use crate::args::HomeArgs;
 use crate::failure::{Failure, Reason};
@@ -92,10 +92,11 @@ impl LogCommand {
         out: &mut dyn Write,
     ) -> io::Result<()> {
         let mut rows: Vec<_> = stories.values().flat_map(|story| &story.rows).collect();
-        // An audit follows the chain, whatever the wall clock did meanwhile.
-        rows.sort_by_key(
-            |row| if self.verify { stories[&row.call].rows[0].time } else { row.time },
-        );
+        let order = order(lines);
+        // An audit follows each chain in turn.
+        rows.sort_by_key(|row| {
+            order[if self.verify { stories[&row.call].rows[0].line } else { row.line }]
+        });
         let verified = stories.iter().filter(|_| self.verify && sound);
         let zone = TimeZone::system();
         if self.export {
@@ -124,20 +125,14 @@ impl LogCommand {
     }
 }
 
-fn tell(lines: &[LogLine], verify: bool) -> BTreeMap<String, Story> {
-    let mut stories = BTreeMap::<_, Story>::new();
-    // The clock may have been set back, so places tell what came first. Lines that were written
-    // together share one.
-    let together = lines.chunk_by(|one, next| one.time == next.time).enumerate();
-    let placed = together.flat_map(|(place, lines)| lines.iter().map(move |line| (place, line)));
-    let (papers, others): (Vec<_>, Vec<_>) = placed.partition(|(_, line)| line.entry.is_paper());
-    for (place, line) in papers.into_iter().chain(others) {
-        let mut story = stories.remove(&line.call).unwrap_or_default();
-        story.read(place, line, verify, &stories);
-        stories.insert(line.call.clone(), story);
-    }
-    stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
-    stories
+/// For each line, a key that sorts it by when it happened. Talk is written after what came during it.
+fn order(lines: &[LogLine]) -> Vec<impl Ord + Copy> {
+    let mut runs = BTreeMap::new();
+    let key = |(at, line): (usize, &LogLine)| {
+        let steady = line.at.steady.map(|(run, micros)| (*runs.entry(run).or_insert(at), micros));
+        (steady, line.at.time, at)
+    };
+    lines.iter().enumerate().map(key).collect()
 }
 
 /// A channel has a call of the same name on each day, so a name means all of them.

@@ -8,11 +8,11 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use jiff::Timestamp;
 use muster_node::{CallId, DeviceId, Event, Peer, Phase, Time, View};
 
-use super::LogEntry;
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
+use super::{LogEntry, Moment, Speaker};
+use crate::names::label;
 use crate::sound::lock;
 
 /// A silence this long ends a stretch of talk.
@@ -28,7 +28,9 @@ const QUEUE: usize = 4_096;
 /// The log, as the peer's thread sees it.
 pub struct LogKeeper {
     talking: BTreeMap<(CallId, DeviceId), Stretch>,
-    /// Whether the writer was last told that there is any.
+    /// Those who have been [introduced](Self::introduce) since the last review.
+    introduced: BTreeMap<(CallId, DeviceId), Speaker>,
+    /// Whether the writer was last told that there is any talk.
     told_of_talk: bool,
     cut_off: BTreeSet<CallId>,
     /// The calls whose views it learns of as they are made.
@@ -49,10 +51,11 @@ pub struct LogKeeper {
 
 /// Talk with no pause.
 struct Stretch {
-    /// When it began, by the wall clock.
-    time: Timestamp,
+    /// When it began, as the log has it.
+    time: Moment,
     began: Time,
     last: Time,
+    speaker: Option<Speaker>,
 }
 
 impl LogKeeper {
@@ -64,6 +67,7 @@ impl LogKeeper {
             thread::Builder::new().name("muster-log".into()).spawn(|| writer.run(queue))?;
         Ok(Self {
             talking: BTreeMap::new(),
+            introduced: BTreeMap::new(),
             told_of_talk: false,
             cut_off: BTreeSet::new(),
             live: BTreeSet::new(),
@@ -100,8 +104,7 @@ impl LogKeeper {
                         || view.seat(device).is_some()
                         || *kind == Paper::Notice && view.barred.contains(device)
                 });
-                let now = Timestamp::now();
-                let time = now.checked_sub(passage.age).unwrap_or(now);
+                let time = Moment::ago(passage.age);
                 let seats_us = view.seat(&peer.device()).is_some_and(|it| it.since == view.number);
                 let late =
                     !seats_us && (!self.live.contains(&call) || self.has_slept(muster_node::now()));
@@ -120,7 +123,7 @@ impl LogKeeper {
             Event::Ended(_) => return self.end(call),
             _ => return,
         };
-        self.note(Timestamp::now(), call, news);
+        self.note(Moment::now(), call, news);
     }
 
     /// Writes what is newly known of the people of `view`. Call it about once a second.
@@ -145,7 +148,7 @@ impl LogKeeper {
         }
         // Whatever comes after a notice in the log is marked as revoked.
         self.end_talk(|of, _| kind == Paper::Notice && of == (call, device));
-        if self.note(Timestamp::now(), call, LogNews::Paper(device, kind, paper)) {
+        if self.note(Moment::now(), call, LogNews::Paper(device, kind, paper)) {
             self.vetted.insert((call, device, kind));
         }
     }
@@ -156,9 +159,20 @@ impl LogKeeper {
         self.live.remove(&call);
         self.vetted.retain(|(of, ..)| *of != call);
         self.end_talk(|(of, _), _| of == call);
-        if !self.note(Timestamp::now(), call, LogNews::Entry(LogEntry::Ended)) {
+        if !self.note(Moment::now(), call, LogNews::Entry(LogEntry::Ended)) {
             self.unended.push(call);
         }
+    }
+
+    /// Names a speaker who is about to be heard through a `view` that the log may never be told of.
+    pub fn introduce(&mut self, view: &View, device: DeviceId) {
+        let Some(seat) = view.seat(&device) else { return };
+        self.introduced.entry((view.call(), device)).or_insert_with(|| Speaker {
+            name: seat.name.clone(),
+            call_name: view.charter.name.clone(),
+            tagged: label(view, &device) != seat.name.as_str(),
+            guest: false,
+        });
     }
 
     /// Takes each frame that is played or sent.
@@ -168,13 +182,21 @@ impl LogKeeper {
         if self.talking.get(&talker).is_some_and(|stretch| stretch.is_over(now)) {
             self.end_talk(|of, _| of == talker);
         }
-        let fresh = || Stretch { time: Timestamp::now(), began: now, last: now };
+        let fresh = || Stretch {
+            time: Moment::now(),
+            began: now,
+            last: now,
+            speaker: self.introduced.get(&talker).cloned(),
+        };
         self.talking.entry(talker).or_insert_with(fresh).last = now;
     }
 
     pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId) {
-        let urgent = LogEntry::Urgent { device: speaker.to_string() };
-        self.note(Timestamp::now(), call, LogNews::Entry(urgent));
+        let urgent = LogEntry::Urgent {
+            device: speaker.to_string(),
+            speaker: self.introduced.get(&(call, speaker)).cloned(),
+        };
+        self.note(Moment::now(), call, LogNews::Entry(urgent));
     }
 
     /// Writes the talk that has ended, and how far the rest has got. Call it about once a second.
@@ -186,6 +208,7 @@ impl LogKeeper {
         std::mem::take(&mut self.unended).into_iter().for_each(|call| self.end(call));
         self.end_talk(|_, stretch| stretch.is_over(now));
         self.tell_of_talk();
+        self.introduced.clear();
         let stalled = std::mem::take(&mut self.overflowed).then(|| "the disk is too slow".into());
         let state = lock(&self.trouble).clone().or(stalled).map_or(Ok(()), Err);
         (std::mem::replace(&mut self.was_writable, state.is_ok()) != state.is_ok()).then_some(state)
@@ -211,7 +234,7 @@ impl LogKeeper {
         }
     }
 
-    fn note(&mut self, time: Timestamp, call: CallId, news: LogNews) -> bool {
+    fn note(&mut self, time: Moment, call: CallId, news: LogNews) -> bool {
         self.send(ToWriter::Note(LogNote(time, call, news).into()))
     }
 
@@ -230,7 +253,7 @@ impl Stretch {
 
     fn entry(&self, speaker: &DeviceId) -> LogEntry {
         let ms = (self.last - self.began + FRAME).as_millis() as u64;
-        LogEntry::Spoke { device: speaker.to_string(), ms }
+        LogEntry::Spoke { device: speaker.to_string(), ms, speaker: self.speaker.clone() }
     }
 }
 

@@ -8,21 +8,25 @@ mod command;
 mod ends;
 mod files;
 mod keeper;
+mod kept;
+mod moment;
 mod papers;
 mod print;
 mod story;
 mod writer;
 
+use muster_node::Name;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::LogCommand;
 pub use self::keeper::LogKeeper;
+use self::moment::Moment;
 
 /// One line of the log.
 #[derive(Debug, Serialize, Deserialize)]
 struct LogLine {
-    /// By this device's wall clock.
-    time: jiff::Timestamp,
+    #[serde(flatten)]
+    at: Moment,
     call: String,
     #[serde(flatten)]
     entry: LogEntry,
@@ -52,11 +56,20 @@ enum LogEntry {
     /// The device holds this notice about somebody in the call.
     Revoked { notice: muster_node::Notice },
     /// Only in the logs of earlier releases: that device may be heard, though the chain may never name it.
-    Beside { device: String, name: muster_node::Name, call_name: muster_node::Name },
+    Beside { device: String, name: Name, call_name: Name },
     /// The line's time is when the talk began.
-    Spoke { device: String, ms: u64 },
+    Spoke {
+        device: String,
+        ms: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        speaker: Option<Speaker>,
+    },
     /// That device has begun an urgent press.
-    Urgent { device: String },
+    Urgent {
+        device: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        speaker: Option<Speaker>,
+    },
     /// This device reaches no majority.
     CutOff,
     /// It does again.
@@ -67,7 +80,29 @@ enum LogEntry {
     Ended,
 }
 
+/// Who spoke and where, if the log may lack the view that seated them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Speaker {
+    name: Name,
+    call_name: Name,
+    /// The name was shown with its id, as when two had it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    tagged: bool,
+    /// They are known to have shown no card.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    guest: bool,
+}
+
 impl LogEntry {
+    fn speaker(&self) -> Option<(&str, &Speaker)> {
+        match self {
+            Self::Spoke { device, speaker, .. } | Self::Urgent { device, speaker } => {
+                Some((device, speaker.as_ref()?))
+            }
+            _ => None,
+        }
+    }
+
     fn is_paper(&self) -> bool {
         matches!(self, Self::Card { .. } | Self::Revoked { .. })
     }
@@ -79,7 +114,7 @@ impl LogLine {
         let other = match &self.entry {
             LogEntry::Spoke { device: id, .. }
             | LogEntry::Beside { device: id, .. }
-            | LogEntry::Urgent { device: id }
+            | LogEntry::Urgent { device: id, .. }
             | LogEntry::Moved { successor: id } => id,
             _ => "",
         };

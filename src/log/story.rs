@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::chain::{Auditor, LinkFacts, Outcome};
 use super::papers::{LoggedPapers, Marks, title};
-use super::{LogEntry, LogLine};
+use super::{LogEntry, LogLine, Speaker};
 use crate::names::{label_among, tag};
 use crate::session::safety_code;
 
@@ -46,6 +46,12 @@ pub struct Row {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub upheld_by: Vec<Somebody>,
     pub successor: Option<String>,
+    /// The place of its line, among those that were told.
+    #[serde(skip)]
+    pub line: usize,
+    /// The frozen call whose expulsion this one has carried out.
+    #[serde(skip)]
+    pub parent: Option<String>,
 }
 
 /// Somebody in a row's list. Scripts get the label that every other event uses.
@@ -103,6 +109,8 @@ pub struct Story {
     gaps: usize,
     /// That of the line that is being read.
     place: usize,
+    /// How many lines come before that one.
+    line: usize,
     chain: Auditor,
     hashes: BTreeMap<ViewNumber, Digest>,
     /// The name and label of all who have been seated, by id.
@@ -110,16 +118,40 @@ pub struct Story {
     /// All who have had a seat, and so a chance to show their cards.
     seated: BTreeSet<String>,
     /// Whom its last view lists, and does not bar.
-    unbarred: Vec<DeviceId>,
+    pub unbarred: Vec<DeviceId>,
 }
 
 /// By the id of the call.
 pub type Stories = BTreeMap<String, Story>;
 
+/// With `verify`, it checks every signature.
+pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
+    let mut stories = Stories::new();
+    // The clock may have been set back, so places tell what came first. Lines that were written
+    // together share one.
+    let together = lines.chunk_by(|one, next| one.at.time == next.at.time).enumerate();
+    let placed = together.flat_map(|(place, lines)| lines.iter().map(move |line| (place, line)));
+    let (papers, others): (Vec<_>, Vec<_>) =
+        placed.enumerate().partition(|(_, (_, line))| line.entry.is_paper());
+    for (at, (place, line)) in papers.into_iter().chain(others) {
+        let mut story = stories.remove(&line.call).unwrap_or_default();
+        (story.place, story.line) = (place, at);
+        story.read(line, verify, &stories);
+        stories.insert(line.call.clone(), story);
+    }
+    stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
+    stories
+}
+
 impl Story {
-    /// Takes the call's next line. With `verify`, it checks every signature.
-    pub fn read(&mut self, place: usize, line: &LogLine, verify: bool, others: &Stories) {
-        self.place = place;
+    /// Takes the call's next line.
+    fn read(&mut self, line: &LogLine, verify: bool, others: &Stories) {
+        if let Some((device, Speaker { name, call_name, tagged, guest })) = line.entry.speaker() {
+            let label = if *tagged { tag(name, device) } else { name.to_string() };
+            self.names.insert(device.to_owned(), (name.clone(), label));
+            self.seated.extend(guest.then(|| device.to_owned()));
+            self.name = call_name.to_string();
+        }
         let told = self.rows.len();
         self.add_rows(line, verify, others);
         (told..self.rows.len()).for_each(|at| self.ask_relatives(at, others));
@@ -154,12 +186,12 @@ impl Story {
                 }
                 return self.introduce(device, name);
             }
-            LogEntry::Spoke { device, ms } => Row {
+            LogEntry::Spoke { device, ms, .. } => Row {
                 view: None,
                 seconds: Some(*ms as f64 / 1e3),
                 ..self.about(line, Happening::Spoke, device.clone())
             },
-            LogEntry::Urgent { device } => {
+            LogEntry::Urgent { device, .. } => {
                 Row { view: None, ..self.about(line, Happening::Urgent, device.clone()) }
             }
             LogEntry::CutOff => self.row(line, Happening::CutOff),
@@ -214,10 +246,12 @@ impl Story {
             self.rows.push(Row { members, ..self.row(line, event) });
         }
         // A closing or a regroup carries out an expulsion that the frozen call could not.
-        let parent = self.family[1..].iter().find_map(|call| others.get(&call.to_string()));
-        if let Some(parent) = parent.filter(|_| last == 1) {
+        let parent =
+            self.family[1..].iter().find_map(|call| others.get_key_value(&call.to_string()));
+        if let Some((id, parent)) = parent.filter(|_| last == 1) {
             for device in barred.iter().filter(|device| parent.still_lists(device)) {
-                self.rows.push(self.about(line, Happening::Expelled, device.to_string()));
+                let row = self.about(line, Happening::Expelled, device.to_string());
+                self.rows.push(Row { parent: Some(id.clone()), ..row });
             }
         }
         for Outcome { device, event, cause, is_upheld, yeses } in outcomes {
@@ -246,7 +280,8 @@ impl Story {
             && !self.rows.iter().any(|row| row.event == Happening::Expelled && row.device == id)
     }
 
-    /// Somebody who has never had a seat here may have shown a name and a card in a relative.
+    /// Somebody who has never had a seat here may have shown a name and a card in a relative. If the
+    /// log has not seen them seated in any, it cannot tell that they have no card.
     fn ask_relatives(&mut self, at: usize, others: &Stories) {
         let Some(device) = self.rows[at].device.clone().filter(|it| !self.seated.contains(it))
         else {
@@ -254,19 +289,23 @@ impl Story {
         };
         let is_related = |other: &&Story| other.family.iter().any(|it| self.family.contains(it));
         let relatives = Vec::from_iter(others.values().filter(is_related));
-        let Some((name, _)) = relatives.iter().find_map(|it| it.names.get(&device)) else { return };
-        self.introduce(&device, name);
-        let (name, label) = &self.names[&device];
+        if let Some((name, _)) = relatives.iter().find_map(|it| it.names.get(&device)) {
+            self.introduce(&device, name);
+            self.rows[at].name = Some(self.names[&device].1.clone());
+        }
+        let name = self.names.get(&device).map(|(name, _)| name);
         let ours = relatives.iter().filter(|it| it.papers.organisation == self.papers.organisation);
-        let marks = ours.map(|it| it.papers.standing(&device, Some(name), Some(self.place)));
-        let marks = Vec::from_iter(marks);
+        let was_seated = ours.clone().any(|it| it.seated.contains(&device));
+        let marks =
+            Vec::from_iter(ours.map(|it| it.papers.standing(&device, name, Some(self.place))));
         let marked = |mark| marks.iter().find(|it| it.mark == Some(mark));
         let row = &mut self.rows[at];
-        row.name = Some(label.clone());
-        if let (Some("guest"), None, Some(known)) =
-            (row.mark, marked("revoked"), marked("verified"))
-        {
-            (row.mark, row.callsign) = (known.mark, known.callsign.clone());
+        match (row.mark, marked("revoked"), marked("verified")) {
+            (Some("guest"), None, Some(known)) => {
+                (row.mark, row.callsign) = (known.mark, known.callsign.clone())
+            }
+            (Some("guest"), revoked, _) if revoked.is_some() || !was_seated => row.mark = None,
+            _ => {}
         }
     }
 
@@ -286,7 +325,7 @@ impl Story {
     fn row(&self, line: &LogLine, event: Happening) -> Row {
         Row {
             event,
-            time: line.time,
+            time: line.at.time,
             late: matches!(line.entry, LogEntry::Link { late: true, .. }),
             call: line.call.clone(),
             call_name: self.name.clone(),
@@ -301,6 +340,8 @@ impl Story {
             approved_by: Vec::new(),
             upheld_by: Vec::new(),
             successor: None,
+            line: self.line,
+            parent: None,
         }
     }
 

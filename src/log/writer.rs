@@ -8,11 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use data_encoding::BASE64;
-use jiff::Timestamp;
 use muster_node::{CallId, ChainLink, DeviceId, Passage, View};
 
 use super::files::{self, OpenLog, VERSION};
-use super::{LogEntry, LogLine};
+use super::{LogEntry, LogLine, Moment};
 use crate::sound::lock;
 
 /// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
@@ -22,7 +21,7 @@ const MAX_UNWRITTEN: usize = 4 << 20;
 /// So many bytes of spare views do not count towards filling a file.
 const MAX_SPARED: usize = 3 << 20;
 
-pub struct LogNote(pub Timestamp, pub CallId, pub LogNews);
+pub struct LogNote(pub Moment, pub CallId, pub LogNews);
 
 pub enum LogNews {
     Entry(LogEntry),
@@ -44,7 +43,7 @@ pub enum Paper {
 pub enum ToWriter {
     Note(Box<LogNote>),
     /// All the talk that has not ended, as far as it has got.
-    Talking(Vec<(Timestamp, CallId, LogEntry)>),
+    Talking(Vec<(Moment, CallId, LogEntry)>),
     /// The view that a call was saved with, in an earlier life.
     Saved(Arc<View>),
 }
@@ -112,7 +111,7 @@ impl LogWriter {
     fn take(&mut self, message: ToWriter) {
         match message {
             ToWriter::Talking(talk) => {
-                let talk = talk.into_iter().filter(|(_, call, _)| self.views.contains_key(call));
+                let talk = talk.into_iter().filter(|(_, call, it)| self.can_tell(call, it));
                 self.talking = Some(talk.map(|(time, call, it)| line(time, call, it)).collect());
             }
             ToWriter::Saved(view) => _ = self.saved.insert(view.call(), view),
@@ -130,7 +129,7 @@ impl LogWriter {
     }
 
     /// Starts a new file if one is needed, with all that it takes to read it by itself.
-    fn make_room(&mut self, time: Timestamp) {
+    fn make_room(&mut self, time: Moment) {
         let in_doubt = self.tail.as_ref().map_or(0, OpenLog::in_doubt);
         if self.unwritten.len() + in_doubt > self.repeated + MAX_UNWRITTEN {
             (self.tail, self.unwritten) = (None, String::new());
@@ -183,9 +182,13 @@ impl LogWriter {
                 self.papers.retain(|(of, ..), _| *of != call);
                 Vec::from_iter(self.views.remove(&call).map(|_| LogEntry::Ended))
             }
-            // A join that came to nothing is no part of any call's story.
-            LogNews::Entry(other) => Vec::from_iter(self.views.get(&call).map(|_| other)),
+            LogNews::Entry(other) => Vec::from_iter(self.can_tell(&call, &other).then_some(other)),
         }
+    }
+
+    /// A join that came to nothing is no part of any call's story, unless somebody was heard there.
+    fn can_tell(&self, call: &CallId, entry: &LogEntry) -> bool {
+        self.views.contains_key(call) || entry.speaker().is_some()
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -219,8 +222,8 @@ impl LogWriter {
     }
 }
 
-fn line(time: Timestamp, call: CallId, entry: LogEntry) -> String {
-    files::stored(&LogLine { time, call: call.to_string(), entry, version: VERSION, gaps: 0 })
+fn line(time: Moment, call: CallId, entry: LogEntry) -> String {
+    files::stored(&LogLine { at: time, call: call.to_string(), entry, version: VERSION, gaps: 0 })
 }
 
 fn text(link: &ChainLink) -> String {
@@ -248,7 +251,7 @@ mod tests {
         let mut writer = LogWriter::new(home.path(), Arc::default());
         let starts_afresh = |number: &u8| {
             let paper = LogNews::Paper(DeviceId([*number; 32]), Paper::Card, LogEntry::InTouch);
-            writer.take(ToWriter::Note(LogNote(Timestamp::now(), CallId([0; 16]), paper).into()));
+            writer.take(ToWriter::Note(LogNote(Moment::now(), CallId([0; 16]), paper).into()));
             assert!(!writer.save());
             writer.tail.is_none()
         };

@@ -100,7 +100,8 @@ impl Session {
     fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
         let Some((name, subject)) = self.cite(cx, id, speaker) else { return };
         let (device, call) = (speaker.to_string(), id.to_string());
-        self.log.handle_urgent(self.view_of(id, &speaker).map_or(id, |it| it.call()), speaker);
+        let seated_in = self.logged_call(cx, id, speaker);
+        self.log.handle_urgent(seated_in, speaker);
         self.audience.tell(id, Report::Urgent { name, device, subject, call });
     }
 

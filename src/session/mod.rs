@@ -193,6 +193,17 @@ impl Session {
         views.find(|view| view.seat(speaker).is_some()).or(own)
     }
 
+    /// The call under which to log a speaker who is heard in `id`: the one that seats them. During a
+    /// merge that may be one which the person has yet to be moved to.
+    fn logged_call(&mut self, cx: &Context, id: CallId, speaker: DeviceId) -> CallId {
+        if let Some(view) = self.view_of(id, &speaker).filter(|it| it.seat(&speaker).is_some()) {
+            return view.call();
+        }
+        let Some(view) = cx.peer.heard_through(id, &speaker) else { return id };
+        self.log.introduce(view, speaker);
+        view.call()
+    }
+
     /// Whether there is a reason to go on besides the calls.
     fn stays(&self, cx: &Context) -> bool {
         self.stays_up
@@ -211,8 +222,9 @@ impl App for Session {
             Action::Play(id, speaker, frame) => {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
                 let view = self.view_of(id, &speaker).cloned();
+                let seated_in = self.logged_call(cx, id, speaker);
                 let Some(call) = self.calls.get_mut(&id) else { return };
-                self.log.handle_frame(cx.now, view.as_ref().map_or(id, |it| it.call()), speaker);
+                self.log.handle_frame(cx.now, seated_in, speaker);
                 let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
                 if let Some(sound) = self.sound.as_ref().filter(|_| call.is_played()) {
                     sound.handle_frame(speaker, frame);

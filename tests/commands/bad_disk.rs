@@ -4,11 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tempfile::TempDir;
+use crate::support::Preload;
 
 pub struct BadDisk {
     folder: PathBuf,
-    library: TempDir,
+    library: Preload,
 }
 
 #[derive(Clone, Copy)]
@@ -32,12 +32,7 @@ pub enum Fault {
 impl BadDisk {
     pub fn at(folder: &Path) -> Self {
         fs::create_dir_all(folder).unwrap();
-        let library = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/bad_disk.c");
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", source, "-ldl", "-o", "bad_disk.so"]);
-        assert!(compiler.current_dir(&library).status().unwrap().success());
-        Self { folder: folder.canonicalize().unwrap(), library }
+        Self { folder: folder.canonicalize().unwrap(), library: Preload::of("bad_disk") }
     }
 
     pub fn path(&self, name: &str) -> String {
@@ -46,9 +41,8 @@ impl BadDisk {
 
     /// Only such a command meets the faults.
     pub fn under(&self, mut command: Command) -> Command {
-        command.env("LD_PRELOAD", self.library.path().join("bad_disk.so"));
         command.env("BAD_DISK", &self.folder);
-        command
+        self.library.under(command)
     }
 
     pub fn begin(&self, fault: Fault) {

@@ -1,6 +1,7 @@
 //! The log, and its audit.
 
 use std::fs;
+use std::path::PathBuf;
 
 use muster_node::{Authority, Home, Person};
 use nix::sys::signal::Signal;
@@ -8,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::bad_disk::{BadDisk, Fault};
 use crate::page::{Page, scene};
-use crate::support::{Device, Process, authority, call_of, enrolled, eventually};
+use crate::support::{Device, Preload, Process, authority, call_of, enrolled, eventually};
 
 fn rows(device: &Device, options: &[&str]) -> Vec<Value> {
     let text = device.words(&[&["log", "--json"], options].concat());
@@ -541,6 +542,11 @@ fn an_expulsion_that_a_regroup_carries_out_is_logged_with_the_card_from_before()
     let row = &expulsions(ann, 1)[0];
     assert!(is_dan(row) && row["callsign"] == "Dan" && row["call"] == successor, "{row}");
     assert_eq!(ann.run(&["log", "--verify"]).exit(), 0);
+    drop(anns);
+    for _ in 0..2 {
+        turn_over(ann);
+        assert_eq!(&expulsions(ann, 1)[0], row);
+    }
 }
 
 #[test]
@@ -559,4 +565,159 @@ fn a_regroup_that_carries_out_a_vote_does_not_take_it_from_the_people_who_cast_i
     let rows = expulsions(cat, 2);
     let vote = rows.iter().find(|row| row["members"] != json!([])).unwrap();
     assert_eq!(vote["approved_by"], json!(["Ann", "Bob", "Cat"]), "{vote}");
+}
+
+fn log_file(device: &Device, number: usize) -> PathBuf {
+    device.home.join(format!("log/{number:08}.jsonl"))
+}
+
+/// Adds full files of talk to the log of a stopped device. Returns the number of the file before them.
+fn fill(device: &Device, count: usize) -> usize {
+    let last = (1..100).rfind(|number| log_file(device, *number).exists()).unwrap();
+    let line = json!({"time": "2020-01-01T00:00:00Z", "call": "00", "entry": "spoke", "device": "00", "ms": 20});
+    let open = line.to_string().replace('}', &" ".repeat(1 << 20));
+    let check = crc32fast::hash(open.as_bytes());
+    let text = format!("{{\"muster_log\":3}}\n{open},\"check\":\"{check:08x}\"}}\n");
+    (1..=count).for_each(|more| fs::write(log_file(device, last + more), &text).unwrap());
+    last
+}
+
+/// Has every file that a stopped device has logged pushed out by talk.
+fn turn_over(device: &Device) {
+    let last = fill(device, 15);
+    // A home of its own leaves the device's saved calls as they are.
+    let other = Device::new("Other");
+    Home::open(&other.home).unwrap();
+    std::os::unix::fs::symlink(device.home.join("log"), other.home.join("log")).unwrap();
+    let (mut peer, _) = other.call(&[]);
+    peer.signal(Signal::SIGINT);
+    peer.exit();
+    assert!(!log_file(device, last).exists());
+}
+
+fn alarms(device: &Device) -> Vec<Value> {
+    let rows = rows(device, &[]).into_iter();
+    rows.filter(|row| row["event"] == "urgent" || row["event"] == "expelled").collect()
+}
+
+#[test]
+fn urgent_presses_and_expulsions_outlast_their_files_and_still_verify() {
+    let [ann, bo, dan] = enrolled([("Ann", "A-1", ""), ("Bo", "B-2", ""), ("Dan", "D-3", "")]);
+    let devices = [ann, bo, dan, Device::new("Bo")];
+    let mut peers = {
+        let (anns, ticket) = devices[0].call(&[]);
+        [anns, devices[1].join(&ticket), devices[2].join(&ticket), devices[3].join(&ticket)]
+    };
+    let [ann, bo, dan, guest] = &devices;
+    for device in [bo, dan, guest] {
+        let _press = device.run(&["talk", "--urgent"]);
+        peers[0].next("urgent");
+    }
+    eventually(|| ann.words(&["log"]).contains("[verified] Dan (D-3) made").then_some(()));
+    let card = Home::peek_card(&dan.home).unwrap().unwrap();
+    ann.ask(&["notice", &authority().revoke(card.credential()).text()]);
+    peers[3].signal(Signal::SIGINT);
+    expulsions(ann, 1);
+    peers[0].signal(Signal::SIGINT);
+    peers[0].exit();
+    let before = alarms(ann);
+    let marks = Vec::from_iter(before.iter().map(|row| &row["mark"]));
+    assert_eq!(marks, ["verified", "verified", "guest", "revoked"]);
+
+    let file = ann.home.with_file_name("export");
+    for _ in 0..2 {
+        turn_over(ann);
+        assert_eq!(alarms(ann), before);
+        assert_eq!(ann.run(&["log", "--verify"]).exit(), 0);
+        fs::write(&file, ann.words(&["log", "--export"])).unwrap();
+        let audit = rows(guest, &["--verify", file.to_str().unwrap()]);
+        assert!(audit.contains(&before[3]) && audit.last().unwrap()["event"] == "verified");
+    }
+}
+
+#[test]
+fn a_card_holder_who_left_long_ago_is_not_expelled_as_a_guest() {
+    let devices = ["Ann", "Bob", "Dan", "Gus"].map(|it| Device::enrolled(it, it, ""));
+    let ([mut anns, _bobs, _dans, gus], [ann, bob, ..]) = (call_of(&devices), &devices);
+    eventually(|| ann.words(&["log"]).contains("[verified] Gus").then_some(()));
+    gus.signal(Signal::SIGINT);
+    anns.view_of(&["Ann", "Bob", "Dan"]);
+    for count in [1, 14] {
+        drop(anns);
+        let next = fill(ann, count) + count + 1;
+        anns = ann.start(&["join"]);
+        anns.phase("live");
+        eventually(|| log_file(ann, next).metadata().ok().filter(|it| it.len() > 0));
+    }
+    assert!(!log_file(ann, 1).exists());
+    let cat = Device::enrolled("Cat", "Cat", "");
+    let _cats = cat.join(&bob.invite(&[]));
+    cat.ask(&["expel", "Gus"]);
+    [ann, bob].into_iter().for_each(says_yes);
+    assert_eq!(expulsions(ann, 1)[0]["mark"], "verified");
+    assert_eq!(expulsions(&cat, 1)[0]["mark"], Value::Null, "she never met him");
+}
+
+#[test]
+fn rows_keep_their_order_when_the_clock_is_set_back_in_a_run_or_between_two() {
+    let (ann, library) = (Device::new("Ann"), Preload::of("clock"));
+    let fast = ann.home.with_file_name("fast");
+    let call = || {
+        let mut command = library.under(ann.peer(&["call", "--new"]));
+        command.env("FAST_CLOCK", &fast);
+        let mut process = Process::spawn(command);
+        (process.ticket(), process)
+    };
+    let visit = |name, ticket: &str| {
+        let guest = Device::new(name);
+        let mut visit = guest.join(ticket);
+        visit.signal(Signal::SIGINT);
+        visit.exit();
+    };
+    for (fast_at_first, names) in [(true, ["Bob", "Cat"]), (false, ["Dan", "Eve"])] {
+        fast_at_first.then(|| fs::write(&fast, "").unwrap());
+        let (ticket, mut anns) = call();
+        visit(names[0], &ticket);
+        fast_at_first.then(|| fs::remove_file(&fast).unwrap());
+        visit(names[1], &ticket);
+        anns.signal(Signal::SIGINT);
+        anns.exit();
+    }
+    for options in [&[][..], &["--verify"]] {
+        let joins = rows(&ann, options).into_iter().filter(|row| row["event"] == "joined");
+        let (names, times): (Vec<_>, Vec<_>) =
+            joins.map(|row| (row["name"].clone(), row["time"].to_string())).unzip();
+        assert_eq!(names, ["Bob", "Cat", "Dan", "Eve"]);
+        assert!(times[0] > times[3], "the times are still the clock's");
+    }
+}
+
+/// A slow disk draws out the moment in which the others are heard, and the device has yet to move back.
+#[test]
+fn what_is_heard_during_a_merge_is_logged_in_the_call_that_seats_the_speaker() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let (others, dan) = (call_of(&devices), Device::new("Dan"));
+    let disk = BadDisk::at(&dan.home);
+    let mut dans = Process::spawn(disk.under(dan.peer(&["join", &devices[0].invite(&[])])));
+    let call = dans.next("view")["call"].clone();
+    others.iter().for_each(|it| it.signal(Signal::SIGSTOP));
+    dans.phase("cut_off");
+    dan.ask(&["regroup"]);
+    eventually(|| told(&rows(&dan, &[])).contains(&"- ended".into()).then_some(()));
+    dans.signal(Signal::SIGSTOP);
+    others.iter().for_each(|it| it.signal(Signal::SIGCONT));
+    let seated = || devices[0].ask(&["status"])["calls"][0]["members"].as_array().unwrap().len();
+    eventually(|| (seated() == 3).then_some(()));
+    disk.begin(Fault::SlowToSync);
+    dans.signal(Signal::SIGCONT);
+    dans.until("hearing", |it| it["speakers"].as_array().unwrap().len() == 3);
+    let _press = devices[1].run(&["talk", "--urgent"]);
+    dans.next("urgent");
+    disk.end(Fault::SlowToSync);
+    dans.signal(Signal::SIGINT);
+    dans.exit();
+    let mut heard = rows(&dan, &[]);
+    heard.retain(|row| row["view"].is_null() && row["name"] != "Dan");
+    assert!(told(&heard).contains(&"Bob urgent".into()), "{heard:#?}");
+    assert!(heard.len() > 3 && heard.iter().all(|row| row["call"] == call), "{heard:#?}");
 }

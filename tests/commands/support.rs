@@ -225,6 +225,25 @@ impl Drop for Process {
     }
 }
 
+/// One of the C files here, built to stand before the C library.
+pub struct Preload(TempDir);
+
+impl Preload {
+    pub fn of(name: &str) -> Self {
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let source = format!("{}/tests/commands/{name}.c", env!("CARGO_MANIFEST_DIR"));
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", &source, "-ldl", "-o", "preload.so"]);
+        assert!(compiler.current_dir(&folder).status().unwrap().success());
+        Self(folder)
+    }
+
+    pub fn under(&self, mut command: Command) -> Command {
+        command.env("LD_PRELOAD", self.0.path().join("preload.so"));
+        command
+    }
+}
+
 /// The tests' organisation.
 pub fn authority() -> Authority {
     Authority::new("Relief".parse().unwrap(), &[1; 32])

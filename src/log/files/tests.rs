@@ -2,13 +2,7 @@ use super::*;
 
 fn line(number: usize) -> LogLine {
     let entry = LogEntry::Link { link: "A".repeat(100_000), spare: None, late: false };
-    LogLine {
-        time: jiff::Timestamp::UNIX_EPOCH,
-        call: number.to_string(),
-        entry,
-        version: VERSION,
-        gaps: 0,
-    }
+    LogLine { at: Default::default(), call: number.to_string(), entry, version: VERSION, gaps: 0 }
 }
 
 #[test]
@@ -28,7 +22,10 @@ fn the_log_stays_bounded_and_keeps_the_newest() {
 #[test]
 fn a_flipped_byte_is_noticed_or_harmless() {
     let home = tempfile::tempdir().unwrap();
-    let spoke = LogLine { entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234 }, ..line(1) };
+    let spoke = LogLine {
+        entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234, speaker: None },
+        ..line(1)
+    };
     OpenLog::open(home.path()).unwrap().add(&stored(&spoke)).unwrap();
     let (_, path) = numbered(&home.path().join(FOLDER), KIND).unwrap().remove(0);
     let whole = fs::read(&path).unwrap();
@@ -46,7 +43,10 @@ fn a_flipped_byte_is_noticed_or_harmless() {
 #[test]
 fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
     let home = tempfile::tempdir().unwrap();
-    let spoke = |ms| LogLine { entry: LogEntry::Spoke { device: format!("{ms}"), ms }, ..line(1) };
+    let spoke = |ms| LogLine {
+        entry: LogEntry::Spoke { device: format!("{ms}"), ms, speaker: None },
+        ..line(1)
+    };
     let lines = [1_234, 5_678].map(spoke);
     lines.iter().for_each(|line| OpenLog::open(home.path()).unwrap().add(&stored(line)).unwrap());
     let (_, path) = numbered(&home.path().join(FOLDER), KIND).unwrap().remove(0);
@@ -127,4 +127,62 @@ fn what_was_synced_is_missed_when_it_is_lost_and_still_after_more_is_logged() {
         harm(&home.path().join("log/00000001.jsonl"));
         assert!(Reading::of_home(home.path()).unwrap().damaged[0].contains("00000001.jsonl"));
     }
+}
+
+/// A file's worth of presses, each by a device of its own, from `first` on.
+fn presses(first: usize) -> String {
+    let entry = |number| LogEntry::Urgent { device: format!("{number:01000}"), speaker: None };
+    (first..first + 1_000).map(|it| stored(&LogLine { entry: entry(it), ..line(1) })).collect()
+}
+
+fn pressers(home: &Path) -> Vec<usize> {
+    let Reading { lines, damaged } = Reading::of_home(home).unwrap();
+    assert_eq!(damaged, [""; 0]);
+    let presser = |line: LogLine| match line.entry {
+        LogEntry::Urgent { device, .. } => device.parse().ok(),
+        _ => None,
+    };
+    lines.into_iter().filter_map(presser).collect()
+}
+
+fn add(home: &Path, lines: &str) {
+    OpenLog::open(home).unwrap().add(lines).unwrap();
+}
+
+fn add_routine_files(home: &Path, count: usize) {
+    (0..count).for_each(|_| add(home, &stored(&line(2)).repeat(11)));
+}
+
+#[test]
+fn only_newer_presses_push_out_a_press() {
+    let home = tempfile::tempdir().unwrap();
+    (0..6).for_each(|file| add(home.path(), &presses(1_000 * file)));
+    add_routine_files(home.path(), FILES);
+    let kept = pressers(home.path());
+    assert!((3_500..4_000).contains(&kept.len()), "{}", kept.len());
+    assert_eq!(kept, Vec::from_iter(6_000 - kept.len()..6_000));
+    add_routine_files(home.path(), 3);
+    assert_eq!(pressers(home.path()), kept);
+    assert_eq!(fs::read_dir(home.path().join(FOLDER)).unwrap().count(), FILES + 2);
+}
+
+#[test]
+fn a_turn_that_fails_or_is_cut_short_neither_loses_a_press_nor_doubles_it() {
+    let home = tempfile::tempdir().unwrap();
+    let (home, all) = (home.path(), Vec::from_iter(0..1_000));
+    let (first, obstacle) = (home.join("log/00000001.jsonl"), home.join(FOLDER).join(KEPT));
+    add(home, &presses(0));
+    let bytes = fs::read(&first).unwrap();
+    fs::create_dir(&obstacle).unwrap();
+    add_routine_files(home, FILES);
+    assert!(first.exists() && pressers(home) == all);
+    fs::remove_dir(obstacle).unwrap();
+    for _ in 0..2 {
+        add_routine_files(home, 1);
+        assert!(!first.exists() && pressers(home) == all);
+        fs::write(&first, &bytes).unwrap();
+        assert_eq!(pressers(home), all);
+    }
+    fs::remove_file(home.join("log/00000003.kept.jsonl")).unwrap();
+    assert!(Reading::of_home(home).unwrap().damaged[0].contains("00000003.kept.jsonl"));
 }

@@ -93,6 +93,13 @@ impl Peer {
         self.position(call).iter().flat_map(|at| self.calls[*at].membership.routes()).collect()
     }
 
+    /// The view that seats a `speaker` who is played in `call`. It may be that of a related call.
+    pub fn heard_through(&self, call: CallId, speaker: &DeviceId) -> Option<&crate::View> {
+        let playing = self.calls.iter().filter(|held| held.played_as(speaker) == Some(call));
+        let mut views = playing.filter_map(|held| Some(&**held.membership.view()?));
+        views.find(|view| view.seat(speaker).is_some())
+    }
+
     /// Whether the path to `address` drops long datagrams, so that they go there in slices.
     pub fn is_narrow(&self, address: SocketAddr) -> bool {
         self.widths.is_narrow(address)
