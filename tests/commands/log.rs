@@ -137,15 +137,18 @@ fn the_log_tells_who_came_went_and_spoke_and_anybody_can_verify_it() {
 
 #[test]
 fn the_log_shows_a_cut_and_goes_on_after_a_crash() {
-    let devices = ["Ann", "Bob"].map(Device::new);
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
     assert_eq!(devices[0].words(&["log"]), "Nothing has been logged yet.\n");
-    let [mut ann, bob] = call_of(&devices);
-    ann.hears(&["Bob"]);
+    let [mut ann, bob, cat] = call_of(&devices);
+    ann.hears(&["Bob", "Cat"]);
+    cat.signal(Signal::SIGSTOP);
     drop(bob);
     ann.phase("cut_off");
+    cat.signal(Signal::SIGCONT);
+    ann.phase("live");
     let mut bob = devices[1].start(&["join"]);
-    bob.hears(&["Ann"]);
-    ann.hears(&["Bob"]);
+    bob.hears(&["Ann", "Cat"]);
+    ann.hears(&["Bob", "Cat"]);
     for (device, event) in [(0, "- cut_off"), (0, "- in_touch"), (1, "Bob returned")] {
         let logged = || told(&rows(&devices[device], &[])).iter().any(|row| row == event);
         crate::support::eventually(|| logged().then_some(()));
@@ -418,7 +421,7 @@ fn a_later_revocation_leaves_the_people_s_vote_in_the_log() {
     let log = cat.home.join("log/00000001.jsonl");
     eventually(|| fs::read_to_string(&log).unwrap().contains(r#""entry":"revoked""#).then_some(()));
     let row = row().unwrap();
-    assert_eq!(json!([row["mark"], row["approved_by"]]), json!(["guest", ["Ann", "Cat"]]));
+    assert_eq!(json!([row["mark"], row["approved_by"]]), json!([null, ["Ann", "Cat"]]));
 }
 
 #[test]
