@@ -11,6 +11,7 @@ mod air;
 mod alarms;
 mod audio;
 mod bars;
+mod cause;
 mod certificate;
 mod chain;
 mod changes;

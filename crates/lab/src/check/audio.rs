@@ -11,11 +11,13 @@ use super::spans::{Spans, overlap};
 use super::voted_out::voted_out;
 use super::witness::CastIndex;
 use super::world::Period;
-use super::{Case, MS, Micros};
+use super::{Case, MS, Micros, cause};
 use crate::record::entry::DELAY_UNIT_US;
 use crate::report::Promise;
 
 pub const LONGEST_GAP: Micros = 500 * MS;
+/// A shorter gap is a few lost packets, and needs no cause.
+const EXPLAINED_GAP: Micros = 100 * MS;
 /// A pair is deaf at the end if it misses this many last frames: the longest gap allowed, or on a
 /// rough link more than chance would take.
 const DEAF_FRAMES: u32 = 25;
@@ -126,7 +128,7 @@ impl<'a> Pair<'a> {
         }
         if self.longest_smooth.length() > LONGEST_GAP {
             let relayed = if self.stays { "" } else { ", whom a member could relay" };
-            findings.violate(Promise::Time, self.describe(&self.longest_smooth) + relayed);
+            findings.violate(Promise::Time, self.describe(&self.longest_smooth, relayed));
         }
         self
     }
@@ -134,7 +136,7 @@ impl<'a> Pair<'a> {
     fn sample(self, findings: &mut Findings) {
         let (at, micros) = (self.longest.from, self.longest.length());
         if self.measured || micros > 0 {
-            let detail = if micros > 0 { self.describe(&self.longest) } else { String::new() };
+            let detail = if micros > 0 { self.describe(&self.longest, "") } else { String::new() };
             let peer = Some(self.case.cast[self.listener].peer);
             findings.samples.push(Timing { field: Measure::Gap, micros, peer, at, detail });
             let (at, micros) = (self.silence.start, self.silence.end - self.silence.start);
@@ -200,7 +202,7 @@ impl<'a> Pair<'a> {
             let (world, run) = (self.case.world, self.run);
             let served = world.when(run.from..run.until, |epoch| self.both_owed(epoch));
             if world.overdue(&served.intersect(&self.case.cast[self.speaker].talk)).is_some() {
-                findings.violate(Promise::Progress, self.describe(&run));
+                findings.violate(Promise::Progress, self.describe(&run, ""));
             }
         }
         (self.run, self.smooth_run) = Default::default();
@@ -213,7 +215,7 @@ impl<'a> Pair<'a> {
         if run.frames >= enough {
             let served = world.when(window.clone(), |epoch| self.both_owed(epoch));
             if served.length() == window.end - window.start && world.cut_short(&served) {
-                findings.violate(Promise::Progress, format!("{}, to the end", self.describe(run)));
+                findings.violate(Promise::Progress, self.describe(run, ", to the end"));
             }
         }
     }
@@ -228,12 +230,19 @@ impl<'a> Pair<'a> {
             .any(|&who| self.case.cast[who].rough.touches(window.clone()))
     }
 
-    fn describe(&self, run: &MissedRun) -> String {
+    fn describe(&self, run: &MissedRun, remark: &str) -> String {
         let Case { script, cast, .. } = self.case;
         let (listener, speaker) = (cast[self.listener].peer, cast[self.speaker].peer);
         let (ms, from, until) =
             (run.length() / MS, script.clock(run.from), script.clock(run.until));
-        format!("peer {listener} missed {ms} ms of peer {speaker}, from {from} to {until}")
+        let gap =
+            format!("peer {listener} missed {ms} ms of peer {speaker}, from {from} to {until}");
+        if run.length() < EXPLAINED_GAP {
+            return gap + remark;
+        }
+        let pair = (self.speaker, self.listener);
+        let cause = cause::likely(self.case, pair, run.from..run.until, run.frames as usize);
+        format!("{gap}{remark}; likely cause: {cause}")
     }
 }
 

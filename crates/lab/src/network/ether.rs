@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use muster_node::{Time, Transmit};
 use serde::{Deserialize, Serialize};
 
+use super::jams::{Jam, Jams, Place};
 use super::radio::{Mode, RadioQueue};
 use super::{Network, NetworkChange};
 use crate::agenda::Timetable;
@@ -29,6 +30,7 @@ pub struct Ether {
     stations: Vec<Station>,
     under_way: Timetable<(Hop, Packet)>,
     deliveries: VecDeque<Delivery>,
+    jams: Jams,
     dice: Dice,
 }
 
@@ -93,6 +95,7 @@ impl Ether {
             stations: (0..scenario.peers).map(radio_of).collect(),
             under_way: Timetable::default(),
             deliveries: VecDeque::new(),
+            jams: Jams::default(),
             dice,
         }
     }
@@ -145,13 +148,18 @@ impl Ether {
         queues.filter_map(|queue| queue.close_account(now)).collect()
     }
 
+    /// Each spell so far in which a queue was long.
+    pub fn jams(&self) -> Vec<Jam> {
+        self.jams.all(|on| &self.queues[on].radio)
+    }
+
     /// Takes a packet from its sender.
     pub fn send(&mut self, now: Time, packet: Packet) {
         self.handle_timeout(now);
         // What is lost further on has still used the uplink.
-        let Some(at) = self.network.leave_uplink(now, packet.sender, packet.bytes.len()) else {
-            return;
-        };
+        let sent = self.network.leave_uplink(now, packet.sender, packet.bytes.len());
+        self.jams.note(Place::Uplink(packet.sender), now, &packet.bytes, sent);
+        let Some(at) = sent else { return };
         match self.stations[packet.sender].radio {
             Some(on) if packet.multicast => self.under_way.push(at, (Hop::Hold(on), packet)),
             Some(on) => self.under_way.push(at, (Hop::Transmit(on), packet)),
@@ -190,9 +198,8 @@ impl Ether {
         let (at, next) = match leg {
             Hop::Hold(on) => (Some(self.queues[on].release(now)), Hop::Transmit(on)),
             Hop::Transmit(on) if packet.multicast => {
-                let queue = &mut self.queues[on];
-                let sent = queue.transmit(now, bytes, Mode::Multicast);
-                (sent.filter(|_| queue.radio.rates.multicast_kbit > 0.0), Hop::Spread(on))
+                let sent = self.transmit(on, now, bytes, Mode::Multicast);
+                (sent.filter(|_| self.queues[on].radio.rates.multicast_kbit > 0.0), Hop::Spread(on))
             }
             Hop::Transmit(on) => {
                 let near = packet.receiver.filter(|&to| self.stations[to].radio == Some(on));
@@ -202,14 +209,14 @@ impl Ether {
                 });
                 let mode = if unanswered { Mode::Unanswered } else { Mode::Unicast };
                 let next = if near.is_some() { Hop::Cross } else { Hop::HaulOut(on) };
-                (self.queues[on].transmit(now, bytes, mode), next)
+                (self.transmit(on, now, bytes, mode), next)
             }
             Hop::Spread(on) => return self.spread(now, on, packet),
-            Hop::HaulOut(on) => (self.queues[on].haul(now, bytes, false), Hop::Cross),
+            Hop::HaulOut(on) => (self.haul(on, now, bytes, false), Hop::Cross),
             Hop::Cross => return self.cross(now, packet, 0.0),
-            Hop::HaulIn(on) => (self.queues[on].haul(now, bytes, true), Hop::Land(on)),
+            Hop::HaulIn(on) => (self.haul(on, now, bytes, true), Hop::Land(on)),
             Hop::Land(on) => {
-                let sent = self.queues[on].transmit(now, bytes, Mode::Unicast);
+                let sent = self.transmit(on, now, bytes, Mode::Unicast);
                 let delivery = sent.map(|at| Delivery { at, onward: false, packet });
                 return self.deliveries.extend(delivery);
             }
@@ -217,6 +224,18 @@ impl Ether {
         if let Some(at) = at {
             self.under_way.push(at, (next, packet));
         }
+    }
+
+    fn transmit(&mut self, on: usize, now: Time, payload: &[u8], mode: Mode) -> Option<Time> {
+        let sent = self.queues[on].transmit(now, payload, mode);
+        self.jams.note(Place::Air(on), now, payload, sent);
+        sent
+    }
+
+    fn haul(&mut self, on: usize, now: Time, payload: &[u8], inward: bool) -> Option<Time> {
+        let passed = self.queues[on].haul(now, payload, inward);
+        self.jams.note(Place::Backhaul(on), now, payload, passed);
+        passed
     }
 
     fn spread(&mut self, now: Time, on: usize, mut packet: Packet) {

@@ -6,6 +6,7 @@ use muster_node::{DeviceId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{CallIndex, PeerIndex};
+use crate::network::Jam;
 use crate::report::RadioUse;
 
 /// What the director did. All peers run from time zero, with perfect links and disks.
@@ -29,6 +30,9 @@ pub struct Log {
     pub pss_kb: Vec<u64>,
     /// The use of each radio from `started` to `ended`.
     pub radios: Vec<RadioUse>,
+    /// Each spell in which a queue was long. Only a simulation knows.
+    #[serde(default)]
+    pub jams: Vec<Jam>,
     /// The scenario's bounds.
     pub expect: Expect,
     /// Why the run was not the one asked for, such as a step that never fired or a crashed peer.
