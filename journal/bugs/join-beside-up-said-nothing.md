@@ -12,3 +12,8 @@ so its user never got the advice to use `--open` or `regroup`.
 **Test.** `a_join_beside_up_is_told_why_it_waits_unless_it_opens_the_call`.
 
 **Cost.** None.
+
+## And then `up` said nothing
+
+A peer that waits on a channel sits out `cut_off` for a second before it tells of it. A `join` in that second started the call's state afresh, and the one
+refusal went with it. The wait is now carried over. The test is `up_tells_of_a_frozen_call_though_a_join_is_typed_meanwhile`.

@@ -178,7 +178,13 @@ impl Session {
         call.is_unasked = false;
         match call.stage {
             CallStage::Wanted | CallStage::Spare => call.stage = CallStage::Wanted,
-            _ => *call = ShownCall::new(CallStage::Joining(cx.now)),
+            // A refusal that is being waited out comes only once, and has yet to be told.
+            _ => {
+                *call = ShownCall {
+                    doubted_since: call.doubted_since,
+                    ..ShownCall::new(CallStage::Joining(cx.now))
+                }
+            }
         }
         call
     }

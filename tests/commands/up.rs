@@ -181,3 +181,22 @@ fn a_join_beside_up_is_told_why_it_waits_unless_it_opens_the_call() {
     assert_eq!((open.exit(), open.printed("refused")), (0, false));
     join.view_of(&["Ann"]);
 }
+
+#[test]
+fn up_tells_of_a_frozen_call_though_a_join_is_typed_meanwhile() {
+    let [ann, ben, cy] =
+        enrolled([("Ann", "A1", "MED"), ("Ben", "B1", "MED"), ("Cy", "C1", "MED")]);
+    let (mut anns, address) = ann.up(&[]);
+    let (bens, _) = ben.up(&["--via", &address]);
+    anns.until("view", |view| view["members"][1].is_string());
+    drop(bens);
+    anns.phase("cut_off");
+
+    // Cy's peer waits a second before it tells of the refusal, and each of these comes sooner.
+    let (mut up, _) = cy.up(&["--via", &address]);
+    let _joins = [(); 12].map(|()| {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        cy.run(&["join", "MED"])
+    });
+    up.until("refused", |event| event["reason"] == "cut_off");
+}
