@@ -87,6 +87,9 @@ impl Membership {
     pub(super) fn set_intent(&mut self, intent: Intent) {
         (self.intent, self.refusal, self.stirred) = (intent, None, true);
         self.notes.leaving = !intent.wants_in();
+        if let Some(post) = self.post.as_mut().filter(|_| !intent.wants_in()) {
+            post.opening = None;
+        }
         self.save_notes();
     }
 
