@@ -73,7 +73,9 @@ impl From<Refusal> for Failure {
             Refusal::NoCall => Reason::NoCall,
             Refusal::CutOff => Reason::CutOff,
             Refusal::Full | Refusal::TooManyBars => Reason::Full,
-            Refusal::Cancelled | Refusal::Apart | Refusal::Unproven => Reason::Cancelled,
+            Refusal::Cancelled | Refusal::Unlisted | Refusal::Apart | Refusal::Unproven => {
+                Reason::Cancelled
+            }
             Refusal::Barred => Reason::Barred,
             Refusal::Revoked => Reason::Revoked,
             Refusal::Denied => Reason::Denied,

@@ -28,9 +28,9 @@ impl Session {
         }
         let entry = self.calls.get_mut(&id).expect("it was just entered");
         match event {
-            Event::Refused(why @ (Refusal::Apart | Refusal::Cancelled | Refusal::Unproven)) => {
-                entry.needs_ticket = Some(why)
-            }
+            Event::Refused(
+                why @ (Refusal::Apart | Refusal::Cancelled | Refusal::Unlisted | Refusal::Unproven),
+            ) => entry.needs_ticket = Some(why),
             Event::Phase(Phase::Live) => entry.needs_ticket = None,
             _ => {}
         }

@@ -95,7 +95,12 @@ mod tests {
 
     /// Sound whose button is down, and two pages that have just exchanged some.
     fn pressed() -> (Arc<Sound>, [Headset; 2]) {
-        let options = crate::sound::SoundOptions { mic: None, speaker: None, rate: 48_000 };
+        let options = crate::sound::SoundOptions {
+            mic: None,
+            follow_without_key: false,
+            speaker: None,
+            rate: 48_000,
+        };
         let sound = Sound::new(options);
         let pages = [sound.headset(), sound.headset()];
         sound.talk().set_calls(&[CallId([1; 16])]);

@@ -9,12 +9,12 @@ pub const MAX_DROPPED: usize = 128;
 /// How many of those who hung up a view remembers, to refuse replays of their requests.
 pub const MAX_LEFT: usize = 64;
 /// The most open tickets. Each blackout opens one more, since it wipes the secrets of the others.
-pub const MAX_TICKETS: usize = 8;
+pub const MAX_TICKETS: usize = 64;
 /// The most vouchers that a peer keeps for one call and its relatives.
 pub const MAX_VOUCHERS: usize = 2 * MAX_TICKETS;
 /// For how many views the answers to a silence query stay valid.
 pub const SILENCE_VIEWS: u32 = 32;
-/// How many regroups back a call's tickets and members can still find it.
+/// How many regroups back a call's members can still find it.
 pub const MAX_ANCESTORS: usize = 4;
 /// The most members whose signatures are listed one by one. Those of more are added up.
 pub const MAX_UNSUMMED: usize = 8;

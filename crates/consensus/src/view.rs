@@ -260,10 +260,15 @@ impl TryFrom<Content> for View {
 }
 
 impl Content {
-    /// Opens a ticket, and closes the oldest if that makes too many.
+    /// Opens a ticket, unless it is open. If that makes too many, the second closes: the first has
+    /// been given out most.
     pub fn open_ticket(&mut self, ticket: DeviceId) {
-        self.tickets.push(ticket);
-        self.tickets.drain(..self.tickets.len().saturating_sub(MAX_TICKETS));
+        if !self.tickets.contains(&ticket) {
+            self.tickets.push(ticket);
+        }
+        if self.tickets.len() > MAX_TICKETS {
+            self.tickets.remove(1);
+        }
     }
 }
 

@@ -24,9 +24,14 @@ pub struct Voucher {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouchers(Vec<Voucher>);
 
-/// How the public half of each open ticket begins.
+/// What an answer has room to say of the open tickets.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct OpenTickets([[u8; 4]; MAX_TICKETS]);
+pub struct OpenTickets {
+    /// How the public halves begin, of the first and of the newest.
+    starts: [[u8; 4]; 8],
+    /// A ticket may have closed for want of room.
+    pub is_full: bool,
+}
 
 impl Voucher {
     /// Signs for `holder`.
@@ -55,8 +60,8 @@ impl Vouchers {
     }
 
     /// The newest that seems to be for one of `open`.
-    pub fn like(&self, OpenTickets(open): &OpenTickets) -> Option<Voucher> {
-        let fits = |it: &&Voucher| open.iter().any(|start| it.ticket.0.starts_with(start));
+    pub fn like(&self, open: &OpenTickets) -> Option<Voucher> {
+        let fits = |it: &&Voucher| open.starts.iter().any(|start| it.ticket.0.starts_with(start));
         self.0.iter().rfind(fits).copied()
     }
 
@@ -69,7 +74,9 @@ impl Vouchers {
 impl OpenTickets {
     /// Those of `view`.
     pub fn of(view: &View) -> Self {
-        let start = |at: usize| view.tickets.get(at).and_then(|key| key.0.first_chunk().copied());
-        Self(std::array::from_fn(|at| start(at).or(start(0)).unwrap_or_default()))
+        let mut named = view.tickets.first().into_iter().chain(view.tickets.iter().rev()).cycle();
+        let start =
+            |_| named.next().and_then(|key| key.0.first_chunk().copied()).unwrap_or_default();
+        Self { starts: std::array::from_fn(start), is_full: view.tickets.len() == MAX_TICKETS }
     }
 }

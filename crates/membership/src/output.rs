@@ -35,6 +35,13 @@ pub enum Output {
     },
     /// A newcomer opens the channel's call, or the person has asked to open it.
     MustRegroup,
+    /// A member has regrouped, and this device has no person to decide whether to follow.
+    Follow {
+        /// The way there.
+        ticket: Ticket,
+        /// Nobody hears this gateway at present, so it may go only if its operator has chosen so.
+        is_keyless_gateway: bool,
+    },
     /// Everybody has closed the call, and this is our seat in its successor.
     Successor(Box<crate::Membership>),
     /// This call has met a relative that goes before it, and this leads there.
@@ -192,6 +199,12 @@ pub enum Refusal {
         "a member's disk is full, and this change would leave too few who can vote: it waits until the disk is freed or somebody joins"
     )]
     FullDisk,
+    /// We gave no ticket, and the call no longer lists us among those who may return without one. Or it
+    /// has had more tickets than it has room for.
+    #[error(
+        "the call no longer lists this device, or any ticket that it gave: ask a member for a new one"
+    )]
+    Unlisted,
 }
 
 /// Why a call ended for this peer.

@@ -204,6 +204,11 @@ impl Ticket {
     }
 }
 
+/// The gate of the ticket with this `public` half.
+pub(crate) fn ticket_gate(public: &DeviceId) -> CallId {
+    CallId(start(&Digest::of("muster ticket gate", public).0))
+}
+
 /// There is room for few bytes, so they depend on the secret: no key can be made to fit in advance.
 fn mark(secret: &TicketSecret, device: &DeviceId) -> [u8; 7] {
     start(&Digest::of("muster ticket issuer", &(secret, device)).0)

@@ -28,6 +28,7 @@ pub(super) struct SimHost {
     pub address: SocketAddr,
     /// Only in a test, since the checker knows a peer by the key that the seed gives it.
     pub card: Option<Card>,
+    pub kind: muster_node::Kind,
     /// When its latest life began.
     pub started_at: Time,
     process: Option<Box<SimProcess>>,
@@ -70,6 +71,7 @@ impl SimHost {
         Self {
             address,
             card: None,
+            kind: muster_node::Kind::Person,
             started_at,
             process: None,
             store,
@@ -91,6 +93,7 @@ impl SimHost {
         self.store.disk().fuse = None;
         self.set_disk(now, briefing.disk);
         let mut config = briefing.config(self.address);
+        config.kind = self.kind;
         if let Some(card) = &self.card {
             (config.identity, config.card) = (card.identity().clone(), Some(card.clone()));
         }

@@ -1,9 +1,11 @@
 //! The two drills that a relief network runs on a channel.
 
+mod unattended;
+
 use muster_node::Opening::WithCompany;
 use muster_node::Phase;
 
-use crate::{MED, PROMISED_GAP, follow, for_seeds, gather, site_with};
+use crate::{MED, PROMISED_GAP, follow, for_seeds, gather, site, site_with};
 
 /// From a wired LAN to a lossy radio mesh.
 fn network(seed: u64) -> &'static str {
@@ -69,4 +71,15 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
             assert!(site.longest_gap(half) <= PROMISED_GAP, "{} ms", site.longest_gap(half));
         }
     });
+}
+
+#[test]
+fn a_hang_up_takes_back_the_request_to_open_a_call() {
+    let mut site = site(2, 1);
+    gather(&mut site, "0,1");
+    let frozen = site.advance(4_000).make("1", "kill").advance(3_000).calls(0);
+    site.join_channel("0", MED, muster_node::Opening::Alone);
+    site.command(0, |peer, now, call| peer.leave(now, call)).unwrap();
+    site.advance(200).join_channel("0", MED, WithCompany).advance(10_000);
+    assert_eq!(site.calls(0), frozen);
 }

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use muster_node::{Authority, Card, Channel, Opening};
+use muster_node::{Authority, Card, Channel, Kind, Opening};
 
 use super::Incident;
 use super::listening::parse;
@@ -27,6 +27,12 @@ impl Incident {
         let [from, to] = self.sim.hosts.get_disjoint_mut([original, twin]).expect("two peers");
         to.copy_home(from);
         self.restart(&twin.to_string(), "intact")
+    }
+
+    /// Restarts `peer` as a recorder or a gateway, which it then stays.
+    pub fn start_as(&mut self, peer: PeerIndex, kind: Kind) -> &mut Self {
+        self.sim.hosts[peer].kind = kind;
+        self.restart(&peer.to_string(), "intact")
     }
 
     /// Enrols these peers with [`Self::authority`], on these channels.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Digest, Incarnation, Signature, Time, wire};
-use muster_consensus::{Closing, RollEntry, SignerSeat, Step};
+use muster_consensus::{Change, Closing, RollEntry, SignerSeat, Step};
 use muster_keys::{Epoch, Holder};
 
 use super::{Close, Membership, Roll, SigningOffer};
@@ -207,9 +207,13 @@ impl Membership {
             entry.place == SignerSeat::Seated && entry.seat.device != self.me.0
         });
         let adds: Vec<_> = welcomed.map(|(offer, _)| offer.key_package.as_slice()).collect();
+        let kept = self.ticket_to_keep(view, &steps);
         let (heir, _) = self.closings.heir.as_mut()?;
-        let (view_hash, founder, ticket) =
-            (view.hash(), self.me.0, heir.tickets.propose(&mut heir.random));
+        let (view_hash, founder, ticket) = (
+            view.hash(),
+            self.me.0,
+            kept.unwrap_or_else(|| heir.tickets.propose(&mut heir.random)),
+        );
         let closing =
             Closing { view: view_hash, roll, steps, founder, ticket, keying: Digest([0; 32]) };
         // The key is dear, so it is made last.
@@ -219,6 +223,16 @@ impl Membership {
         let (hash, tree, addresses) = (closing.hash(), epoch.tree().into(), self.all_hints(view));
         let roll = Arc::new(Roll { closing, keying: Arc::new(keying), tree, addresses });
         Some(SignatureCount { roll, hash, epoch, signatures: BTreeMap::new(), sent_at: now })
+    }
+
+    /// An open ticket, if the successor needs no new one: somebody who stays still holds a secret.
+    fn ticket_to_keep(&self, view: &View, steps: &[Arc<Step>]) -> Option<DeviceId> {
+        let cancels = steps.iter().flat_map(|step| &step.changes).any(Change::cancels_tickets);
+        let mut running =
+            self.presence.seats().iter().filter(|it| view.seat_of((it.device, it.voice)).is_some());
+        let is_held = running
+            .any(|it| it.in_touch && !it.status.is(Flag::NoTicket) && !it.status.is(Flag::Leaving));
+        view.tickets.last().copied().filter(|_| is_held && !cancels)
     }
 
     pub(super) fn take_offer(&mut self, view: &View, from: Holder, offer: Arc<SigningOffer>) {

@@ -39,6 +39,11 @@ impl Peer {
         }
     }
 
+    /// Lets a gateway follow a member's regroup even while it has no key, though that member cannot hear it then.
+    pub fn follow_without_key(&mut self) {
+        self.follows_without_key = true;
+    }
+
     /// Whether the microphone may be heard in the person's `call`, and in those that they have left for it.
     pub fn has_consent(&self, call: CallId) -> bool {
         self.position(call).is_some_and(|at| !self.calls[at].membership.awaits_press())

@@ -1,0 +1,98 @@
+//! A recorder or a gateway has nobody to press Regroup, so it follows a member who has.
+//!
+//! It goes by nothing but that member's signed answer to its own knock. An offer may have been passed
+//! on, and may lead to a call that no person chose.
+
+use std::net::SocketAddr;
+
+use muster_base::{CallId, Retry, Time, wire};
+use muster_consensus::{MAX_ANCESTORS, Request};
+
+use crate::membership::Membership;
+use crate::message::Answer;
+use crate::record::RecordItem;
+use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
+use crate::{Kind, Output, ViewNumber};
+
+/// When a device with no person may next ask at a call on offer, and next set out for it.
+#[derive(Default)]
+pub(in crate::membership) struct Unattended {
+    asking: Retry,
+    following: Retry,
+}
+
+impl Membership {
+    /// Notes that the person has come here by regrouping from `old`.
+    pub fn note_regroup(&mut self, old: &Self) {
+        let heard = if old.has_voice() { old.number() } else { ViewNumber::default() };
+        self.note_regroups(&[(old.call, heard)]);
+    }
+
+    pub(super) fn note_regroups(&mut self, regroups: &[(CallId, ViewNumber)]) {
+        let mut all = self.notes.regroups.clone();
+        all.retain(|(call, _)| regroups.iter().all(|(newer, _)| newer != call));
+        all.extend(regroups.iter().filter(|(call, _)| *call != self.call));
+        all.drain(..all.len().saturating_sub(MAX_ANCESTORS));
+        if all != self.notes.regroups {
+            self.notes.regroups.clone_from(&all);
+            self.save(RecordItem::Regroups(all), None);
+            self.stirred = true;
+        }
+    }
+
+    /// [`Answer::regrouped`] for a knock with `request`, which comes only to the gate of its own call.
+    pub(in crate::membership) fn regrouped_from(
+        &self,
+        gate: CallId,
+        request: &Request,
+    ) -> Option<ViewNumber> {
+        let (_, heard) = self.notes.regroups.iter().find(|(call, _)| *call == gate)?;
+        (!self.shuts_out(&request.claim.device)).then_some(*heard)
+    }
+
+    /// Knocks where the offer leads. On a large side our turn at that door would be long in coming.
+    pub(super) fn ask_at_offer(&mut self, now: Time) {
+        let offer = self.offer.as_ref().filter(|it| it.shown && self.who.kind != Kind::Person);
+        if let Some(offer) = offer
+            && self.seeker.unattended.asking.poll(now, REPEAT_EVERY, GUEST_LIFE, &mut self.random)
+        {
+            let payload = wire::encode(&self.seeker.application());
+            offer.ticket.addresses().for_each(|to| self.links.knock(now, self.call, to, &payload));
+        }
+    }
+
+    /// Follows whoever gave `answer`, if that is a member who has regrouped and we have no person.
+    pub(in crate::membership) fn follow_person(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        answer: &Answer,
+    ) {
+        let Some(heard) = answer.regrouped.filter(|_| answer.quorate) else { return };
+        // Those who were dropped with us were in the last list that seated us.
+        let mut lists =
+            self.view().into_iter().chain(self.former_side.iter().map(|(side, _)| side));
+        let Some(seat) = lists.find_map(|list| list.seat(&answer.device)) else { return };
+        let is_keyless_gateway = match self.who.kind {
+            Kind::Recorder => false,
+            Kind::Gateway if !self.has_voice() => true,
+            Kind::Gateway if heard >= seat.since => false,
+            Kind::Gateway | Kind::Person => return,
+        };
+        if self.record.is_some()
+            && self.is_stranded(now)
+            && !self.shuts_out(&answer.device)
+            && self.seeker.unattended.following.poll(
+                now,
+                REPEAT_EVERY,
+                GUEST_LIFE,
+                &mut self.random,
+            )
+        {
+            self.outputs.push_back(Output::Follow {
+                ticket: self.ticket_to(from, answer),
+                is_keyless_gateway,
+            });
+        }
+    }
+}
