@@ -81,7 +81,7 @@ impl Director {
                 (member.view, member.regrouping) = (0, false);
             }
             News::Bound(relative) => self.cast.member(call, peer).bound_for = Some(relative),
-            News::Refused(refusal @ (Refusal::Cancelled | Refusal::Apart)) => {
+            News::Refused(refusal @ (Refusal::Cancelled | Refusal::Unlisted | Refusal::Apart)) => {
                 self.ask_outside(call, peer, refusal == Refusal::Apart)
             }
             News::Refused(_) if self.has_lost_the_way(call, peer) => self.ask_again(call, peer),
