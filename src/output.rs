@@ -3,9 +3,9 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use crate::failure::Failure;
-use crate::report::Report;
-use crate::wording::Narrator;
+use muster_session::failure::Failure;
+use muster_session::report::Report;
+use muster_session::wording::Narrator;
 
 /// Prints each report whole, and at once.
 #[derive(Clone)]

@@ -1,15 +1,18 @@
 //! What a command for a peer comes to, and who carries it out: a new peer, or the running one.
 
-use crate::args::{PeerCommand, Start, Target, YesOrNo};
-use crate::destination::join_request;
-use crate::failure::{Failure, Reason};
-use crate::output::Printer;
-use crate::report::Report;
-use crate::session::{CallRequest, ControlRequest, Dial};
-use crate::sound::Message;
-use crate::{control, names, process, screen};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+
+use muster_session::failure::{Failure, Reason};
+use muster_session::report::Report;
+use muster_session::session::{CallRequest, ControlRequest, Dial};
+use muster_session::sound::Message;
+use muster_session::{control, names, screen};
+
+use crate::args::{PeerCommand, Start, Target, YesOrNo};
+use crate::destination::join_request;
+use crate::output::Printer;
+use crate::{client, process};
 
 /// What a command comes to.
 struct Plan {
@@ -37,7 +40,7 @@ impl PeerCommand {
         }
         match start {
             Some(start) => process::run(&home, start, request, output.clone()),
-            None => control::ask(&home, &request, output),
+            None => client::ask(&home, &request, output),
         }
     }
 

@@ -7,15 +7,15 @@ use std::net::SocketAddr;
 
 use clap::Args;
 use muster_node::{Ticket, TicketError};
-use serde::{Deserialize, Serialize};
+use muster_session::check::Check;
+use muster_session::control;
+use muster_session::failure::{Failure, Reason};
+use muster_session::network::{NetworkOptions, parse_via};
+use muster_session::report::Report;
+use muster_session::session::ControlRequest;
 
 use crate::args::HomeArgs;
-use crate::control;
-use crate::failure::{Failure, Reason};
-use crate::network::{NetworkOptions, parse_via};
 use crate::output::Printer;
-use crate::report::Report;
-use crate::session::ControlRequest;
 
 #[derive(Args)]
 pub struct Doctor {
@@ -32,28 +32,6 @@ pub struct Doctor {
     network: NetworkOptions,
     #[command(flatten)]
     pub common: HomeArgs,
-}
-
-/// The result of one test.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Check {
-    check: String,
-    grade: Grade,
-    message: String,
-    /// What to try.
-    advice: Option<String>,
-    /// The exit status that it calls for.
-    #[serde(skip)]
-    reason: Option<Reason>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Grade {
-    Ok,
-    /// It may be as it should be.
-    Note,
-    Failed,
 }
 
 impl Doctor {
@@ -107,32 +85,5 @@ impl Doctor {
                 .map_err(|why| Reason::BadAddress.because(format!("this is no ticket: {why}"))),
             Err(error) => Err(Reason::DamagedTicket.because(error)),
         }
-    }
-}
-
-impl Check {
-    fn ok(check: &str, message: impl Into<String>) -> Self {
-        let (check, message) = (check.into(), message.into());
-        Self { check, grade: Grade::Ok, message, advice: None, reason: None }
-    }
-
-    fn note(self, advice: &str) -> Self {
-        Self { grade: Grade::Note, advice: Some(advice.into()), ..self }
-    }
-
-    fn fail(self, reason: Reason, advice: &str) -> Self {
-        Self { grade: Grade::Failed, reason: Some(reason), ..self.note(advice) }
-    }
-
-    pub fn describe(&self) -> String {
-        let grade = match self.grade {
-            Grade::Ok => "ok",
-            Grade::Note => "note",
-            Grade::Failed => "FAILED",
-        };
-        let text = Vec::from_iter([&self.message].into_iter().chain(&self.advice).cloned());
-        let (head, indent) = (format!("{grade:8}{:12}", self.check), " ".repeat(20));
-        let layout = textwrap::Options::new(80).initial_indent(&head).subsequent_indent(&indent);
-        textwrap::fill(&text.join("\n"), layout)
     }
 }

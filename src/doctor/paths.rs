@@ -7,11 +7,11 @@ use muster_node::{
     DEFAULT_PORT, Interface, Sounding, Ticket, addresses, interfaces, look_around, remembered,
     sound_out, try_port,
 };
+use muster_session::failure::{Failure, Reason};
+use muster_session::network::{NetworkState, Refusals, SAME_VERSION, list, other_version};
+use muster_session::report::Report;
 
 use super::Check;
-use crate::failure::{Failure, Reason};
-use crate::network::{NetworkState, Refusals, SAME_VERSION, list, other_version};
-use crate::report::Report;
 
 const SILENT: &str = "Check the address and port with `muster doctor` on that device, that Muster \
     runs there, and that no firewall drops UDP. If it is behind a NAT, have it run `muster via` \
@@ -99,7 +99,7 @@ impl Examination<'_> {
                 let advice = format!("That is not {DEFAULT_PORT}, so give it with the address.");
                 if at.port() == DEFAULT_PORT { check } else { check.note(&advice) }
             }
-            Err(failure) => Check::ok("port", crate::wording::sentence(&failure.message))
+            Err(failure) => Check::ok("port", muster_session::wording::sentence(&failure.message))
                 .fail(failure.reason, "Give another --listen, or none."),
         }
     }

@@ -4,12 +4,12 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
 
+use muster_session::failure::Reason;
+use muster_session::report::{Condition, SoundPart, SoundState};
 use muster_voice::device::{Capture, Playback};
 use muster_voice::{BLOCK, RATE};
 
 use super::Check;
-use crate::failure::Reason;
-use crate::report::{Condition, SoundPart, SoundState};
 
 /// Half a second.
 const BLOCKS: usize = RATE as usize / BLOCK / 2;

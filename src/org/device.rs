@@ -7,14 +7,13 @@ use std::time::{Duration, Instant};
 use muster_node::{
     Card, Entry, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store, read_setting,
 };
+use muster_session::failure::{Failure, Reason};
+use muster_session::org::news::{Cardholder, Disowned, OrgReport};
+use muster_session::session::{ControlRequest, Standby};
 
 use super::files;
-use super::news::{Cardholder, Disowned, OrgReport};
-use crate::control;
-use crate::failure::{Failure, Reason};
 use crate::output::Printer;
 use crate::process::NAME;
-use crate::session::{ControlRequest, Standby};
 
 /// How many notices one request takes to a running peer, whose audio waits while it checks them.
 const AT_ONCE: usize = 32;
@@ -41,7 +40,7 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, F
     }
     Home::enrol(path, &card)?;
     // A peer cannot start without it, and the disk may be full by then.
-    muster_node::Folder::open(path.join(crate::control::FOLDER))?;
+    muster_node::Folder::open(path.join(muster_session::control::FOLDER))?;
     Ok(OrgReport::Initialised(Cardholder::of(&card)))
 }
 
@@ -162,7 +161,7 @@ fn save(path: &Path, notices: &[Notice]) -> Result<(), Failure> {
         }
         Err(HomeError::InUse(_)) => {
             let mut output = Printer::new(false, false);
-            let mut ask = |request| control::ask(path, &request, &mut output);
+            let mut ask = |request| crate::client::ask(path, &request, &mut output);
             notices
                 .chunks(AT_ONCE)
                 .try_for_each(|some| ask(ControlRequest::Notices(some.to_vec())))?;

@@ -7,10 +7,10 @@ use std::path::Path;
 
 use data_encoding::HEXLOWER;
 use muster_node::{Digest, OrgId, fresh_random};
+use muster_session::failure::Failure;
 use nix::sys::signal::{SigSet, SigmaskHow};
 
 use super::files::{create, unwritable};
-use crate::failure::Failure;
 
 const PREFIX: &str = "muster-";
 /// The hexadecimal digits in each half of a draft's name.

@@ -8,12 +8,12 @@ use std::path::Path;
 use std::thread;
 
 use muster_node::{Card, Credential, Entry, Folder, PaperError, Register};
+use muster_session::failure::{Failure, Reason};
+use muster_session::org::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
 
 use super::handed::Handed;
-use super::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
 use super::office::Office;
 use super::{draft, files, roster, sheet};
-use crate::failure::{Failure, Reason};
 
 const SHEET: &str = "cards.html";
 /// Every notice so far. It is read back, so a key from an old backup revives no revoked card.

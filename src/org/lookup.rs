@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use muster_node::{Card, Entry, Name, Person};
+use muster_session::failure::{Failure, Reason};
+use muster_session::names::{MIN_ID, tidy};
+use muster_session::org::news::{CardHolder, lines};
 
-use super::news::{CardHolder, lines};
 use super::office::Office;
 use super::{device, files};
-use crate::failure::{Failure, Reason};
-use crate::names::{MIN_ID, tidy};
 
 /// How much of a device's id is taken for one without a `#`. Less could be a mistyped callsign.
 const BARE_ID: usize = 8;

@@ -6,25 +6,22 @@ mod enrol;
 mod files;
 mod handed;
 mod lookup;
-mod news;
 mod office;
 mod roster;
 mod sheet;
-mod vetting;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Subcommand;
 use muster_node::Name;
+use muster_session::failure::{Failure, Reason};
+use muster_session::org::OrgReport;
+use muster_session::report::Report;
 
-pub use self::news::{Cardholder, Disowned, OrgReport};
 use self::office::Office;
-pub use self::vetting::Vetting;
 use crate::args::HomeArgs;
-use crate::failure::{Failure, Reason};
 use crate::output::Printer;
-use crate::report::Report;
 
 #[derive(Subcommand)]
 pub enum EnrolmentCommand {

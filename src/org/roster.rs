@@ -11,13 +11,13 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use csv::StringRecord;
 use muster_node::{Channel, Person};
+use muster_session::names::{as_seen, tidy};
 
 use self::channels::Known;
 use self::columns::Columns;
 pub use self::plan::{declared, plan};
-pub use self::strays::{NearMiss, strays};
+pub use self::strays::strays;
 use self::swaps::Order;
-use crate::names::{as_seen, tidy};
 
 /// What people write for nothing, in letters alone.
 const PLACEHOLDERS: [&str; 9] =

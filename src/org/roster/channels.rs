@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use muster_node::{Channel, MAX_CHANNELS};
+use muster_session::names::as_seen;
 
 use super::spaces::{Reading, Spaces};
 use super::{is_placeholder, tidy};
-use crate::names::as_seen;
 
 pub const DECLARE: &str = "declare the channels with `muster org channels`";
 /// With the commas and semicolons of Chinese, Japanese and Arabic keyboards.

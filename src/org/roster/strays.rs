@@ -3,20 +3,12 @@
 use std::collections::BTreeMap;
 
 use muster_node::Person;
-use serde::{Deserialize, Serialize};
+use muster_session::org::news::NearMiss;
 
 use super::channels::is_numbered;
 
 /// How many channels of one, with the same numbers, are each compared with all the others.
 const MAX_COMPARED: usize = 200;
-
-/// A channel that has one person, and nearly the name of another.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NearMiss {
-    pub channel: String,
-    pub callsign: String,
-    pub resembles: String,
-}
 
 /// MED-2 is no slip for MED-1, but MED1 is.
 pub fn strays(people: &[Person]) -> Vec<NearMiss> {

@@ -19,6 +19,8 @@ use crossterm::event::{
 };
 use crossterm::terminal::{self, EnterAlternateScreen, LeaveAlternateScreen};
 use crossterm::{SynchronizedUpdate, cursor, execute};
+use muster_session::screen::{REFRESH, Screens};
+use muster_session::sound::lock;
 use nix::sys::signal::{SigSet, Signal};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::getpgrp;
@@ -26,8 +28,6 @@ use rustix::termios::tcgetpgrp;
 use signal_hook::consts::SIGINT;
 
 use self::view::TerminalView;
-use super::{REFRESH, Screens};
-use crate::sound::lock;
 
 /// In raw mode it is only a key.
 const CTRL_C: KeyEvent = KeyEvent::new(KeyCode::Char('c'), KeyModifiers::CONTROL);

@@ -153,7 +153,7 @@ mod tests {
     /// It has signatures one by one and added up, and two certificates with a tie.
     #[test]
     fn no_byte_of_a_step_of_version_2_can_be_changed() {
-        let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/saved/4-team/Ann");
+        let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved/4-team/Ann");
         let (mut auditor, mut steps) = (Auditor::default(), 0);
         for line in Reading::of_home(&home).ok().unwrap().lines {
             let LogEntry::Link { link, .. } = line.entry else { continue };

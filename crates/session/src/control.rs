@@ -14,11 +14,8 @@ use std::thread;
 use std::time::Duration;
 
 use muster_node::{Folder, Handle, Home, Stopped, short_path};
-use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
 
 use crate::failure::{Failure, Reason};
-use crate::output::Printer;
 use crate::report::Report;
 use crate::screen::Screens;
 use crate::session::{ControlRequest, Session, Subscriber};
@@ -37,22 +34,7 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(15);
 /// How soon the peer notices that a waiting client has gone.
 const WATCH: Duration = Duration::from_millis(100);
 
-/// Has the peer that runs on `home` carry out `request`, and prints its reports.
-pub fn ask(home: &Path, request: &ControlRequest, output: &mut Printer) -> Result<(), Failure> {
-    if let Some(cancel @ ControlRequest::Dial(_)) = request.undoing() {
-        let (mut signals, home) = (Signals::new([SIGINT, SIGTERM])?, home.to_owned());
-        // The ring then fails as cancelled. A second signal does not wait for that.
-        thread::spawn(move || {
-            let mut signals = signals.forever();
-            signals.next();
-            thread::spawn(move || converse(&home, &cancel, |_| Ok(())));
-            std::process::exit(128 + signals.next().unwrap_or(SIGINT));
-        });
-    }
-    converse(home, request, |report| output.print(&report))
-}
-
-/// Like [`ask`], but gives each report to `take`.
+/// Has the peer that runs on `home` carry out `request`, and gives each report to `take`.
 pub fn converse(
     home: &Path,
     request: &ControlRequest,

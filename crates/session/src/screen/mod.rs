@@ -1,13 +1,12 @@
 //! The screens: the page and the terminal. Both draw one [`Scene`] and send the same [`Gesture`]s, from
 //! threads of their own, so neither decides anything and neither can hold up the peer.
 
-mod button;
-mod call_scene;
-mod desk;
+pub mod button;
+pub mod call_scene;
+pub mod desk;
 mod feedback;
 mod page;
-mod scene;
-pub mod terminal;
+pub mod scene;
 
 use std::ffi::OsStr;
 use std::fmt::Display;
@@ -32,7 +31,7 @@ use crate::sound::{Sound, lock};
 use crate::{control, names};
 
 /// How often a screen looks at the peer, besides after each act.
-const REFRESH: Duration = Duration::from_millis(100);
+pub const REFRESH: Duration = Duration::from_millis(100);
 
 /// What the screens of one peer share. It starts no thread and opens nothing until one is wanted.
 pub struct Screens {
@@ -48,7 +47,7 @@ pub struct Screens {
 /// What a person can do on a screen.
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Gesture {
+pub enum Gesture {
     Press,
     Release,
     Open,
@@ -76,11 +75,11 @@ enum Gesture {
 
 /// A ticket, as text and as a QR code.
 #[derive(Serialize)]
-struct Invitation {
-    call: String,
-    ticket: String,
+pub struct Invitation {
+    pub call: String,
+    pub ticket: String,
     /// Rows of modules, true where dark, with the light margin that scanners need.
-    modules: Vec<Vec<bool>>,
+    pub modules: Vec<Vec<bool>>,
 }
 
 impl Screens {
@@ -123,7 +122,7 @@ impl Screens {
     }
 
     /// None between the peer's last moment and [`Self::end`].
-    fn scene(&self) -> Option<Scene> {
+    pub fn scene(&self) -> Option<Scene> {
         if let Some(ending) = self.ending.get() {
             return Some(ending.clone());
         }
@@ -160,7 +159,7 @@ impl Screens {
         Some(Scene { sound: sound.is_needed(), ..scene })
     }
 
-    fn act(&self, act: Gesture) -> Result<Option<Invitation>, Failure> {
+    pub fn act(&self, act: Gesture) -> Result<Option<Invitation>, Failure> {
         let now = muster_node::now();
         match act {
             // Letting go would end the urgent press, which needs no button.

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossterm::event::KeyCode;
+use muster_session::report::ChannelPlace;
+use muster_session::screen::button::Switch;
+use muster_session::screen::call_scene::{Ask, CallScene, MemberRow};
+use muster_session::screen::desk::RingScene;
+use muster_session::screen::scene::Scene;
+use muster_session::screen::{Gesture, Invitation, Screens};
+use muster_session::session::{CallRequest, Dial};
+use muster_session::wording::sentence;
 
 use super::answer::{Answer, Offer};
-use crate::report::ChannelPlace;
-use crate::screen::button::Switch;
-use crate::screen::call_scene::{Ask, CallScene, MemberRow};
-use crate::screen::desk::RingScene;
-use crate::screen::scene::Scene;
-use crate::screen::{Gesture, Invitation, Screens};
-use crate::session::{CallRequest, Dial};
-use crate::wording::sentence;
 
 /// A terminal does not say when a key comes up, but a held key repeats. These are how long the
 /// first repeat, and each later one, may take before the key counts as let go.

@@ -5,7 +5,7 @@
 use muster_node::{Kind, Motion, Phase};
 use serde::{Deserialize, Serialize};
 
-use crate::doctor::Check;
+use crate::check::Check;
 use crate::failure::Failure;
 use crate::network::{MemberPath, NetworkState};
 use crate::org::{Cardholder, Disowned, OrgReport, Vetting};

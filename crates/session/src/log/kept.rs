@@ -202,7 +202,7 @@ mod tests {
     #[test]
     fn what_is_kept_of_the_logs_of_earlier_releases_reads_the_same_and_verifies() {
         let mut versions = BTreeSet::new();
-        for home in homes(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/saved")) {
+        for home in homes(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved")) {
             let lines = files::Reading::of_home(&home).unwrap().lines;
             let kept = distil(&lines, lines.len());
             assert_eq!(alarms(&kept), alarms(&lines), "{home:?}");

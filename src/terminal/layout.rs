@@ -3,13 +3,13 @@
 use crossterm::style::{Color, ContentStyle, Stylize};
 use crossterm::terminal::{Clear, ClearType};
 use crossterm::{cursor::MoveTo, style::StyledContent};
+use muster_session::screen::Invitation;
+use muster_session::screen::call_scene::{Ask, CallScene, MemberRow};
+use muster_session::screen::desk::{Desk, Tile};
+use muster_session::screen::scene::{Banner, Mood, Scene};
 use textwrap::core::display_width;
 
 use super::view::{Sheet, TerminalView};
-use crate::screen::Invitation;
-use crate::screen::call_scene::{Ask, CallScene, MemberRow};
-use crate::screen::desk::{Desk, Tile};
-use crate::screen::scene::{Banner, Mood, Scene};
 
 const KEYS: [&str; 2] = [
     "Hold Space: talk   o: open microphone, or mute   u: urgent   h: hang up",

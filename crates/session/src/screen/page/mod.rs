@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 macro_rules! web_file {
     ($path:literal, $name:literal, $kind:literal) => {
-        ($path, $kind, include_str!(concat!("../../../web/", $name)))
+        ($path, $kind, include_str!(concat!("../../../../../web/", $name)))
     };
 }
 

@@ -66,10 +66,18 @@ pub struct EnrolReport {
     pub changed: Vec<CardHolder>,
     pub still_valid: Vec<Leftover>,
     /// Channels that may be slips of the pen.
-    pub strays: Vec<super::roster::NearMiss>,
+    pub strays: Vec<NearMiss>,
     /// The callsigns of those who have no channel, as in a row that was cut short.
     pub without_channel: Vec<String>,
     pub sheet: String,
+}
+
+/// A channel that has one person, and nearly the name of another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NearMiss {
+    pub channel: String,
+    pub callsign: String,
+    pub resembles: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -223,7 +231,7 @@ impl Display for EnrolReport {
             let advice = "These earlier cards still work, until `muster org revoke DEVICE`:";
             write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
         }
-        for super::roster::NearMiss { channel, callsign, resembles } in &self.strays {
+        for NearMiss { channel, callsign, resembles } in &self.strays {
             write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
         }
         if !self.without_channel.is_empty() {

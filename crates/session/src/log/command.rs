@@ -11,7 +11,6 @@ use serde_json::json;
 use super::files::{self, Reading};
 use super::story::{Story, tell};
 use super::{LogEntry, LogLine, print};
-use crate::args::HomeArgs;
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
 
@@ -37,15 +36,14 @@ pub struct LogCommand {
     /// Print the chain of certificates, for somebody else to verify
     #[arg(long, conflicts_with_all = ["csv", "json", "verify"])]
     export: bool,
-    #[command(flatten)]
-    pub common: HomeArgs,
 }
 
 impl LogCommand {
-    pub fn run(self) -> Result<(), Failure> {
+    /// Prints it. The `home` matters only if no file was given.
+    pub fn run(self, home: Result<PathBuf, Failure>, json: bool) -> Result<(), Failure> {
         let Reading { mut lines, damaged } = match &self.file {
             Some(file) => Reading::of_file(file)?,
-            None => Reading::of_home(&self.common.home()?)?,
+            None => Reading::of_home(&home?)?,
         };
         if self.verify || self.export {
             lines.retain(|line| {
@@ -76,8 +74,13 @@ impl LogCommand {
         if self.verify && stories.is_empty() && flaw.is_none() {
             return Err(Reason::NotPossible.because("the log holds no call to verify"));
         }
-        match self.print(&lines, &stories, flaw.is_none(), &mut BufWriter::new(io::stdout().lock()))
-        {
+        match self.print(
+            &lines,
+            &stories,
+            flaw.is_none(),
+            json,
+            &mut BufWriter::new(io::stdout().lock()),
+        ) {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),
             _ => {}
         }
@@ -89,6 +92,7 @@ impl LogCommand {
         lines: &[LogLine],
         stories: &BTreeMap<String, Story>,
         sound: bool,
+        json: bool,
         out: &mut dyn Write,
     ) -> io::Result<()> {
         let mut rows: Vec<_> = stories.values().flat_map(|story| &story.rows).collect();
@@ -103,7 +107,7 @@ impl LogCommand {
             files::export(lines, out)?;
         } else if self.csv {
             print::csv(&rows, &zone, out)?;
-        } else if self.common.json {
+        } else if json {
             rows.iter().try_for_each(|row| write!(out, "{}", files::text(row)))?;
             for (call, Story { name, stretches, papers, .. }) in verified {
                 let mut verdict = json!({"event": "verified", "call": call, "call_name": name, "stretches": stretches});

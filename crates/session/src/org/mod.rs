@@ -1,0 +1,7 @@
+//! What a peer and the commands say about an organisation.
+
+pub mod news;
+mod vetting;
+
+pub use self::news::{Cardholder, Disowned, OrgReport};
+pub use self::vetting::Vetting;
