@@ -16,6 +16,11 @@ pub(crate) use frames::{clock_sequence, is_intact};
 pub use log::{Applied, CallPlan, Deed, DiskState, Expect, LinkSetting, Log};
 pub use recorder::Recorder;
 
+/// Whether an SFrame key id names a key that its speaker has drawn. Bits 40 to 55 count those.
+pub(crate) fn is_drawn(key_id: u64) -> bool {
+    (key_id >> 40) as u16 > 0
+}
+
 /// A peer's number in the scenario.
 pub type PeerIndex = usize;
 

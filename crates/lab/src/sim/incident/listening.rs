@@ -35,6 +35,14 @@ impl Incident {
         calls.filter(|(_, spoke)| now - **spoke < LATELY).map(|(call, _)| *call).collect()
     }
 
+    /// Those of them in which it has used a view's own key, which every member has.
+    pub fn speaks_under_view_keys(&mut self, peer: PeerIndex) -> Vec<CallId> {
+        let (now, mut calls) = (self.sim.now, self.speaks_in(peer));
+        let used = &self.witness().used_view_key;
+        calls.retain(|call| used.get(&(peer, *call)).is_some_and(|at| now - *at < LATELY));
+        calls
+    }
+
     /// The numbers of the views under whose keys, or drawn ones, it has done so.
     pub fn sealed_in(&mut self, peer: PeerIndex) -> Vec<u32> {
         let now = self.sim.now;

@@ -6,6 +6,8 @@ use std::time::Duration;
 use muster_node::{Action, CallId, DeviceId, Digest, Event, Time, Trace, ViewNumber, Write};
 
 use crate::record::PeerIndex;
+use crate::record::entry::Header;
+use crate::record::is_drawn;
 use crate::sim::peer_at;
 
 type Filter = Box<dyn FnMut(PeerIndex, PeerIndex, &[u8]) -> bool>;
@@ -18,6 +20,8 @@ pub(in crate::sim) struct Onlooker {
     pub(super) listening_since: Time,
     /// When each peer last sealed a frame in each call.
     pub(super) spoke: BTreeMap<PeerIndex, BTreeMap<CallId, Time>>,
+    /// The same, under a key that it had not drawn.
+    pub(super) used_view_key: BTreeMap<(PeerIndex, CallId), Time>,
     /// When each peer last sealed a frame that named each view.
     pub(super) sealed_in: BTreeMap<PeerIndex, BTreeMap<ViewNumber, Time>>,
     /// The number of that frame.
@@ -68,6 +72,9 @@ impl Onlooker {
             }
             Action::Sealed(call, sealed) => {
                 self.spoke.entry(peer).or_default().insert(*call, now);
+                if !Header::parse(&sealed.sframe).is_some_and(|it| is_drawn(it.key_id)) {
+                    self.used_view_key.insert((peer, *call), now);
+                }
                 self.sealed_in.entry(peer).or_default().insert(sealed.view, now);
                 self.sealed.insert(peer, sealed.sequence);
             }
