@@ -46,6 +46,8 @@ pub(crate) struct Seal {
     outward: OneWay,
     inward: OneWay,
     counter: u64,
+    /// See [`crate::Links::pair_secret`].
+    pub pair_secret: Zeroizing<[u8; 32]>,
 }
 
 impl Seal {
@@ -59,7 +61,8 @@ impl Seal {
         let extract = |shared: &[u8]| Salt::new(HKDF_SHA256, b"muster link 1").extract(shared);
         let shared = secret.agree(&peer.0, extract)?;
         let outward = OneWay::derive(&shared, own, peer);
-        Some(Self { outward, inward: OneWay::derive(&shared, peer, own), counter })
+        let pair_secret = expand(&shared, &[b"pair secret"]);
+        Some(Self { outward, inward: OneWay::derive(&shared, peer, own), counter, pair_secret })
     }
 
     /// The tag on what the peer sends.
@@ -122,14 +125,18 @@ struct OneWay {
 
 impl OneWay {
     fn derive(shared: &Prk, from: &Incarnation, to: &Incarnation) -> Self {
-        let mut bytes = Zeroizing::new([0; 32]);
-        let info = [&from.0[..], &to.0[..]];
-        let expanded = shared.expand(&info, HKDF_SHA256);
-        expanded.and_then(|okm: hkdf::Okm<_>| okm.fill(&mut *bytes)).expect("one hash block");
+        let bytes = expand(shared, &[&from.0, &to.0]);
         let key = Aead::new(bytes.first_chunk().expect("16 bytes"));
         let tag = Tag::from_le_bytes(bytes[16..20].try_into().expect("4 bytes"));
         Self { key, tag }
     }
+}
+
+fn expand(shared: &Prk, info: &[&[u8]]) -> Zeroizing<[u8; 32]> {
+    let mut bytes = Zeroizing::new([0; 32]);
+    let expanded = shared.expand(info, HKDF_SHA256);
+    expanded.and_then(|okm: hkdf::Okm<_>| okm.fill(&mut *bytes)).expect("one hash block");
+    bytes
 }
 
 pub(crate) fn nonce(counter: [u8; 8]) -> [u8; 12] {

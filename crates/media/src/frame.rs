@@ -86,6 +86,12 @@ impl FrameKey {
         open(key.get_or_insert_with(|| id.opener(&self.base)), sframe)
     }
 
+    /// What wraps the drawn key `id` between the two members who have this `pair_secret`.
+    pub(crate) fn for_pair(&self, pair_secret: &[u8; 32], id: KeyId) -> Zeroizing<[u8; 16]> {
+        let info = [&b"muster drawn key"[..], &u64::from(id).to_be_bytes()].concat();
+        cipher::derive(&*self.base, pair_secret, &info)
+    }
+
     /// Frees the speakers' keys, which can be derived again.
     pub(crate) fn shrink(&mut self) {
         self.speakers = Vec::new();

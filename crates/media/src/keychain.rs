@@ -3,17 +3,20 @@
 //! Audio passes between members of the newest certified view, and from a speaker that has no seat
 //! there to its [`Companions`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use litemap::LiteMap;
-use muster_base::{DeviceId, Incarnation, Time, ms};
+use muster_base::{DeviceId, Digest, Incarnation, Time, ms};
 use muster_keys::{EpochSecret, Holder};
 use muster_link::Links;
 use muster_membership::{Seats, View, ViewNumber};
 
 use crate::companions::Companions;
-use crate::frame::{Frame, FrameKey, KeyId};
+use crate::drawn::DrawnKey;
+use crate::frame::{self, Frame, FrameKey, KeyId, Opener, base_key};
+use crate::handing::KEYS_OF_ONE;
 
 /// How long after the first newer certificate a key is erased.
 const KEEP_OUTDATED: Duration = ms(3_000);
@@ -25,7 +28,7 @@ pub struct Keychain {
     pub me: Holder,
     pub companions: Companions,
     /// The members and companions who get none of our frames, whatever the views say.
-    shut_out: Vec<DeviceId>,
+    shut_out: BTreeSet<DeviceId>,
     certified: Option<Arc<View>>,
     /// Who is seated in `certified`.
     members: LiteMap<Incarnation, DeviceId>,
@@ -41,6 +44,8 @@ pub struct Keychain {
 struct Key {
     view: Arc<View>,
     frames: FrameKey,
+    /// The keys that speakers have drawn in this view, and sent us. Oldest first.
+    drawn: Vec<(KeyId, Opener)>,
     /// When a newer view was first known to be certified.
     outdated_at: Option<Time>,
 }
@@ -49,7 +54,7 @@ impl Keychain {
     pub fn new(me: Holder) -> Self {
         let (companions, certified, members, adopted, adopted_at, seated_since, keys) =
             Default::default();
-        let shut_out = Vec::new();
+        let shut_out = BTreeSet::new();
         Self {
             me,
             companions,
@@ -63,10 +68,11 @@ impl Keychain {
         }
     }
 
-    /// Notes which of the members and companions pass `test`.
-    pub fn shut_out(&mut self, test: impl Fn(&DeviceId) -> bool) {
+    /// Notes which of the members and companions pass `test`, and gives them.
+    pub fn shut_out(&mut self, test: impl Fn(&DeviceId) -> bool) -> &BTreeSet<DeviceId> {
         let companions = self.companions.all().map(|(_, device)| device);
         self.shut_out = self.members.values().copied().chain(companions).filter(test).collect();
+        &self.shut_out
     }
 
     /// Takes the key of a proposed view.
@@ -115,7 +121,38 @@ impl Keychain {
 
     fn insert(&mut self, view: Arc<View>, secret: &EpochSecret, outdated_at: Option<Time>) {
         let at = self.keys.partition_point(|other| other.view.number <= view.number);
-        self.keys.insert(at, Key { frames: FrameKey::new(&view, secret), view, outdated_at });
+        let frames = FrameKey::new(&view, secret);
+        self.keys.insert(at, Key { view, frames, drawn: Vec::new(), outdated_at });
+    }
+
+    /// The key of `view`, if we have it.
+    pub fn key_of(&self, view: &View) -> Option<&FrameKey> {
+        self.keys.iter().rfind(|key| key.view.hash() == view.hash()).map(|key| &key.frames)
+    }
+
+    /// Keeps a key that `speaker` has drawn, for as long as its view's. If it is new, gives that view's
+    /// hash and its secret.
+    pub fn take_drawn(
+        &mut self,
+        links: &Links,
+        speaker: &Incarnation,
+        sent: DrawnKey,
+    ) -> Option<(Digest, EpochSecret)> {
+        let id = sent.id;
+        let mut keys = self.keys.iter_mut().filter(|key| {
+            key.view.number == id.view
+                && Seats::index_of(&key.view, speaker) == Some(id.seat)
+                && key.drawn.iter().all(|(known, _)| *known != id)
+        });
+        keys.find_map(|Key { view, frames, drawn, .. }| {
+            let secret = sent.open(links, frames, speaker, Seats::index_of(view, &self.me.1)?)?;
+            let theirs = |(known, _): &(KeyId, Opener)| known.seat == id.seat;
+            if drawn.iter().filter(|key| theirs(key)).count() >= KEYS_OF_ONE {
+                drawn.remove(drawn.iter().position(theirs)?);
+            }
+            drawn.push((id, id.opener(&base_key(view.hash(), &secret))));
+            Some((view.hash(), secret))
+        })
     }
 
     /// Erases the keys whose time is up.
@@ -224,13 +261,17 @@ impl Keychain {
         self.certified.as_ref().is_some_and(|view| view.absentee(device).is_some())
     }
 
-    /// Opens a frame under a view's own key, and says whose name it bears.
+    /// Opens a frame under a view's own key, or one that was sent under that, and says whose name it bears.
     pub fn open(&mut self, id: KeyId, sframe: &[u8]) -> Option<(Incarnation, Frame)> {
         let end = self.keys.partition_point(|key| key.view.number <= id.view);
         let keys = self.keys[..end].iter_mut().rev();
         keys.take_while(|key| key.view.number == id.view).find_map(|key| {
             let speaker = key.view.seats.get(usize::from(id.seat))?.incarnation;
-            Some((speaker, key.frames.open(sframe)?))
+            let frame = match id.draw {
+                0 => key.frames.open(sframe),
+                _ => frame::open(&key.drawn.iter().find(|(known, _)| *known == id)?.1, sframe),
+            };
+            Some((speaker, frame?))
         })
     }
 

@@ -4,14 +4,18 @@
 //! lack that key we draw one at random, and so we do for companions, who have no right to it. Every
 //! certificate closes all lanes, so a key is never in use for a list that it was not made for.
 //!
-//! There is one exception. Sound that was captured before a seat was given is not for that seat, but
+//! We also draw one while the view seats somebody who is shut out, since they have its key. A drawn
+//! lane closes when they are others, so nobody has a key that was in use while they were shut out.
+//!
+//! There is one exception to the closing at a certificate. Sound that was captured before a seat was given is not for that seat, but
 //! the others must not lose it. So while certificates only add seats, a view's own lane lingers.
 //! Sound that is later still gets a drawn key of its own.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{Incarnation, Random, Time, ms};
+use muster_base::{DeviceId, Incarnation, Random, Time, ms};
 use muster_keys::EpochSecret;
 use muster_membership::{Seats, View, ViewNumber};
 
@@ -29,6 +33,7 @@ pub struct Lanes {
     /// second sealer, which would spend its counters again.
     opened: ViewNumber,
     draws: u16,
+    shut_out: BTreeSet<DeviceId>,
     random: Random,
 }
 
@@ -53,7 +58,30 @@ enum LaneState {
 
 impl Lanes {
     pub fn new(random: Random) -> Self {
-        Self { lanes: Vec::new(), opened: ViewNumber::default(), draws: 0, random }
+        let (lanes, opened, draws, shut_out) = Default::default();
+        Self { lanes, opened, draws, shut_out, random }
+    }
+
+    /// Seals nothing from now on that `devices` could open. Returns whether they are others than before.
+    pub fn shut_out(&mut self, now: Time, devices: &BTreeSet<DeviceId>) -> bool {
+        let is_news = self.shut_out != *devices;
+        if is_news {
+            self.shut_out.clone_from(devices);
+            let drawn = self.lanes.iter_mut().filter(|lane| lane.id.draw > 0 && lane.is_open());
+            drawn.for_each(|lane| lane.state = LaneState::Closed(now));
+        }
+        is_news
+    }
+
+    /// The lanes whose keys nobody has who is shut out.
+    fn private(&self) -> impl DoubleEndedIterator<Item = &Lane> {
+        let seats_any = |view: &View| self.shut_out.iter().any(|it| view.seat(it).is_some());
+        self.lanes.iter().filter(move |lane| lane.id.draw > 0 || !seats_any(&lane.view))
+    }
+
+    /// Whether we have been given the key of `view`, which is the newest. We need not be talking under it.
+    pub fn has_key_of(&self, view: ViewNumber) -> bool {
+        self.opened == view
     }
 
     /// Seals no new sound under any key so far, and no old sound either unless `all_stay`.
@@ -73,7 +101,7 @@ impl Lanes {
     /// The newest lingering lane that nobody seated after `view` can read.
     pub fn lingering(&self, view: ViewNumber) -> Option<KeyId> {
         let lingers = |lane: &&Lane| matches!(lane.state, LaneState::Lingering(..));
-        self.lanes.iter().filter(lingers).map(|lane| lane.id).rfind(|id| id.view <= view)
+        self.private().filter(lingers).map(|lane| lane.id).rfind(|id| id.view <= view)
     }
 
     /// Goes on under `secret`, which is that of the newest certified view.
@@ -112,7 +140,7 @@ impl Lanes {
 
     fn for_sound(&self, view: ViewNumber, late: Option<ViewNumber>) -> Option<KeyId> {
         let serves = |lane: &&Lane| lane.is_open() && lane.id.view == view && lane.late == late;
-        self.lanes.iter().rfind(serves).map(|lane| lane.id)
+        self.private().rfind(serves).map(|lane| lane.id)
     }
 
     fn push(

@@ -108,15 +108,14 @@ pub enum Report {
         call: String,
         call_name: String,
     },
-    /// A revoked device is in the call, and hears it until a majority has put it out.
+    /// A revoked device is in the call, until a majority has put it out. It hears whoever has yet to be told so.
     Overheard {
         #[serde(flatten)]
         by: Disowned,
         call: String,
     },
-    /// The microphone is closed while these have seats: the channel has barred them. With none,
-    /// it works again.
-    Withheld {
+    /// These members were voted out, and cannot hear this device. With none, that is over.
+    ShutOut {
         barred: Vec<String>,
         call: String,
     },
@@ -257,6 +256,8 @@ pub struct PollReport {
     pub mine: Option<bool>,
     /// Whether the device gave that answer by itself, as for a revoked card.
     pub unasked: bool,
+    /// Whether its subject is a member whose card is revoked.
+    pub revoked: bool,
     /// Whether it is about this device, which then has no say.
     pub about_me: bool,
     /// None while the question is open.

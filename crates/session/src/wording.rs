@@ -63,11 +63,11 @@ impl Narrator {
             }
             Report::Enrolment(news) => return Some(news.to_string()),
             Report::Overheard { by, call } => (call, by.warning(None)),
-            Report::Withheld { barred, call } if barred.is_empty() => {
-                (call, "Your microphone works again.".into())
+            Report::ShutOut { barred, call } if barred.is_empty() => {
+                (call, "No member counts as voted out any more.".into())
             }
-            Report::Withheld { barred, call } => {
-                let each = barred.iter().map(|name| crate::org::Vetting::withheld_from(name));
+            Report::ShutOut { barred, call } => {
+                let each = barred.iter().map(|name| crate::org::Vetting::shut_out(name));
                 (call, each.collect::<Vec<_>>().join(" "))
             }
             Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
@@ -288,7 +288,8 @@ pub fn tally(poll: &PollReport) -> String {
         Some(answer) => format!(" You said {answer}."),
         None => String::new(),
     };
-    format!("{yes} yes, {no} no, {needed} needed.{mine}")
+    let reason = if poll.revoked { "Its card is revoked. " } else { "" };
+    format!("{reason}{yes} yes, {no} no, {needed} needed.{mine}")
 }
 
 /// A failure's message, to stand by itself.

@@ -9,6 +9,7 @@ mod left_out;
 mod meetings;
 mod outcasts;
 mod scenarios;
+mod shut_out;
 mod slow_links;
 mod sweep;
 

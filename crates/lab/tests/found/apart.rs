@@ -20,6 +20,8 @@ found! {
     regroup_towards_a_thief;
     press_opens_a_call;
     bar_while_frames_wait;
+    barred_listener;
+    void_verdict_lifts_a_bar;
     stale_regroup;
     retired_call_seats_the_barred:
         may_show("Two who move together lose each other", [Gap], 3.5..=5.5);

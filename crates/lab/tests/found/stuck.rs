@@ -17,7 +17,7 @@ found! {
     thief_keeps_a_seat;
     all_move_twice;
     takeover_that_nobody_joins;
-    newcomers_have_no_view: may_show("A second vote can silence a speaker", [Gap], 5.0..=8.0);
+    newcomers_have_no_view;
     many_newcomers_have_no_view;
     only_an_early_leaver_stays_put;
     rejoins_with_ticket_after_ticket;

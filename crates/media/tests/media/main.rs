@@ -7,3 +7,4 @@ mod frames;
 mod key_switch;
 mod multicast;
 mod network;
+mod shut_out;

@@ -2,8 +2,13 @@
 //!
 //! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
 //! removal is still a majority's. So no view is valid or not by who holds what.
+//!
+//! A guest cannot tell whose word counts in an organisation. So on a member's warning it only keeps its
+//! sound from the device, and leaves the vote to its person.
 
 mod twin;
+
+use std::sync::Arc;
 
 use muster_base::{DeviceId, Incarnation, Time};
 use muster_keys::Holder;
@@ -13,7 +18,7 @@ use self::twin::Twin;
 use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers};
-use crate::tuning::{MOVE_AGAIN, SHOW_AFTER};
+use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_EVERY};
 use crate::{Ending, Motion, Output, Refusal, Standing, View};
 
 /// A paper is often the first word on its link, and with the proof of that counts as so many tries.
@@ -21,6 +26,10 @@ const PAPER_TRIES: u8 = 4;
 
 pub(super) struct Enrolment {
     notices: Notices,
+    /// Those of other organisations, with which members have warned us of a device in the call.
+    warnings: Notices,
+    /// The notices about members that we have brought into the call, and have yet to tell its guests.
+    news: Vec<Notice>,
     acquaintances: Acquaintances,
     twin: Twin,
     due: Time,
@@ -30,14 +39,27 @@ pub(super) struct Enrolment {
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
-        let (notices, twin, due) = Default::default();
-        Self { notices, acquaintances: Acquaintances::new(me), twin, due, rests_until: due }
+        let (notices, warnings, news, twin, due) = Default::default();
+        Self {
+            notices,
+            warnings,
+            news,
+            acquaintances: Acquaintances::new(me),
+            twin,
+            due,
+            rests_until: due,
+        }
     }
 }
 
 impl Membership {
     /// Says which notices the device holds.
     pub fn set_notices(&mut self, notices: &Notices) {
+        let seats = self.view().into_iter().flat_map(|view| &view.seats);
+        let new =
+            seats.filter(|it| !self.revoked(&it.device)).filter_map(|it| notices.get(&it.device));
+        let new: Vec<_> = new.cloned().collect();
+        self.enrolment.news.extend(new);
         self.enrolment.notices = notices.clone();
         (self.enrolment.due, self.stirred) = (Time::default(), true);
     }
@@ -45,6 +67,18 @@ impl Membership {
     /// Whether we hold a notice about `device`.
     pub(super) fn revoked(&self, device: &DeviceId) -> bool {
         self.enrolment.notices.revokes(device)
+    }
+
+    /// The notice about `device` that we hold, or have been warned with.
+    pub(super) fn warning_of(&self, device: &DeviceId) -> Option<&Notice> {
+        self.enrolment.notices.get(device).or_else(|| self.enrolment.warnings.get(device))
+    }
+
+    /// Heeds the warnings that we have had in a `relative` that gets the same microphone.
+    pub fn inherit_warnings(&mut self, relative: &Self) {
+        for notice in relative.enrolment.warnings.iter() {
+            self.enrolment.warnings.insert(notice.clone());
+        }
     }
 
     pub(super) fn notice_about(&self, device: &DeviceId) -> Option<Notice> {
@@ -56,7 +90,7 @@ impl Membership {
         let own = self.who.card.as_ref().map(|card| card.credential());
         let seats = self.view().into_iter().flat_map(|view| &view.seats);
         let seats = seats.filter(|seat| !self.revoked(&seat.device));
-        let credential = |seat: &std::sync::Arc<crate::Seat>| {
+        let credential = |seat: &Arc<crate::Seat>| {
             let shown = self.enrolment.acquaintances.verified.get(&seat.device);
             let own = own.filter(|own| own.device == seat.device);
             own.or(shown).filter(|credential| credential.name == seat.name).cloned()
@@ -64,13 +98,13 @@ impl Membership {
         seats.filter_map(credential).collect()
     }
 
-    /// The notices about those who can still hear us: members, and any who were dropped with us.
+    /// The notices about those who are still in the call: members, and any who were dropped with us.
     pub fn revoked_listeners(&self) -> Vec<Notice> {
         let Some(view) = self.view() else { return Vec::new() };
         let side = self.former_side.iter().flat_map(|(side, _)| &side.seats);
         let beside_us = side.filter(|seat| view.dropped(&seat.device) && view.dropped(&self.me.0));
         let listeners = view.seats.iter().chain(beside_us);
-        listeners.filter_map(|seat| self.enrolment.notices.get(&seat.device)).cloned().collect()
+        listeners.filter_map(|seat| self.warning_of(&seat.device)).cloned().collect()
     }
 
     /// Does what a card calls for. Nothing here is urgent, so it looks only now and then.
@@ -78,6 +112,7 @@ impl Membership {
         if self.who.card.is_some() && view.seat(&self.me.0).is_some() {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
+                self.tell_news(now, view);
                 self.expel_revoked(now, view);
                 let is_rested =
                     now >= self.enrolment.rests_until || !self.papers_can_wait(now, view);
@@ -85,11 +120,29 @@ impl Membership {
                     self.exchange_papers(now, view);
                 }
             }
+            // A newcomer is heard by a revoked member until it is warned.
+            let is_new = now - self.round.began_at < 2 * SHOW_AFTER;
+            if is_new && self.seats_revoked(view) {
+                self.enrolment.due = self.enrolment.due.min(now + SHOW_EVERY);
+            }
             // In a settled call, beats and bulletins wake us often enough.
-            if self.enrolment.due < now + SHOW_AFTER / 2
-                || now - self.round.began_at < 2 * SHOW_AFTER
-            {
+            if self.enrolment.due < now + SHOW_AFTER / 2 || is_new {
                 self.wake_by(self.enrolment.due);
+            }
+        }
+    }
+
+    fn tell_news(&mut self, now: Time, view: &View) {
+        for notice in std::mem::take(&mut self.enrolment.news) {
+            for seat in &view.seats {
+                let is_guest = !self.enrolment.acquaintances.verified.contains_key(&seat.device);
+                if is_guest && seat.device != self.me.0 && !self.revoked(&seat.device) {
+                    self.send(
+                        now,
+                        seat.incarnation,
+                        Message::Papers(Papers::Warn(notice.clone().into())),
+                    );
+                }
             }
         }
     }
@@ -123,7 +176,11 @@ impl Membership {
     /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio.
     /// But a revoked member listens until most hold its notice.
     fn papers_can_wait(&self, now: Time, view: &View) -> bool {
-        self.links.shares_air(now) && !view.seats.iter().any(|seat| self.revoked(&seat.device))
+        self.links.shares_air(now) && !self.seats_revoked(view)
+    }
+
+    fn seats_revoked(&self, view: &View) -> bool {
+        view.seats.iter().any(|seat| self.revoked(&seat.device))
     }
 
     fn exchange_papers(&mut self, now: Time, view: &View) {
@@ -139,10 +196,12 @@ impl Membership {
         acquaintances.verified.retain(|device, _| view.dropped(device) || linked(*device));
         let source = acquaintances.next_source(now, notices.summary());
         let want = source.map(|source| (source, Papers::Want(notices.page(Mark::default()))));
+        let seated = Vec::from_iter(view.seats.iter().filter_map(|seat| notices.get(&seat.device)));
+        let warning = acquaintances.next_warning(now, &others, &seated);
         let (showing, next) = acquaintances.next_showing(now, &others, card.credential(), notices);
         *due = next.map_or(*due, |next| next.min(*due));
         let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
-        for (to, papers) in want.into_iter().chain(show) {
+        for (to, papers) in warning.into_iter().chain(want).chain(show) {
             self.send(now, to, Message::Papers(papers));
             let can_wait = self.papers_can_wait(now, view);
             let until = if can_wait { self.links.spend(now, PAPER_TRIES) } else { now };
@@ -154,6 +213,8 @@ impl Membership {
     pub(super) fn handle_papers(&mut self, now: Time, (device, from): Holder, papers: Papers) {
         if let Papers::Out(notice) = papers {
             return self.handle_own_notice(*notice);
+        } else if let Papers::Warn(notice) = papers {
+            return self.handle_warning(&device, *notice);
         }
         let Some(card) = self.who.card.as_ref().filter(|_| !self.revoked(&device)) else { return };
         let acquaintances = &mut self.enrolment.acquaintances;
@@ -184,7 +245,28 @@ impl Membership {
                     self.send(now, from, Message::Papers(Papers::Want(page)));
                 }
             }
-            Papers::Give(..) | Papers::Out(_) => {}
+            Papers::Give(..) | Papers::Out(_) | Papers::Warn(_) => {}
+        }
+    }
+
+    /// Takes a member's word that another is revoked. No stranger's notice counts against this device,
+    /// or against one that our own organisation vouches for.
+    fn handle_warning(&mut self, member: &DeviceId, notice: Notice) {
+        let is_seated = |device| self.view().is_some_and(|view| view.seat(device).is_some());
+        let subject = &notice.device;
+        if !is_seated(member)
+            || self.shuts_out(member)
+            || !is_seated(subject)
+            || *subject == self.me.0
+        {
+            return;
+        }
+        self.learn([notice.clone()]);
+        if self.warning_of(subject).is_none()
+            && !self.enrolment.acquaintances.verified.contains_key(subject)
+            && notice.is_from(notice.organisation)
+        {
+            self.enrolment.warnings.insert(notice);
         }
     }
 

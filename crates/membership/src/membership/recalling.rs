@@ -147,7 +147,7 @@ impl Membership {
 
     /// The votes about devices that `view` lists, as we follow them or else as we recall them. An old
     /// bar is put to the people again anyway.
-    fn open_expulsions(&self, view: &View) -> Vec<(Question, Option<bool>)> {
+    pub(super) fn open_expulsions(&self, view: &View) -> Vec<(Question, Option<bool>)> {
         let mut open = self.polls.open_expulsions(&self.me.0);
         // Only a closing that seats all the members leaves no time in which a vote could have ended.
         let follows_at_once =

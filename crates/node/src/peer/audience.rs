@@ -30,6 +30,8 @@ pub(super) struct Audience {
     view: Option<Arc<View>>,
     /// The call whose microphone it hears.
     hears: Option<CallId>,
+    /// Since when.
+    pub since: Time,
     mark: Time,
     /// When it gained the listeners that it has, and the last view before each time. Oldest first.
     gains: VecDeque<(Time, ViewNumber)>,
@@ -132,7 +134,7 @@ impl Audience {
     /// Notes whose microphone it hears. To another call's, all its seats are new.
     pub fn follow(&mut self, now: Time, hears: Option<CallId>) {
         if std::mem::replace(&mut self.hears, hears) != hears {
-            (self.mark, self.gains) = (now, [(now, ViewNumber::default())].into());
+            (self.since, self.mark, self.gains) = (now, now, [(now, ViewNumber::default())].into());
         }
     }
 

@@ -21,8 +21,8 @@ pub struct Bar {
 }
 
 impl Peer {
-    /// The members of a channel's call who were expelled from an earlier one. While there is any,
-    /// [`Self::speak`] sends nothing there, and the people are asked to expel them again.
+    /// The members of a call who were expelled from an earlier one, or voted out. They cannot hear
+    /// what [`Self::speak`] sends.
     pub fn barred_listeners(&self, call: CallId) -> Vec<Arc<Seat>> {
         let Some(held) = self.position(call).map(|at| &self.calls[at].membership) else {
             return Vec::new();
@@ -40,7 +40,8 @@ impl Peer {
         match event {
             Event::Committed(passage) => self.keep_bars(call, &passage.view.barred, false),
             Event::Poll(poll) if self.is_spared(call, poll) => {
-                self.keep_bars(call, &[poll.subject], true)
+                self.keep_bars(call, &[poll.subject], true);
+                self.clear_suspects(call, |it| *it == poll.subject);
             }
             _ => {}
         }
@@ -64,6 +65,12 @@ impl Peer {
                 self.keep_bars(call.id(), &call.membership.doubted(), false);
             }
         }
+    }
+
+    /// See [`muster_membership::Membership::clear_suspects`].
+    pub(super) fn clear_suspects(&mut self, call: CallId, test: impl Fn(&DeviceId) -> bool) {
+        let carrying = self.calls.iter_mut().filter(|it| it.heard_as() == Some(call));
+        carrying.for_each(|it| it.membership.clear_suspects(&test));
     }
 
     /// Whether so many have said no that a majority is out of the question. A lapse says nothing.

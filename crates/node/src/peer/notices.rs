@@ -24,7 +24,8 @@ impl Peer {
         self.position(call).map(|at| self.calls[at].membership.verified()).unwrap_or_default()
     }
 
-    /// The notices about devices that have yet to be put out of a call, and can still hear it.
+    /// The notices about devices that have yet to be put out of a call. They cannot hear what
+    /// [`Self::speak`] sends. A guest has these notices on a member's word.
     pub fn revoked_listeners(&self, call: CallId) -> Vec<Notice> {
         let membership = self.position(call).map(|at| &self.calls[at].membership);
         membership.map(|membership| membership.revoked_listeners()).unwrap_or_default()

@@ -13,9 +13,9 @@ pub struct Vetting {
     /// Whether this device has a card to check others by.
     pub enrolled: bool,
     pub verified: Vec<CardHolder>,
-    /// Revoked devices that can still hear.
+    /// Revoked devices that are still in the call. They cannot hear this one.
     pub revoked: Vec<Disowned>,
-    /// Members who were expelled from an earlier call of the channel. The microphone is closed.
+    /// Members who were expelled from an earlier call of the channel, or voted out. Nor can they.
     pub barred: Vec<String>,
 }
 
@@ -42,11 +42,11 @@ impl Vetting {
 
     /// One word on a member, to show where no name can reach. With a card, everybody gets one.
     pub fn mark(&self, device: &str) -> Option<&'static str> {
-        self.enrolled.then(|| match self.holder(device) {
-            Some(_) => "verified",
-            None if self.revoked.iter().any(|one| one.device == device) => "revoked",
-            None => "guest",
-        })
+        match self.holder(device) {
+            Some(_) => Some("verified"),
+            None if self.revoked.iter().any(|one| one.device == device) => Some("revoked"),
+            None => self.enrolled.then_some("guest"),
+        }
     }
 
     /// A member's label, with its callsign if that is verified.
@@ -69,7 +69,7 @@ impl Vetting {
             (_, 2) => "A call of two cannot remove it: hang up.",
             _ => "It stays until a majority votes it out.",
         };
-        let barred = self.barred.iter().map(|name| Self::withheld_from(name));
+        let barred = self.barred.iter().map(|name| Self::shut_out(name));
         self.revoked
             .iter()
             .map(|one| one.warning(view.name_of(&one.device)))
@@ -77,10 +77,8 @@ impl Vetting {
             .map(move |it| format!("{it} {why}"))
     }
 
-    pub fn withheld_from(name: &str) -> String {
-        format!(
-            "Your microphone is closed: {name} was expelled from this channel, and is in the call."
-        )
+    pub fn shut_out(name: &str) -> String {
+        format!("The device of {name} was voted out, but is in this call. It cannot hear you.")
     }
 
     fn holder(&self, device: &str) -> Option<&CardHolder> {
@@ -93,6 +91,6 @@ impl Disowned {
     pub fn warning(&self, listed: Option<&str>) -> String {
         let Self { callsign, device, .. } = self;
         let name = listed.map_or(tag(callsign, device), |name| format!("of {name} ({callsign})"));
-        format!("The revoked device {name} can still hear this call.")
+        format!("The revoked device {name} is still in this call. It cannot hear you.")
     }
 }

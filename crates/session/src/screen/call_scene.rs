@@ -134,7 +134,6 @@ fn standing(call: &CallState, voice: Audibility) -> Banner {
     const FROZEN: &str = "Nobody can join or be removed.";
     let (reached, count) = (call.reached(), call.view.members.len());
     let alone = match &call.unlisted[..] {
-        [] if !call.vetting.revoked.is_empty() => "Only a revoked device may hear you.",
         [] => "Nobody can hear you.",
         _ => "Nobody on the list can hear you.",
     };

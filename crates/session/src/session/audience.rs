@@ -146,8 +146,7 @@ impl Readers {
         let finished = self.waiters.extract_if(.., |waiter| {
             let finishes = match (waiter.until, &*report) {
                 _ if waiter.call != call => return false,
-                (_, Report::Refused { .. })
-                | (Until::Muted, Report::Held { .. } | Report::Withheld { .. }) => false,
+                (_, Report::Refused { .. }) | (Until::Muted, Report::Held { .. }) => false,
                 (Until::Counted(subject, _), Report::Poll(poll))
                     if poll.mine.is_some() && poll.device == subject.to_string() =>
                 {

@@ -35,10 +35,10 @@ pub struct ShownCall {
     pub view: Option<Arc<View>>,
     pub hearing: SpeakerCounts,
     pub milestones: Milestones,
-    /// The revoked devices that the person has been told can hear.
+    /// The revoked devices that the person has been told of.
     pub overheard_by: Vec<DeviceId>,
-    /// The barred members for whom the person has been told that the microphone is closed.
-    pub withheld_from: Vec<String>,
+    /// The barred members that the person has been told of.
+    pub shut_out: Vec<String>,
     /// Whether people come in by ticket, so that each new one is printed unasked.
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
@@ -95,7 +95,7 @@ impl ShownCall {
             hearing: SpeakerCounts::default(),
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
-            withheld_from: Vec::new(),
+            shut_out: Vec::new(),
             invites: false,
             owes_ticket: false,
             cancelling: false,

@@ -137,7 +137,7 @@ impl Session {
         if !goes_on && cx.peer.listeners(cx.now, id).is_empty() {
             return None;
         }
-        self.calls[&id].withheld_from.is_empty().then_some(id)
+        Some(id)
     }
 
     fn set_state(&mut self, at: usize, state: MessageState) {

@@ -12,7 +12,6 @@ use super::serving::ControlReply;
 use super::{CallRequest, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
-use crate::org::Vetting;
 use crate::report::{MotionReport, Report, SoundPart};
 
 /// How long a command waits for a new ticket or for its vote to be counted.
@@ -75,14 +74,9 @@ impl Session {
                     return Err(CommandError::NotSeated.into());
                 }
                 self.open_microphone(cx, call)?;
-                let barred = Vetting::barred(cx.peer, status);
-                if barred.is_empty() {
-                    let open = Arc::new(Report::Microphone { open: true, call: call.to_string() });
-                    sink.send(open.clone());
-                    self.audience.announce(open);
-                } else {
-                    sink.send(Report::Withheld { barred, call: call.to_string() });
-                }
+                let open = Arc::new(Report::Microphone { open: true, call: call.to_string() });
+                sink.send(open.clone());
+                self.audience.announce(open);
                 let faults = self.sound.iter().flat_map(|sound| sound.faults());
                 for fault in faults.filter(|fault| fault.part == SoundPart::Microphone) {
                     sink.send(Report::Sound(fault));

@@ -133,6 +133,7 @@ impl Questions {
             needed: poll.needed,
             mine: poll.mine,
             unasked: poll.mine.is_some() && !question.is_answered,
+            revoked: cx.peer.revoked_listeners(call).iter().any(|it| it.device == poll.subject),
             about_me: poll.subject == cx.peer.device(),
             carried: poll.outcome,
             call: call.to_string(),

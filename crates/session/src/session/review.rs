@@ -138,9 +138,9 @@ impl Session {
         }
         call.overheard_by = revoked.map(|notice| notice.device).collect();
         let barred = crate::org::Vetting::barred(cx.peer, status);
-        if call.is_shown() && call.withheld_from != barred {
-            call.withheld_from.clone_from(&barred);
-            self.audience.tell(id, Report::Withheld { barred, call: id.to_string() });
+        if call.is_shown() && call.shut_out != barred {
+            call.shut_out.clone_from(&barred);
+            self.audience.tell(id, Report::ShutOut { barred, call: id.to_string() });
         }
         if let Some(refusal) = call.lost_patience(cx.now, status) {
             self.hang_up(cx, id);

@@ -2,7 +2,7 @@
 //! They outlive the call that voted them.
 //!
 //! A call that this device opens starts with them. In one that it enters they are only its opinion:
-//! it asks the people, and says nothing aloud while one of the barred has a seat.
+//! it asks the people, and meanwhile keeps its sound from those of the barred who have a seat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use std::sync::Arc;
 use muster_base::{CallId, DeviceId, Time};
 
 use super::Membership;
+use crate::View;
 use crate::tuning::MOVE_AGAIN;
-use crate::{View, ViewNumber};
 
 /// Whom each channel has barred, oldest first, by its gate or its oldest call.
 pub type ChannelBars = Arc<BTreeMap<CallId, Vec<DeviceId>>>;
@@ -21,9 +21,10 @@ pub(in crate::membership) struct Barring {
     all: ChannelBars,
     /// Whom the people of this call have been asked about.
     asked: BTreeSet<DeviceId>,
-    /// The bars that we have from their vote. One that a relative's view has since confirmed comes with
-    /// the view that we had here then.
-    voted_here: BTreeMap<DeviceId, Option<ViewNumber>>,
+    /// The bars that we have from their vote alone.
+    voted_here: BTreeSet<DeviceId>,
+    /// See [`Membership::suspect`].
+    suspects: BTreeSet<DeviceId>,
 }
 
 impl Membership {
@@ -41,7 +42,34 @@ impl Membership {
     /// The members whom the channel has barred, and this call has not.
     pub fn barred_listeners(&self) -> impl Iterator<Item = DeviceId> {
         let seated = |device: &DeviceId| self.view().is_some_and(|it| it.seat(device).is_some());
-        self.lasting_bars().iter().copied().filter(seated).filter(|it| !self.is_under_way(it))
+        let suspects = self.barring.suspects.iter().filter(|it| !self.lasting_bars().contains(it));
+        self.lasting_bars().iter().chain(suspects).copied().filter(seated)
+    }
+
+    /// Notes whom a member has named as barred, as this call is left for its closing's successor. That
+    /// member and its question may not get there, and nobody has voted on the move. So those whom the
+    /// successor could make new listeners of ours get no sound, until [`Self::clear_suspects`].
+    ///
+    /// One who has `signed` the closing is with the members of its view already.
+    pub fn suspect(&mut self, signed: bool) {
+        let Some(view) = self.view().cloned() else { return };
+        let open = self.open_expulsions(&view).into_iter();
+        let named = open.filter(|(question, ours)| question.upholds() && *ours != Some(false));
+        let named = named.map(|(question, _)| question.subject).filter(|it| *it != self.me.0);
+        self.barring.suspects.extend(named.filter(|it| !signed || view.seat(it).is_none()));
+    }
+
+    /// Ends that for the devices that pass `test`: the person has pressed, or the people have spared them.
+    pub fn clear_suspects(&mut self, test: impl Fn(&DeviceId) -> bool) {
+        self.barring.suspects.retain(|it| !test(it));
+    }
+
+    /// Takes over the suspects of the `relative` that the person comes from, but for any who signed its closing.
+    pub fn inherit_suspects(&mut self, relative: &Self) {
+        self.barring.suspects.extend(&relative.barring.suspects);
+        if let Some(view) = self.view().cloned() {
+            self.clear_suspects(|device| view.seat(device).is_some_and(|seat| seat.since.0 == 1));
+        }
     }
 
     /// Somebody whom the people have voted out, where the call cannot yet act on that. The device is to
@@ -52,29 +80,18 @@ impl Membership {
             let (device, stands) = self.polls.poll_verdict()?;
             let is_ours = match stands {
                 true => !self.lasting_bars().contains(&device),
-                false => self.barring.voted_here.remove(&device).is_some(),
+                false => self.barring.voted_here.remove(&device),
             };
             if is_ours {
-                self.barring.voted_here.extend(stands.then_some((device, None)));
+                self.barring.voted_here.extend(stands.then_some(device));
                 return Some((device, stands));
             }
         }
     }
 
-    /// Notes that a view of this call's family bars `devices`.
+    /// Notes that a view of this call's family bars `devices`, so that no void verdict lifts those bars.
     pub fn confirm_bars(&mut self, devices: &[DeviceId]) {
-        let Some(number) = self.view().map(|view| view.number) else { return };
-        let voted = self.barring.voted_here.iter_mut().filter(|(it, _)| devices.contains(it));
-        voted.for_each(|(_, confirmed_in)| _ = confirmed_in.get_or_insert(number));
-    }
-
-    /// Whether the bar on `device` is that of a question that is still open here. Once a relative has
-    /// confirmed it, we talk on only while both of us have the seats that we had then.
-    fn is_under_way(&self, device: &DeviceId) -> bool {
-        let Some(confirmed_in) = self.barring.voted_here.get(device) else { return false };
-        let mut seats = [device, &self.me.0].into_iter().filter_map(|it| self.view()?.seat(it));
-        self.is_voted_out(device)
-            && confirmed_in.is_none_or(|number| seats.all(|seat| seat.since <= number))
+        self.barring.voted_here.retain(|device| !devices.contains(device));
     }
 
     fn is_voted_out(&self, device: &DeviceId) -> bool {
@@ -87,8 +104,13 @@ impl Membership {
         self.view().is_some_and(|view| view.barred.contains(device))
             || self.is_voted_out(device)
             || self.lasting_bars().contains(device)
-            || self.revoked(device)
+            || self.warning_of(device).is_some()
             || self.doubts(device)
+    }
+
+    /// Whether `device` may hear what is said here.
+    pub fn may_hear(&self, device: &DeviceId) -> bool {
+        !self.shuts_out(device) && !self.barring.suspects.contains(device)
     }
 
     /// Those whom our last vote would expel.
@@ -119,7 +141,8 @@ impl Membership {
         let lacking = self.lasting_bars().iter().filter(|device| !view.barred.contains(device));
         for device in lacking.rev().copied().collect::<Vec<_>>() {
             let due = match view.seat(&device) {
-                _ if self.is_under_way(&device) => false,
+                // They have answered, and the call has yet to act on that.
+                _ if self.is_voted_out(&device) => false,
                 // A call of two cannot expel.
                 Some(_) => {
                     view.seats.len() > 2

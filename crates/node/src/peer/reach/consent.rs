@@ -24,6 +24,7 @@ impl Peer {
         };
         let offer = own.membership.status(now).regroup_offer.filter(|_| own.offered_at <= began);
         let follows = offer.is_some_and(|to| to == call || !own.membership.has_voice());
+        let is_since_move = own.has_heard_since(began);
         if own.warned_at.is_some_and(|at| at <= began) {
             let trial = self.calls.iter().map(Call::id).find(|it| own.moves_to(*it));
             for held in &mut self.calls {
@@ -32,6 +33,9 @@ impl Peer {
                     held.warned_at = None;
                 }
             }
+        }
+        if is_since_move {
+            self.clear_suspects(call, |_| true);
         }
         if follows {
             // It fails only if the quorum has just come back.

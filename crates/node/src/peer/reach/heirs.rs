@@ -98,6 +98,8 @@ impl Peer {
         if let Ok([heir, own]) = self.calls.get_disjoint_mut([heir, own]) {
             heir.membership.inherit(&own.membership);
             heir.membership.follow_on(&own.membership);
+            heir.membership.inherit_suspects(&own.membership);
+            heir.membership.inherit_warnings(&own.membership);
             heir.inherit_wait(own);
         }
     }

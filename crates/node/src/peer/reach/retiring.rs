@@ -55,6 +55,8 @@ impl Peer {
             self.calls[at].close(&mut self.actions);
             return true;
         };
+        // A guest may be warned only after the move.
+        old.membership.inherit_warnings(&next.membership);
         let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
         for revoked in old.membership.revoked_listeners() {
             if !old.told.contains(&revoked.device) {
@@ -62,9 +64,6 @@ impl Peer {
                 old.membership.tell_revoked(now, &revoked);
             }
         }
-        let seats = old.membership.view().into_iter().flat_map(|view| &view.seats);
-        let shut_out = seats.map(|seat| seat.device).filter(|it| old.membership.shuts_out(it));
-        let shut_out: Vec<_> = shut_out.collect();
         // Its notice may have come only after the move.
         if next.membership.view().is_some_and(|view| old.membership.endangers(view)) {
             _ = next.membership.cancel_known_tickets();
@@ -73,8 +72,8 @@ impl Peer {
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
         // Whoever still takes part in the old call is listening there, whatever the new one records.
         let moved = there.in_touch.iter().copied().chain(left).filter(|it| !here.contains(it));
-        old.media.exclude(&Vec::from_iter(moved.chain(shut_out.iter().copied())));
-        let needed = there.view.is_none() || here.iter().any(|it| !shut_out.contains(it));
+        old.media.exclude(&Vec::from_iter(moved));
+        let needed = there.view.is_none() || here.iter().any(|it| !old.membership.shuts_out(it));
         let is_due = now - since > if needed { PATIENCE } else { OVERLAP };
         let has_tried_back = !old.is_retired();
         if next.moves_to(old.id()) {
