@@ -27,7 +27,7 @@ SHARING: list[Story] = [
     leaks.dropped_hears_on,
     leaks.minority_admits,
     wedges.no_chain,
-    words.talk_says_open_while_withheld,
+    words.talk_beside_the_barred,
     words.ring_busy_with_the_caller,
     words.expelled_member_called_guest,
     words.ring_cancelled_status,

@@ -101,7 +101,7 @@ def joined_at(keeper: Peer, member: Peer) -> float:
     return max(datetime.fromisoformat(row["time"]).timestamp() for row in joins)
 
 
-def talk_says_open_while_withheld(scene: Scene) -> None:
+def talk_beside_the_barred(scene: Scene) -> None:
     """Ana expelled Max yesterday, and finds him on the channel today. She talks urgently."""
     ana, ben, cy, outcast, eli = everybody = card_holders(scene, "Ana Ben Cy Max Eli")
     with Network(scene, everybody, [], tapped=False):
@@ -113,12 +113,12 @@ def talk_says_open_while_withheld(scene: Scene) -> None:
             person.process.wait(10)
         bring_up([outcast, eli])
         ana.start("up")
-        need("the microphone is withheld", lambda: ana.last("withheld"), 20)
+        need("she is told of him", lambda: ana.last("shut_out"), 20)
         reply = ana.command("talk", "--urgent", form=(), limit=4)
         said, frames = (reply.out + reply.error).strip(), eli.frames(ana)
-        held = frames > 50 or said != "The microphone is open."
-        figure = f"`talk` said {said!r}, and Eli got {frames} frames"
-        demand(scene, "she is heard, or is not told that the microphone is open", held, figure)
+        leaked = outcast.frames(ana)
+        figure = f"`talk` said {said!r}. Eli got {frames} frames, and Max {leaked}"
+        demand(scene, "she is heard by all but him", frames > 50 and leaked == 0, figure)
 
 
 def ring_ben(ana: Peer, ben: Peer) -> subprocess.Popen[bytes]:

@@ -18,7 +18,7 @@ ACTS = {"regrouping", "opening"}
 """What a person does on purpose to leave a frozen call."""
 ARRIVALS = {"joined", "returned"}
 """The rows of a log that give somebody a seat."""
-SILENCERS = {"muting", "withheld", "unverified", "disk_full"}
+SILENCERS = {"muting", "unverified", "disk_full"}
 SYNC_S = 0.1
 UNREPORTED_S = 0.25
 """For how long a peer with a sound disk may use a view before it reports it."""

@@ -229,42 +229,33 @@ fn barred_and_back() -> (Site, [Process; 2]) {
 }
 
 #[test]
-fn a_silent_urgent_press_that_is_withheld_is_told_of_only_once_it_has_gone_out() {
-    let (site, [mut di, _eve]) = barred_and_back();
+fn a_silent_urgent_press_reaches_all_but_the_barred_before_any_vote() {
+    let (site, [mut di, eve]) = barred_and_back();
     let mut command = site.devices[0].command(&["join", "MED-1", "--mic", "-"]);
     command.args(["--listen", "127.0.0.1:0"]).env("ALSA_CONFIG_PATH", "/dev/null");
     command.stdin(Stdio::piped());
     let mut ann = site.plug_in(0, command);
-    ann.next("withheld");
+    ann.next("shut_out");
     di.next("poll");
     site.is_seated(0);
-    let mut press = site.devices[0].run(&["talk", "--urgent"]);
-    press.next("withheld");
-    // Longer than the silence that is sent for a press.
-    thread::sleep(Duration::from_secs(3));
-    site.devices[3].ask(&["vote", "yes"]);
-    ann.next("withheld");
-    assert!(!ann.printed("urgent") && !di.printed("urgent"));
+    let _press = site.devices[0].run(&["talk", "--urgent"]);
     for process in [&mut ann, &mut di] {
         assert_eq!(process.next("urgent")["name"], "Ann");
     }
+    assert!(!eve.printed("urgent"));
 }
 
 #[test]
-fn whoever_remembers_a_bar_is_told_that_the_microphone_is_closed_and_when_it_works_again() {
-    let (site, [mut di, _eve]) = barred_and_back();
+fn whoever_remembers_a_bar_is_told_so_and_is_heard_by_all_but_its_subject() {
+    let (site, [mut di, eve]) = barred_and_back();
     let mut ann = site.start(0, &["join", "MED-1"]);
-    assert_eq!(ann.next("withheld")["barred"], serde_json::json!(["Eve"]));
+    assert_eq!(ann.next("shut_out")["barred"], serde_json::json!(["Eve"]));
     di.next("poll");
-    assert!(!di.has_seen(|event| event["speakers"].to_string().contains("Ann")));
-    site.is_seated(0);
-    let mut talk = site.devices[0].run(&["talk"]);
-    assert_eq!(talk.next("withheld")["barred"], serde_json::json!(["Eve"]));
-    assert!(!talk.printed("microphone"));
+    let hears_ann = |event: &Value| event["speakers"].to_string().contains("Ann");
+    (0..2).for_each(|_| _ = di.until("hearing", hears_ann));
+    assert!(!eve.has_seen(hears_ann));
     site.devices[3].ask(&["vote", "yes"]);
-    for process in [&mut ann, &mut talk] {
-        assert_eq!(process.next("withheld")["barred"], serde_json::json!([]));
-    }
+    assert_eq!(ann.next("shut_out")["barred"], serde_json::json!([]));
     site.one_call(&[0, 3]);
 
     // Ann's device said yes the second time, and did not ask her.
@@ -378,10 +369,10 @@ impl Switch {
 fn a_second_vote_by_people_is_logged_as_theirs() {
     let (site, [mut di, mut eve]) = barred_and_back();
     let mut ann = site.start(0, &["join", "MED-1"]);
-    assert_eq!(ann.next("withheld")["barred"], serde_json::json!(["Eve"]));
+    assert_eq!(ann.next("shut_out")["barred"], serde_json::json!(["Eve"]));
     di.next("poll");
     site.devices[3].ask(&["vote", "no"]);
-    ann.until("withheld", |it| it["barred"] == serde_json::json!([]));
+    ann.until("shut_out", |it| it["barred"] == serde_json::json!([]));
     let polls = |person: usize| site.devices[person].ask(&["vote"])["polls"].clone();
     eventually(|| [0, 3].map(polls).iter().all(|it| it[0].is_null()).then_some(()));
 

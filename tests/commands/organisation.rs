@@ -302,7 +302,7 @@ fn a_lost_tablet_is_voted_out_refused_and_replaced() {
 }
 
 #[test]
-fn a_side_that_cannot_remove_a_lost_tablet_says_that_it_hears() {
+fn a_side_that_cannot_remove_a_lost_tablet_warns_of_it() {
     let office = Office::new(ROSTER);
     let [ann, sam, zoe, lost] = ["A1", "S1", "Z1", "S2"].map(|callsign| office.member(callsign));
     let (mut call, ticket) = ann.call(&[]);
@@ -313,9 +313,35 @@ fn a_side_that_cannot_remove_a_lost_tablet_says_that_it_hears() {
     ann.ask(&["notice", &office.revoke("S2")]);
     assert_eq!(call.next("overheard")["callsign"], "S2");
     let words = ann.words(&["status"]);
-    assert!(words.contains("can still hear this call. This side is cut off"), "{words}");
+    assert!(
+        words.contains("is still in this call. It cannot hear you. This side is cut off"),
+        "{words}"
+    );
     [&sams, &zoes].iter().for_each(|away| away.signal(Signal::SIGCONT));
     thief.fails(15, "barred");
+}
+
+#[test]
+fn a_guest_is_warned_of_a_lost_tablet_and_is_not_heard_by_it_even_after_a_no() {
+    let office = Office::new(ROSTER);
+    let (ann, lost, gus) = (office.member("A1"), office.member("S2"), Device::new("Gus"));
+    let (mut call, ticket) = ann.call(&[]);
+    let [mut thief, mut guest] = [&lost, &gus].map(|member| member.join(&ticket));
+    let hears_gus = |heard: &Value| heard["speakers"].to_string().contains("Gus");
+    thief.until("hearing", hears_gus);
+
+    ann.ask(&["notice", &office.revoke("S2")]);
+    assert_eq!(guest.next("overheard")["callsign"], "S2");
+    eventually(|| gus.words(&["vote"]).contains("Its card is revoked").then_some(()));
+    gus.ask(&["vote", "no"]);
+    call.until("poll", |poll| poll["carried"] == false);
+    let playing = |device: &Device| device.ask(&["status"])["calls"][0]["speakers"].clone();
+    eventually(|| (playing(&lost) == json!([])).then_some(()));
+    for _ in 0..2 {
+        call.until("hearing", hears_gus);
+        assert_eq!(playing(&lost), json!([]));
+    }
+    assert!(gus.words(&["status"]).contains("It cannot hear you"));
 }
 
 #[test]

@@ -195,7 +195,12 @@ fn the_page_marks_every_member_and_warns_of_a_revoked_one() {
     // Ann's yes is no majority without the guest's.
     ann.ask(&["notice", &office.revoke("S1")]);
     let shown = scene(&mut socket, |scene| marks(scene) == json!(["verified", "revoked", "guest"]));
-    assert!(shown["notices"].to_string().contains("can still hear"), "{shown}");
+    assert!(shown["notices"].to_string().contains("(S1) is still in this call"), "{shown}");
+    let told = ["(S1) is still in this call. It cannot hear you", "Its card is revoked"];
+    let shown = scene(&mut Page::of(&guest).watch(), |scene| {
+        told.iter().all(|words| scene.to_string().contains(words))
+    });
+    assert!(shown["calls"][0]["people"].to_string().contains(r#"["revoked""#), "{shown}");
 }
 
 #[test]

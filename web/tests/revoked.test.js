@@ -28,7 +28,7 @@ test("twelve channels with a revoked device have one warning, which names the ch
   await sees(page, /^CH-7 and 11 other calls: .* Ben Okafor \(B-2\) .* only a regroup removes it/);
   await shoot(page, "revoked-on-twelve");
   await isUsable(page);
-  assert.doesNotMatch(await page.innerText("#status"), /Nobody can hear you/);
+  assert.match(await page.innerText("#status"), /Nobody can hear you/);
 });
 
 test("a revoked device, its caller and an unasked voter are told the truth", async (t) => {
@@ -43,6 +43,9 @@ test("a revoked device, its caller and an unasked voter are told the truth", asy
   assert.match(await anas.innerText("#questions"), /Your device said yes by itself/);
   await shoot(anas, "unasked-vote");
   await eventually("the guest is asked", () => guest.ask("vote").polls.length);
+  const guests = await guest.page();
+  await sees(guests, /Its card is revoked/);
+  await sees(guests, /Ben Okafor \(B-2\) is still in this call\. It cannot hear you/);
   guest.ask("vote", "yes");
 
   await button(bens, "MED-1 Refused").waitFor();

@@ -72,18 +72,12 @@ fn a_minority_that_regrouped_with_an_expelled_member_rejoins_without_it() {
     regroup(&mut call, &[4, 5, 6]);
     call.becomes_call_of("4-6", 1_000).advance(5_000);
 
-    // Their microphones are closed from when they see the bar until its subject has no seat.
-    let mut withheld_ms = 0;
-    call.heal().listen().within(4_000, |call| {
-        let withheld = |peer| call.command(peer, |peer, _, id| peer.barred_listeners(id).len());
-        withheld_ms += u128::from([5, 6].map(withheld) != [0; 2]);
-        call.calls(5) == original && call.calls(6) == original
-    });
+    call.heal().listen().within(4_000, |it| it.calls(5) == original && it.calls(6) == original);
     call.becomes_call_of("0-3,5,6", 1_000);
     for _ in 0..50 {
         assert!(call.advance(200).are_apart("0-3,5,6", "4"));
     }
-    assert!(withheld_ms <= UNNOTICED && call.longest_gap("5,6") <= withheld_ms + UNNOTICED);
+    assert!(call.longest_gap("5,6") <= UNNOTICED);
     assert!(call.longest_gap("0-3") <= UNNOTICED);
 }
 
