@@ -6,15 +6,13 @@ use muster_node::DeviceId;
 
 use super::chain::Commit;
 use super::findings::Findings;
+use super::sframe::SframeKey;
 use super::unasked::was_agreed;
 use super::witness::{CastIndex, SealedLane};
 use super::{Case, Micros, NEVER};
-use crate::record::entry::Note;
-use crate::record::{Deed, DiskState};
+use crate::record::entry::{DELAY_UNIT_US, Note};
+use crate::record::{Deed, DiskState, is_drawn};
 use crate::report::Promise;
-
-/// Above this bit, a key id counts the keys that its speaker has drawn.
-const DRAW_SHIFT: u32 = 40;
 
 pub fn check(case: &Case, findings: &mut Findings) {
     let Case { script, cast, chain, .. } = case;
@@ -79,16 +77,17 @@ fn leak(
         return None;
     }
 
-    // Under a key that the two shared before, it may talk on until its call can change that.
-    let together = view.seats.get(&speaker)?.since.max(view.seats[&listener].since);
-    let shares = |note: Note| note.committed().is_some_and(|id| id.number >= together);
-    let shared = notes.clone().find(|noted| noted.call == lane.call && shares(noted.note));
+    // The record rounds the times of frames up. The last frames before a bar of this very call are
+    // for the rules of a removal to judge.
+    let last = lane.used.end - DELAY_UNIT_US as Micros;
+    let is_removed = chain.last(lane.call, last).is_some_and(|it| it.view.barred.contains(device));
     let knew = known_bars(case, speaker, lane.life).get(device).copied().unwrap_or(NEVER);
-    if knew < shared.map_or(lane.used.start, |noted| noted.at) {
+    if knew < lane.used.start || (knew < last && !is_removed) {
         return Some("whom it knew to be barred");
     }
 
     // All the first seats of a closing's successor signed, and were in one call before.
+    let together = view.seats.get(&speaker)?.since.max(view.seats[&listener].since);
     if together == 1 && chain.follows_closing(lane.call) {
         return None;
     }
@@ -111,11 +110,10 @@ fn leak(
         }
         _ => from,
     });
-    // So may a closing that it had no seat in, if the view that closed seated the listener or would take it back.
+    // So may a closing that it had no seat in, if the listener was a member of the view that closed.
     let parent = view.view.charter.ancestors.first().filter(|(call, _)| *call == from);
     let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
-    if chain.follows_closing(lane.call)
-        && closed.is_some_and(|it| it.seats.contains_key(&listener) || it.view.dropped(device))
+    if chain.follows_closing(lane.call) && closed.is_some_and(|it| it.seats.contains_key(&listener))
     {
         return None;
     }
@@ -149,9 +147,16 @@ fn is_withheld(
         })
     };
     let seat = view.view.index(&case.cast[listener].device).and_then(|it| u8::try_from(it).ok());
-    lane.key_id >> DRAW_SHIFT > 0
+    // The listener may have a key that was drawn before the speaker knew. With no frame to try, any counts.
+    let opens = |secret: [u8; 32]| match lane.samples.first() {
+        Some((_, sframe)) => {
+            SframeKey::of_view(&secret, &view.id.hash, lane.key_id).open(sframe, b"").is_some()
+        }
+        None => drawn_keys(speaker).any(|own| own == secret),
+    };
+    is_drawn(lane.key_id)
         && !lane.audiences.iter().any(|(seats, _)| seat.is_none_or(|it| seats.contains(&it)))
-        && !drawn_keys(listener).any(|held| drawn_keys(speaker).any(|own| own == held))
+        && !drawn_keys(listener).any(opens)
 }
 
 /// Since when that life of the peer has known of each bar: from a view that it believed, or that an

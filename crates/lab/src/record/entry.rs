@@ -103,7 +103,7 @@ pub(crate) enum Note {
     Twin,
     /// The peer offers its person to follow a regroup to this call.
     Offered(CallId),
-    /// Whether the peer now shows a majority's yes to expelling this device.
+    /// The peer shows a majority's yes to expelling this device, or with `false` that noes have defeated it.
     Condemned(DeviceId, bool),
 }
 

@@ -288,7 +288,9 @@ impl<S: Sink> Recorder<S> {
                     self.note(now, slot, Note::Agreed(poll.subject));
                 }
                 let stands = poll.outcome.unwrap_or(poll.yes >= poll.needed);
-                self.note(now, slot, Note::Condemned(poll.subject, stands));
+                if stands || (poll.outcome.is_some() && poll.no > 0) {
+                    self.note(now, slot, Note::Condemned(poll.subject, stands));
+                }
             }
             Event::Phase(phase) => {
                 self.note(now, slot, Note::Live(matches!(phase, Phase::Live | Phase::CutOff)));

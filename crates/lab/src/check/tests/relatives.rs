@@ -159,6 +159,24 @@ fn a_view_that_seats_the_barred_may_name_only_a_drawn_key_that_is_kept_from_them
 }
 
 #[test]
+fn a_key_that_was_shared_with_the_barred_is_given_up_as_soon_as_the_bar_is_known() {
+    let leaks = |barred_at: u64| {
+        let mut story = Story::new(5, 4000);
+        let old = story.last();
+        let ancestors = vec![(CALL, old.number.into())];
+        let charter =
+            Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&old.charter) });
+        let view = as_first(Content { charter, ..Content::clone(&old) });
+        story.act(1200, 0, Action::Trace(RELATIVE, Trace::Installed(view.clone(), None)));
+        story.expel(1400, 4, &[0, 1, 2]);
+        story.commit(Change { barred: vec![4], ..change(barred_at, &[0, 1, 2], &[0, 1, 2, 3]) });
+        say(&mut story, &view, 1, &[1]);
+        story.check().violations.iter().any(|it| it.detail.contains("knew to be barred"))
+    };
+    assert!(leaks(3000) && !leaks(3200));
+}
+
+#[test]
 fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed() {
     let leaks = |step: u8, closed: u32| {
         let mut story = Story::new(4, 4000);
@@ -166,6 +184,7 @@ fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed()
         story.deed(1100, Deed::Join(4, 0));
         story.commit(change(1100, &[0, 1, 2], &[0, 1, 2, 3, 4]));
         story.deed(1200, split(&[0, 4], &[1, 2, 3]));
+        story.commit(Change { dropped: vec![0, 4], ..change(1300, &[1, 2, 3], &[1, 2, 3]) });
         story.expel(1400, 4, &[1, 2, 3]);
         story.commit(Change { barred: vec![4], ..change(1500, &[1, 2, 3], &[1, 2, 3]) });
         story.act(2990, 0, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
@@ -187,6 +206,7 @@ fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed()
     assert!(!leaks(1, 3));
     assert!(leaks(0, 3), "a regroup");
     assert!(leaks(1, 2), "the barred had no seat in that view");
+    assert!(leaks(1, 4), "that view had dropped the barred");
 }
 
 #[test]

@@ -66,7 +66,8 @@ fn a_view_of_a_few_milliseconds_forbids_the_frames_that_were_sealed_in_them() {
 fn show_poll(story: &mut Story, at: u64, outcome: Option<bool>) {
     let (id, subject, name) = (PollId(1), story.log.devices[2], "x".parse().unwrap());
     let (motion, mine) = (Motion::Expel, Some(true));
-    let poll = Poll { id, motion, subject, name, yes: 2, no: 0, needed: 2, mine, outcome };
+    let no = usize::from(outcome == Some(false));
+    let poll = Poll { id, motion, subject, name, yes: 2, no, needed: 2, mine, outcome };
     story.act(at, 0, Action::Event(CALL, Event::Poll(poll)));
 }
 
@@ -96,7 +97,10 @@ fn deaf_after_a_vote(
 #[test]
 fn only_one_who_knows_of_a_real_majority_owes_no_audio_and_only_to_the_voted_out() {
     for learns in [IS_SHOWN, VOTES] {
-        assert_holds(deaf_after_a_vote(&[0, 1], learns, (0, 2)));
+        let mut in_time = deaf_after_a_vote(&[0, 1], learns, (0, 2));
+        in_time.lost = vec![(0, 2, 2000..11_900)];
+        assert_holds(in_time);
+        assert_breaks(deaf_after_a_vote(&[0, 1], learns, (0, 2)), Promise::Time, "from 11.0");
         let no_majority = [(&[0][..], (0, 2)), (&[0, 2], (0, 2))];
         let other_pairs = [(1, 2), (0, 1), (2, 0)].map(|pair| (&[0, 1][..], pair));
         for (agree, pair) in no_majority.into_iter().chain(other_pairs) {
@@ -108,7 +112,7 @@ fn only_one_who_knows_of_a_real_majority_owes_no_audio_and_only_to_the_voted_out
 }
 
 #[test]
-fn audio_is_owed_before_a_vote_to_expel_and_once_it_has_lapsed() {
+fn audio_is_owed_before_a_vote_to_expel_and_once_the_people_have_said_no() {
     let mut early = deaf_after_a_vote(&[0, 1], IS_SHOWN, (0, 2));
     early.lost.push((0, 2, 1100..1800));
     assert_breaks(early, Promise::Time, "missed");
