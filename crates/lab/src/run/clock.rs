@@ -24,7 +24,12 @@ impl Clock {
 
     /// What it shows.
     pub fn now(self) -> Time {
-        Time::from_micros(muster_node::now().as_micros().saturating_add_signed(self.offset))
+        self.at(muster_node::now())
+    }
+
+    /// What it shows when this host's shows `host`.
+    pub fn at(self, host: Time) -> Time {
+        Time::from_micros(host.as_micros().saturating_add_signed(self.offset))
     }
 }
 

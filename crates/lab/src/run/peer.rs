@@ -119,8 +119,8 @@ impl LabPeer {
 }
 
 impl App for LabPeer {
-    fn now(&self) -> Time {
-        self.site.clock.now()
+    fn now(&self, machine: Time) -> Time {
+        self.site.clock.at(machine)
     }
 
     fn permits(&mut self, cx: &mut Context, action: &Action) -> bool {

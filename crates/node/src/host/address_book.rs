@@ -3,14 +3,13 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use data_encoding::HEXLOWER;
 
-use crate::{DeviceId, Disk, Folder, Neighbours};
+use crate::{DeviceId, Disk, Folder, Location, Neighbours};
 
 const FILE: &str = "neighbours";
 const VIA: &str = "via ";
@@ -19,27 +18,27 @@ const GATHER: Duration = Duration::from_secs(1);
 
 /// Where the devices that `home` remembers were met, latest first. It takes no lock. The addresses
 /// are only hints, so a line that makes no sense is left out.
-pub fn remembered(home: &Path) -> Vec<(DeviceId, SocketAddr)> {
+pub fn remembered(home: impl Into<Location>) -> Vec<(DeviceId, SocketAddr)> {
     let entry = |line: &str| {
         let (device, address) = line.split_once(' ')?;
         let device = HEXLOWER.decode(device.as_bytes()).ok()?.try_into().ok()?;
         Some((DeviceId(device), address.parse().ok()?))
     };
-    read(home).lines().filter_map(entry).take(Neighbours::MAX_MET).collect()
+    read(&home.into()).lines().filter_map(entry).take(Neighbours::MAX_MET).collect()
 }
 
 /// The introducers that `home` remembers, newest first.
-pub(super) fn introducers(home: &Path) -> Vec<SocketAddr> {
+pub(super) fn introducers(home: &Location) -> Vec<SocketAddr> {
     let entry = |line: &str| line.strip_prefix(VIA)?.parse().ok();
     read(home).lines().filter_map(entry).take(Neighbours::MAX_INTRODUCERS).collect()
 }
 
-fn read(home: &Path) -> String {
-    String::from_utf8_lossy(&std::fs::read(home.join(FILE)).unwrap_or_default()).into_owned()
+fn read(home: &Location) -> String {
+    String::from_utf8_lossy(&home.join(FILE).read().unwrap_or_default()).into_owned()
 }
 
 /// Starts a thread that saves what it is sent. When the sender is dropped, it saves the rest and ends.
-pub(super) fn keep(home: &Path) -> io::Result<(Sender<Neighbours>, JoinHandle<()>)> {
+pub(super) fn keep(home: &Location) -> io::Result<(Sender<Neighbours>, JoinHandle<()>)> {
     let (mut folder, (sender, news)) = (Folder::open(home)?, mpsc::channel());
     let thread = thread::Builder::new().name("muster-addresses".into()).spawn(move || {
         while let Some(neighbours) = gather(&news) {

@@ -10,7 +10,7 @@ use crate::Time;
 #[derive(Debug)]
 struct FaultCount {
     joining: bool,
-    errno: nix::Error,
+    code: i32,
     count: u64,
     latest: (Time, SocketAddr),
 }
@@ -35,20 +35,21 @@ pub struct Faults(Arc<Mutex<Vec<FaultCount>>>);
 impl Faults {
     /// Each kind, in the order in which they first came.
     pub fn list(&self) -> Vec<SocketFault> {
-        let fault = |&FaultCount { joining, errno, count, latest }: &FaultCount| SocketFault {
+        let fault = |&FaultCount { joining, code, count, latest }: &FaultCount| SocketFault {
             joining,
-            error: errno.into(),
+            error: io::Error::from_raw_os_error(code),
             count,
             latest,
         };
         self.lock().iter().map(fault).collect()
     }
 
-    pub(super) fn count(&self, joining: bool, errno: nix::Error, latest: (Time, SocketAddr)) {
+    /// Counts a refusal with the system's error `code`.
+    pub fn count(&self, joining: bool, code: i32, latest: (Time, SocketAddr)) {
         let mut all = self.lock();
-        match all.iter_mut().find(|one| (one.joining, one.errno) == (joining, errno)) {
+        match all.iter_mut().find(|one| (one.joining, one.code) == (joining, code)) {
             Some(tally) => (tally.count, tally.latest) = (tally.count + 1, latest),
-            None => all.push(FaultCount { joining, errno, count: 1, latest }),
+            None => all.push(FaultCount { joining, code, count: 1, latest }),
         }
     }
 

@@ -1,30 +1,90 @@
-//! All that is particular to Linux: the clock and sleeping here, the socket and interfaces below.
+//! The machine that is Linux. Nothing else in this crate calls the system by name.
 
 mod batch;
+mod files;
 mod group;
 mod interfaces;
 mod multicast;
+mod place;
+mod scopes;
+mod sleep;
+mod sounding;
+mod sources;
 mod udp;
 
 use std::io;
-use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::path::PathBuf;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+pub(super) use std::os::fd::BorrowedFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use nix::errno::Errno;
-use nix::poll::{PollFd, PollFlags, ppoll};
-use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::socket::SockaddrStorage;
 use nix::time::{ClockId, clock_gettime};
 
-pub(super) use self::group::SocketSet;
-pub use self::interfaces::{Interface, addresses, interfaces};
-pub(super) use self::interfaces::{
-    InterfaceWatch, addresses_among, list_interfaces, ways_in, ways_in_among,
-};
+pub(crate) use self::files::is_bad_sector;
+pub use self::interfaces::{addresses, interfaces};
+use self::sleep::Poller;
+pub use self::sounding::{Sounding, look_around, sound_out};
 pub use self::udp::{Port, Udp, bind};
-use crate::{Time, Urgencies};
+use crate::{
+    App, BoundPort, Disk, Driver, Files, Interface, InterfaceWatch, Location, Machine, Peer,
+    Sleeper, Socket, Store, Time,
+};
+
+/// The system that this process runs on.
+pub struct Linux;
+
+impl Machine for Linux {
+    fn now(&self) -> Time {
+        now()
+    }
+
+    fn bind(&self, address: SocketAddr) -> io::Result<Box<dyn BoundPort>> {
+        Ok(Box::new(bind(address)?))
+    }
+
+    fn interfaces(&self, bound: IpAddr) -> io::Result<Vec<Interface>> {
+        interfaces::list_interfaces(bound)
+    }
+
+    fn watch_interfaces(&self) -> io::Result<Box<dyn InterfaceWatch>> {
+        Ok(Box::new(interfaces::Netlink::watch()?))
+    }
+
+    fn files(&self) -> &dyn Files {
+        self
+    }
+}
+
+impl BoundPort for Port {
+    fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn start(self: Box<Self>) -> io::Result<(Box<dyn Socket>, Box<dyn Sleeper>)> {
+        Ok((Box::new(Udp::new(*self)), Box::new(Poller::new()?)))
+    }
+}
+
+impl<P: AsRef<Path>> From<P> for Location {
+    fn from(path: P) -> Self {
+        Self::new(Arc::new(Linux), path.as_ref())
+    }
+}
+
+impl<A: App> Driver<A> {
+    /// Like [`Self::on`], for a socket that has [`Socket::sources`].
+    pub fn new<D: Disk + Send + 'static>(
+        peer: Peer,
+        socket: impl Socket + 'static,
+        store: Store<D>,
+        app: A,
+    ) -> io::Result<Self> {
+        Self::on(Arc::new(Linux), peer, (Box::new(socket), Box::new(Poller::new()?)), store, app)
+    }
+}
 
 /// The time since boot, suspension included. It is the same in every process of a host.
 pub fn now() -> Time {
@@ -47,56 +107,4 @@ fn from_kernel(address: &SockaddrStorage) -> Option<SocketAddr> {
         Some(ip) => (ip, v6.port()).into(),
         None => std::net::SocketAddrV6::new(v6.ip(), v6.port(), 0, v6.scope_id()).into(),
     })
-}
-
-/// Lets another thread end the driver's sleep.
-pub(super) struct Bell(EventFd);
-
-/// Which sources have something to read.
-#[derive(Default)]
-pub(super) struct Ready {
-    pub bell: bool,
-    pub socket: Urgencies<bool>,
-    pub input: bool,
-}
-
-impl AsFd for Bell {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
-    }
-}
-
-impl Bell {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self(EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?))
-    }
-
-    pub fn ring(&self) {
-        // It fails only when the bell is already ringing.
-        let _ = self.0.write(1);
-    }
-
-    /// Sleeps until the bell rings, a source is readable or `limit` has passed.
-    pub fn sleep(
-        &self,
-        socket: Urgencies<Option<BorrowedFd>>,
-        input: Option<BorrowedFd>,
-        limit: Option<Duration>,
-    ) -> io::Result<Ready> {
-        let sources = [Some(self.0.as_fd()), socket.prompt, socket.unhurried, input];
-        let mut watched = sources.map(|_| PollFd::new(self.0.as_fd(), PollFlags::POLLIN));
-        let present = watched.iter_mut().zip(sources.into_iter().flatten());
-        let count = present.map(|(slot, fd)| *slot = PollFd::new(fd, PollFlags::POLLIN)).count();
-        match ppoll(&mut watched[..count], limit.map(Into::into), None) {
-            Ok(_) | Err(Errno::EINTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let mut results = watched.iter().map(|source| source.any() != Some(false));
-        let [bell, prompt, unhurried, input] =
-            sources.map(|source| source.is_some() && results.next() == Some(true));
-        if bell {
-            self.0.read()?;
-        }
-        Ok(Ready { bell, socket: Urgencies { prompt, unhurried }, input })
-    }
 }

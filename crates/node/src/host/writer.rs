@@ -99,6 +99,7 @@ impl<D: Disk, A: App> Writer<D, A> {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+    use std::task::Waker;
 
     use super::*;
     use crate::store::kept::NOTICES;
@@ -127,7 +128,7 @@ mod tests {
                 jobs.send(Job::Confirm(Box::new(receipt))).unwrap();
             }
             drop(jobs);
-            let (driver, _tasks) = Handle::<fn(&mut Context, Action)>::new().unwrap();
+            let (driver, _tasks) = Handle::<fn(&mut Context, Action)>::new(Waker::noop().clone());
             write_all(Store::new(Folder::open(folder.path()).unwrap()), queue, driver);
             assert_eq!(Vec::from_iter(told.try_iter()), [(true, 10), (true, 20), (true, 30)]);
             NOTICES.files.map(|file| std::fs::read(folder.path().join(file)).unwrap())

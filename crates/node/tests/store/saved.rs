@@ -27,7 +27,7 @@ fn saved_at(name: &str) -> (Card, Memory) {
     for file in folder.list().unwrap() {
         disk.replace(&file, &folder.read(&file).unwrap()).unwrap();
     }
-    (Home::peek_card(&home(name)).unwrap().unwrap(), disk)
+    (Home::peek_card(home(name)).unwrap().unwrap(), disk)
 }
 
 /// Starts a peer on `store`, and lets it save. Gives its calls, unless one is reported lost.

@@ -12,10 +12,9 @@ use nix::errno::Errno;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
-use super::Interface;
 use super::batch::SendFrom;
 use super::udp::SOCKET_BUFFER;
-use crate::{Faults, Time};
+use crate::{Faults, Interface, Time};
 
 /// A process may commonly open 1,024 files, and the records must not go without.
 const MAX_SOCKETS: usize = 512;
@@ -65,7 +64,7 @@ impl Multicast {
                     Ok(socket) => _ = self.sockets.insert(key, socket),
                     Err(error) => {
                         let errno = error.try_into().unwrap_or(Errno::UnknownErrno);
-                        faults.count(true, errno, (now, group));
+                        faults.count(true, errno as i32, (now, group));
                     }
                 }
             }

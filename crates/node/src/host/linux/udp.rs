@@ -12,8 +12,8 @@ use socket2::SockRef;
 
 use super::batch::{BATCH, DatagramBatch, Letter, Received, SendFrom};
 use super::multicast::Multicast;
-use crate::host::scopes::Scopes;
-use crate::host::sources::Sources;
+use super::scopes::Scopes;
+use super::sources::Sources;
 use crate::{Faults, HostAddresses, Inlet, Socket, Time, Transmit, UNHURRIED, Urgencies};
 
 /// Batches read in one wake. A backlog is read before the timers judge anybody silent, but a flood
@@ -157,7 +157,7 @@ impl Socket for Udp {
                 Err(errno) if self.mend(now, done, errno) => {}
                 // It is lost, as it might be on any link, and holds up no other.
                 Err(errno) => {
-                    self.faults.count(false, errno, (now, self.letters[done].0.to));
+                    self.faults.count(false, errno as i32, (now, self.letters[done].0.to));
                     done += 1;
                 }
             }
@@ -184,7 +184,7 @@ impl Socket for Udp {
 /// A peer's port: a socket for each lane, between which the kernel sorts what arrives.
 pub struct Port {
     lanes: Urgencies<UdpSocket>,
-    address: SocketAddr,
+    pub(super) address: SocketAddr,
 }
 
 impl Port {

@@ -7,8 +7,7 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use super::linux::Interface;
-use crate::Time;
+use crate::{Interface, Time};
 
 /// A peer that tries several of our addresses keeps the first, for as long as it goes on using it.
 /// If the source followed each datagram, the two ends could chase each other.

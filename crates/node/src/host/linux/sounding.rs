@@ -2,17 +2,17 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use muster_base::ms;
 use muster_link::{Hail, LinkEvent, Links, Mismatches};
 use muster_membership::Membership;
 
-use super::lan::Lan;
-use super::linux::Bell;
-use super::node::open_anywhere;
-use crate::{CallId, Socket, Udp, bind, fresh_random, interfaces, now};
+use super::sleep::Bell;
+use crate::host::lan::Lan;
+use crate::host::node::open_anywhere;
+use crate::{CallId, Linux, Socket, Udp, bind, fresh_random, interfaces, now};
 
 /// Long enough for a second query, which a peer that has just answered another waits for.
 const LOOK_FOR: Duration = ms(1_500);
@@ -46,7 +46,8 @@ impl Sounding {
 /// The peers that multicast DNS shows on the interfaces of `bound`. Nothing is announced.
 pub fn look_around(bound: IpAddr) -> io::Result<Vec<SocketAddr>> {
     let (sender, found) = mpsc::channel();
-    let _lan = Lan::open(&interfaces(bound), None, move |all| drop(sender.send(all)))?;
+    let _lan =
+        Lan::open(Arc::new(Linux), &interfaces(bound), None, move |all| drop(sender.send(all)))?;
     std::thread::sleep(LOOK_FOR);
     Ok(found.try_iter().last().unwrap_or_default())
 }

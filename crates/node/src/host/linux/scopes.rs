@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use muster_link::is_link_local;
 
-use super::linux::interfaces;
+use super::interfaces;
 use crate::{Time, Transmit};
 
 /// Past this many, all are forgotten and learned again.

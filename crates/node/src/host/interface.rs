@@ -1,0 +1,79 @@
+//! A machine's interfaces, and which of their addresses to give to others.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+
+use muster_link::is_link_local;
+
+/// Interfaces that lead only to this host's own containers and virtual machines.
+const HOST_ONLY: [&str; 4] = ["docker", "virbr", "veth", "lxdbr"];
+
+/// One address of a network interface that is up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Interface {
+    /// Such as `wlan0`.
+    pub name: String,
+    /// The address.
+    pub ip: IpAddr,
+    /// That of its subnet.
+    pub mask: IpAddr,
+    /// The number by which the system knows the interface.
+    pub index: u32,
+    /// Whether it leads to a local network that may carry multicast, and not down a tunnel.
+    pub shared: bool,
+}
+
+impl Interface {
+    /// Whether `ip` is on the same subnet.
+    pub fn reaches(&self, ip: IpAddr) -> bool {
+        let bits = |ip| match ip {
+            IpAddr::V4(ip) => u128::from(ip.to_bits()),
+            IpAddr::V6(ip) => ip.to_bits(),
+        };
+        ip.is_ipv4() == self.ip.is_ipv4() && (bits(ip) ^ bits(self.ip)) & bits(self.mask) == 0
+    }
+
+    /// Docker names a network's bridge with `br-` and 12 digits. A mesh radio's `br-lan` is real.
+    pub(super) fn is_host_only(&self) -> bool {
+        let digits = |id: &str| id.len() == 12 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+        HOST_ONLY.iter().any(|start| self.name.starts_with(start))
+            || self.name.strip_prefix("br-").is_some_and(digits)
+    }
+}
+
+/// Where others can reach a socket bound to `bound`, best first.
+pub(super) fn addresses_among(bound: SocketAddr, found: &[Interface]) -> Vec<SocketAddr> {
+    let at = |ip| SocketAddr::new(ip, bound.port());
+    if !bound.ip().is_unspecified() {
+        return vec![at(bound.ip())];
+    }
+    let found: Vec<_> = found.iter().map(|one| at(one.ip)).collect();
+    // Loopback is of use only on a host with no network at all.
+    if found.is_empty() { vec![at([127, 0, 0, 1].into())] } else { found }
+}
+
+/// The best address of each interface that leads to other hosts. A network that has only link-local
+/// addresses cannot work without multicast, so discovery leads in there.
+pub(super) fn ways_in_among(bound: SocketAddr, found: &[Interface]) -> Vec<SocketAddr> {
+    let (mut found, mut seen) = (found.to_vec(), BTreeSet::new());
+    found.retain(|one| !one.is_host_only() && !is_link_local(one.ip) && seen.insert(one.index));
+    found.iter().map(|one| SocketAddr::new(one.ip, bound.port())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interface_reaches_its_own_subnet_only() {
+        let reaches = |[ip, mask, other]: [&str; 3]| {
+            let [ip, mask, other] = [ip, mask, other].map(|text| text.parse().unwrap());
+            Interface { name: String::new(), ip, mask, index: 1, shared: true }.reaches(other)
+        };
+        assert!(reaches(["192.0.2.1", "255.255.255.0", "192.0.2.200"]));
+        assert!(!reaches(["192.0.2.1", "255.255.255.0", "198.51.100.1"]));
+        assert!(!reaches(["192.0.2.1", "255.255.255.0", "::192.0.2.2"]));
+        assert!(reaches(["fe80::1", "ffff:ffff:ffff:ffff::", "fe80::9:2"]));
+        assert!(!reaches(["fe80::1", "ffff:ffff:ffff:ffff::", "2001:db8::1"]));
+    }
+}
