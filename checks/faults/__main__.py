@@ -25,6 +25,7 @@ SHARING: list[Story] = [
     words.heard_by_while_merging,
     wedges.rejoin_while_cut_off,
     leaks.dropped_hears_on,
+    leaks.revoked_among_guests,
     leaks.minority_admits,
     wedges.no_chain,
     words.talk_beside_the_barred,

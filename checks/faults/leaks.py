@@ -35,6 +35,31 @@ def dropped_hears_on(scene: Scene) -> None:
         demand(scene, "the removed member plays nothing", not frames, f"{frames} frames")
 
 
+def revoked_among_guests(scene: Scene) -> None:
+    """Max's card is revoked, and six guests do not vote. All talk on by multicast."""
+    holder, thief, *guests = everybody = people(scene, "Ana Max Ben Cy Dee Eli Fay Gus")
+    office = Office(scene)
+    office.enrol([holder, thief])
+    with Network(scene, everybody, []) as network:
+        form(everybody)
+        time.sleep(3)
+        holder.command("notice", office.revoke(thief))
+        need("Ana is warned", lambda: holder.last("overheard"))
+        since = holder.seen("overheard")[0].at + 1.2
+        time.sleep(4)
+        rest = [holder, *guests]
+        names = {peer.name for peer in everybody}
+        sent = [it for it in network.datagrams if it.at > since and it.receiver not in names]
+        pairs = [(one, other) for one in rest for other in rest if one != other]
+        fewest = min(one.frames(other, since) for one, other in pairs)
+        leaked = sum(thief.frames(speaker, since) for speaker in rest)
+        warned = sum(bool(guest.last("overheard")) for guest in guests)
+        figure = f"{leaked} frames leaked; {fewest} for the worst pair; {warned} guests warned"
+        held = not leaked and fewest > 80 and warned == len(guests)
+        demand(scene, "all are warned, and heard by all but him", held, figure)
+        demand(scene, "they multicast", len(sent) > 200, f"{len(sent)} datagrams")
+
+
 def minority_admits(scene: Scene) -> None:
     """A card holder comes to the small side of a split channel. Then that side restarts."""
     *members, newcomer = everybody = card_holders(scene, "Ana Ben Cy Dee Eli Fay")
