@@ -145,7 +145,7 @@ fn a_lost_tablet_gives_way_to_the_spare_with_which_the_others_have_closed_the_ca
 
 #[test]
 fn both_spares_of_a_call_of_two_stay_if_they_come_on_together() {
-    for seed in 0..8 {
+    for seed in 0..32 {
         let network = "network = { delay_ms = 50, jitter_ms = 3 }";
         let mut call = two_tablets(&format!("seed = {seed}\n{network}"));
         let name = || "Bee".parse().unwrap();

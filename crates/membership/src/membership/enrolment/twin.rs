@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use muster_base::{CallId, Time};
 
+use crate::message::{Addresses, Message};
 use crate::{Ending, Event, Membership, Refusal, View, ViewNumber};
 
 /// How long a twin is kept in mind. One that comes later is a new one.
@@ -51,6 +52,24 @@ impl Membership {
                 self.end(Ending::Refused(Refusal::Twin));
             }
             self.enrolment.twin.met_at = Some(now);
+        }
+    }
+
+    /// If `next` would give our seat to a twin, says where that is to all who ask us for a seat. We may
+    /// be about to give way, and be the only member whom they can find.
+    pub(in crate::membership) fn refer_to_twin(
+        &mut self,
+        now: Time,
+        view: &View,
+        next: &View,
+        hints: &Addresses,
+    ) {
+        let is_replaced = view.seat_of(self.me).is_some() && next.seat_of(self.me).is_none();
+        let seat = next.index(&self.me.0).filter(|_| is_replaced);
+        let Some((_, address)) = hints.iter().find(|(at, _)| Some(*at) == seat) else { return };
+        let lives = self.presence.contacts().map(|(life, contact)| (contact.device, *life));
+        for (_, life) in Vec::from_iter(lives.filter(|it| next.seat_of(*it).is_none())) {
+            self.send(now, life, Message::TryAt(*address));
         }
     }
 
