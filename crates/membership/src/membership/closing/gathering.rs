@@ -203,6 +203,11 @@ impl Membership {
             }
         };
         let roll: Vec<_> = offers().map(entry).collect();
+        // One who has hung up goes on only to record that, which takes a quorum.
+        let seated = roll.iter().filter(|entry| entry.place == SignerSeat::Seated).count();
+        if !self.intent.wants_in() && 2 * roll.iter().filter(|it| it.has_vote()).count() <= seated {
+            return None;
+        }
         let welcomed = offers().zip(&roll).filter(|(_, entry)| {
             entry.place == SignerSeat::Seated && entry.seat.device != self.me.0
         });
