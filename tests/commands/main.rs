@@ -4,6 +4,7 @@ mod bad_disk;
 mod bad_input;
 mod calls;
 mod channels;
+mod copies;
 mod damage;
 mod log;
 mod messages;
