@@ -11,7 +11,6 @@ These files have the causes and the failed tries for each of the README's [known
 
 | Known issue | Files |
 | --- | --- |
-| A copied home can fork a call | [twins-break-ties](twins-break-ties.md) |
 | Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [disk-that-hangs](disk-that-hangs.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [newcomer-left-behind-by-a-merge](newcomer-left-behind-by-a-merge.md), [queue-that-has-gone](queue-that-has-gone.md), [returner-deaf-to-the-leader](returner-deaf-to-the-leader.md), [only-the-barred-is-found](only-the-barred-is-found.md), [leader-that-hears-in-bursts](leader-that-hears-in-bursts.md), [regroup-follows-a-frozen-call](regroup-follows-a-frozen-call.md) |
 | Somebody who is left out can be told late | [told-late](told-late.md), [disk-that-hangs](disk-that-hangs.md), [only-the-dropped-answers](only-the-dropped-answers.md) |
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
@@ -23,6 +22,5 @@ These files have the causes and the failed tries for each of the README's [known
 | A newcomer can miss a pipe's next message | [message-after-a-join](message-after-a-join.md) |
 | The log can take a vote for an upheld bar | [log-across-relatives](log-across-relatives.md) |
 | A pure tone can have holes | [pure-tone-has-holes](pure-tone-has-holes.md) |
-| Spare tablets can unsettle a call of two | [twins-break-ties](twins-break-ties.md), [split-pair-closes-twice](split-pair-closes-twice.md) |
 | A rung call can end while two still talk | [rung-call-never-ended](rung-call-never-ended.md) |
 | A roster's swapped cells can pass | [rosters-misread-a-fourth-time](rosters-misread-a-fourth-time.md) |

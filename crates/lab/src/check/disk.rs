@@ -7,7 +7,6 @@ use muster_node::CallId;
 use super::findings::Findings;
 use super::witness::{Noted, Witness};
 use super::{Case, Micros};
-use crate::record::DiskState;
 use crate::record::entry::Note;
 use crate::report::Promise;
 
@@ -45,7 +44,7 @@ impl DiskCheck {
     fn follow(&mut self, case: &Case, witness: &Witness, noted: &Noted) -> Result<(), String> {
         if noted.life != self.life {
             let restarts = &witness.part.restarts[self.life..noted.life];
-            let intact = restarts.iter().all(|(_, disk)| *disk == DiskState::Intact);
+            let intact = restarts.iter().all(|(_, disk)| disk.is_whole());
             let owed = if intact { self.owed } else { 0 };
             *self = Self { life: noted.life, reported: self.reported, owed, ..Self::default() };
         }

@@ -10,7 +10,6 @@ use super::spans::Spans;
 use super::witness::{CastIndex, Noted};
 use super::world::Period;
 use super::{Case, Micros, NEVER};
-use crate::record::DiskState;
 use crate::record::entry::Note;
 
 /// When `speaker` knew that a majority had said yes to expelling `listener`, and a majority really had.
@@ -32,7 +31,7 @@ pub fn voted_out(case: &Case, speaker: CastIndex, listener: CastIndex) -> Spans 
     });
     let while_remembered = |span: Range<Micros>| {
         let mut restarts = witness.part.restarts.iter();
-        let lost = restarts.find(|(at, disk)| span.contains(at) && *disk != DiskState::Intact);
+        let lost = restarts.find(|(at, disk)| span.contains(at) && !disk.is_whole());
         span.start..lost.map_or(span.end, |(at, _)| *at)
     };
     let until_overdue = |span: Range<Micros>| {

@@ -208,12 +208,13 @@ impl Director {
     }
 
     pub(super) fn start(&mut self, peer: PeerIndex, disk: DiskState) {
+        self.cast.peers[peer].copies += u32::from(disk == DiskState::Copied);
         let person = &self.cast.peers[peer];
         let briefing = Briefing {
             seed: self.scenario.seed,
             peer,
             life: person.lives,
-            copies: 0,
+            copies: person.copies,
             sabotage: self.sabotage,
             disk: person.disk,
             channels: person.channels.clone(),

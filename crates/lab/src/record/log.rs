@@ -168,6 +168,15 @@ pub enum DiskState {
     Old,
     /// Its identity alone.
     Empty,
+    /// As it left it, but copied to another folder or tablet.
+    Copied,
+}
+
+impl DiskState {
+    /// Whether it holds all that was saved.
+    pub fn is_whole(self) -> bool {
+        matches!(self, Self::Intact | Self::Copied)
+    }
 }
 
 /// One peer's end of its links, as far as it bears on the promises. Zero is no harm.

@@ -196,7 +196,7 @@ impl Host {
     fn start(&mut self, briefing: Briefing, disk: DiskState) -> Result<()> {
         let peer = briefing.peer;
         match disk {
-            DiskState::Intact => {}
+            DiskState::Intact | DiskState::Copied => {}
             DiskState::Old => self.work_on_disk(peer, PeerFolder::roll_back),
             DiskState::Empty => self.work_on_disk(peer, PeerFolder::wipe),
         }

@@ -165,8 +165,12 @@ fn expel(table: TomlTable, peers: usize) -> Result<StepAction> {
 }
 
 fn restart(table: TomlTable, _: usize) -> Result<StepAction> {
-    let disks =
-        [("intact", DiskState::Intact), ("old", DiskState::Old), ("empty", DiskState::Empty)];
+    let disks = [
+        ("intact", DiskState::Intact),
+        ("old", DiskState::Old),
+        ("empty", DiskState::Empty),
+        ("copied", DiskState::Copied),
+    ];
     Ok(StepAction::Restart {
         disk: table.read("disk", |field| field.choice(&disks))?.unwrap_or(DiskState::Intact),
         only_dead: table.read("only_dead", TomlField::flag)?.unwrap_or(false),

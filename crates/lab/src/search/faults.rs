@@ -129,7 +129,8 @@ fn small_beginnings(draft: &mut Sketch) {
 /// Any peers, up to all of them. An old disk is from the start, or from any snapshot since.
 fn bad_disk_of(draft: &mut Sketch) -> (Peers, &'static str) {
     let most = draft.pick(&[1, draft.members / 2 + 1, draft.peers]);
-    (draft.some(most), draft.pick(&["old", "old", "empty"]))
+    let disks = if draft.copies { ["old", "copied", "copied"] } else { ["old", "old", "empty"] };
+    (draft.some(most), draft.pick(&disks))
 }
 
 fn outage(draft: &mut Sketch) {

@@ -27,6 +27,9 @@ const GAPS: [(Range<u32>, u32); 5] =
 /// Seeds below this, which CI plays, draw no lasting fault: each costs up to 90 s of simulated time.
 const FIRST_LASTING_SEED: u64 = 1_000;
 
+/// Seeds below this draw no copied home, so that they keep the scenarios for which they are known.
+const FIRST_COPYING_SEED: u64 = 400_000_000;
+
 /// A scenario in the making.
 pub(super) struct Sketch {
     pub dice: Dice,
@@ -41,6 +44,8 @@ pub(super) struct Sketch {
     pub setting: Setting,
     /// Whether the main call is a channel, and its people have cards.
     pub channel: bool,
+    /// Whether some of its bad disks are copied homes.
+    pub copies: bool,
     /// The time of the latest step.
     end: u32,
     text: String,
@@ -97,6 +102,7 @@ impl Sketch {
             ),
             setting: Setting::default(),
             channel: dice::new(seed, "channel", 0).random_bool(0.35),
+            copies: seed >= FIRST_COPYING_SEED && dice::new(seed, "copies", 0).random_bool(0.3),
             end: 0,
             text: String::new(),
             dice,

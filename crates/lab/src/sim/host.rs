@@ -85,7 +85,7 @@ impl SimHost {
 
     pub fn start(&mut self, now: Time, briefing: &Briefing, disk: DiskState) {
         self.store = Store::new(match disk {
-            DiskState::Intact => std::mem::take(self.store.disk()),
+            DiskState::Intact | DiskState::Copied => std::mem::take(self.store.disk()),
             DiskState::Old => self.snapshot.clone(),
             DiskState::Empty => SimDisk::default(),
         });

@@ -77,7 +77,7 @@ impl Incident {
         self.step(&format!("do = '{deed}', who = '{who}'"))
     }
 
-    /// Restarts peers with an `intact`, `old` or `empty` disk.
+    /// Restarts peers with an `intact`, `old`, `empty` or `copied` disk.
     pub fn restart(&mut self, who: &str, disk: &str) -> &mut Self {
         self.step(&format!("do = 'restart', who = '{who}', disk = '{disk}'"))
     }

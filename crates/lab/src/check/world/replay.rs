@@ -267,8 +267,7 @@ impl<'a> Builder<'a> {
             let mut restarts = self.cast[who].part.restarts.iter();
             near.binary_search(&who).is_ok()
                 && self.ended.get(&(who, call)).is_none_or(|ended| *ended < voted)
-                && !restarts
-                    .any(|(born, disk)| (voted..=at).contains(born) && *disk != DiskState::Intact)
+                && !restarts.any(|(born, disk)| (voted..=at).contains(born) && !disk.is_whole())
         };
         self.chain.before(view).is_some_and(|before| voted_at(self.cast, before, view, kept) <= at)
     }
@@ -441,7 +440,8 @@ fn standing(witness: &Witness, view: &Commit, who: CastIndex, life: usize) -> St
             noted.call == view.call
                 && matches!(noted.note, Note::Restored(id) if id.number >= since)
         });
-        disk == DiskState::Empty || (witness.recorded_until.contains_key(&life) && !restored)
+        matches!(disk, DiskState::Empty | DiskState::Copied)
+            || (witness.recorded_until.contains_key(&life) && !restored)
     };
     let mut since_seated = view.seats[&who].life + 1..=life;
     // A closing lists a stranger under a key that nobody has.
