@@ -17,8 +17,10 @@ const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
 const SECOND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
 /// The same, of format 3.
 const THIRD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/3");
+/// The same, of format 4.
+const FOURTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4");
 /// The same, of today's format.
-const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4");
+const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/5");
 
 /// Of format 2: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
@@ -104,30 +106,26 @@ fn write_the_saved_homes() {
 
 #[test]
 fn the_homes_of_format_1_open_whole() {
-    open_whole(SAVED, have_merged);
+    open_whole(SAVED);
 }
 
 #[test]
 fn the_homes_of_format_2_open_whole() {
-    open_whole(SECOND, have_merged);
+    open_whole(SECOND);
 }
 
 #[test]
 fn the_homes_of_format_3_open_whole() {
-    open_whole(THIRD, have_merged);
+    open_whole(THIRD);
 }
 
 #[test]
 fn the_homes_of_format_4_open_whole() {
-    open_whole(TODAYS, have_merged);
+    open_whole(FOURTH);
 }
 
-/// Each goes on in a successor of their own, and one then moves to the other's.
-fn have_merged(log: &str) -> bool {
-    log.contains("returned")
-}
-
-fn open_whole(format: &str, are_back: fn(&str) -> bool) {
+/// In an earlier format each goes on in a successor of their own, and one then moves to the other's.
+fn open_whole(format: &str) {
     let [ann, bob] = ["Ann", "Bob"].map(|name| saved_in(format, name));
     let audit = ann.ask(&["log", "--verify", "--call", "Ended"]);
     assert_eq!(audit["event"], "verified");
@@ -151,7 +149,7 @@ fn open_whole(format: &str, are_back: fn(&str) -> bool) {
     assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 5\n");
 
     // The old links and the new verify side by side, at home and in an export.
-    eventually(|| are_back(&ann.words(&["log", "--json"])).then_some(()));
+    eventually(|| ann.words(&["log", "--json"]).contains("returned").then_some(()));
     let export = ann.home.with_file_name("export");
     fs::write(&export, ann.words(&["log", "--export"])).unwrap();
     let audit = bob.words(&["log", "--verify", "--json", text(&export)]);

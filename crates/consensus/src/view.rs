@@ -80,8 +80,6 @@ pub struct Charter {
     pub ask: bool,
     /// Whether one person rang another. Such a call is hung up by whoever is left alone in it.
     pub rung: bool,
-    /// Set only in the side calls of earlier versions, whose records are deleted. It stays because views hash it.
-    pub side: bool,
     /// The standing channel that it is a call of. That channel's passes admit, as tickets do.
     pub channel: Option<(OrgId, Channel)>,
     /// The calls that this one regroups, each with its last known view, nearest first. The last of
@@ -302,8 +300,8 @@ mod tests {
             since: ViewNumber(1),
         };
         let seats = (0..20).map(seat).map(Arc::new).collect();
-        let (ask, rung, side, channel, ancestors) = Default::default();
-        let charter = Charter { call: CallId([0; 16]), name, ask, rung, side, channel, ancestors };
+        let (ask, rung, channel, ancestors) = Default::default();
+        let charter = Charter { call: CallId([0; 16]), name, ask, rung, channel, ancestors };
         let view = View::hashed(Content::first(charter, seats));
         for n in 0..40 {
             assert_eq!(view.index(&device(n)), (n < 20).then_some(n.into()));

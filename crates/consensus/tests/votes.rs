@@ -22,15 +22,7 @@ fn content(members: u8) -> Content {
         since: ViewNumber(1),
     };
     let (call, ancestors) = (CallId([0; 16]), Vec::new());
-    let charter = Charter {
-        call,
-        name: name(),
-        ask: false,
-        rung: false,
-        side: false,
-        channel: None,
-        ancestors,
-    };
+    let charter = Charter { call, name: name(), ask: false, rung: false, channel: None, ancestors };
     let first = Content::first(charter, (0..members).map(seat).map(Arc::new).collect());
     Content { tickets: vec![DeviceId([0; 32])], ..first }
 }

@@ -120,7 +120,6 @@ impl Call {
                 name: name(),
                 ask: false,
                 rung: false,
-                side: false,
                 channel: None,
                 ancestors: Vec::new(),
             }

@@ -194,7 +194,7 @@ pub enum Refusal {
     )]
     TooManyBars,
     /// A leave, an expulsion or a return would leave too few who can save a vote. It is sent only to a
-    /// returner whose status says that its disk is full, which the second release never does.
+    /// returner whose status says that its disk is full.
     #[error(
         "a member's disk is full, and this change would leave too few who can vote: it waits until the disk is freed or somebody joins"
     )]

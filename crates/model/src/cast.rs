@@ -95,15 +95,7 @@ fn first_view(members: u8) -> View {
         since: ViewNumber(1),
     };
     let (call, ancestors) = (CallId([0; 16]), Vec::new());
-    let charter = Charter {
-        call,
-        name: name(),
-        ask: false,
-        rung: false,
-        side: false,
-        channel: None,
-        ancestors,
-    };
+    let charter = Charter { call, name: name(), ask: false, rung: false, channel: None, ancestors };
     let mut first = Content::first(charter, (0..members).map(seat).map(Arc::new).collect());
     first.open_ticket(DeviceId([0; 32]));
     View::check(first).expect("a sound view")

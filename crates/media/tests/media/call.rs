@@ -378,7 +378,6 @@ fn nothing() -> Content {
             name,
             ask: false,
             rung: false,
-            side: false,
             channel: None,
             ancestors: Vec::new(),
         }

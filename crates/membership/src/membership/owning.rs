@@ -18,7 +18,7 @@ impl Membership {
     }
 
     pub(super) fn save_lives(&mut self) {
-        self.save(RecordItem::Lives(self.notes.lives.clone()), Some(AfterWrite::Lives));
+        self.save(RecordItem::Notes(self.notes.clone().into()), Some(AfterWrite::Lives));
         self.stirred = true;
     }
 

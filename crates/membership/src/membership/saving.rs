@@ -27,7 +27,7 @@ impl Membership {
     }
 
     pub(super) fn save_notes(&mut self) {
-        self.save(RecordItem::Notes(self.notes.clone()), None);
+        self.save(RecordItem::Notes(self.notes.clone().into()), None);
     }
 
     /// Whether the microphone must wait for a fresh press. A restart does not change that.
@@ -38,7 +38,7 @@ impl Membership {
     /// Sets [`Self::awaits_press`]. Before there is a record, it goes into the first write.
     pub fn set_awaits_press(&mut self, awaits: bool) {
         if std::mem::replace(&mut self.notes.awaits_press, awaits) != awaits {
-            self.save(RecordItem::AwaitsPress(awaits), None);
+            self.save_notes();
             self.stirred = true;
         }
     }
@@ -47,7 +47,7 @@ impl Membership {
         // The saved views show only what this call has lately cancelled.
         if self.notes.cancelled != self.tickets.cancelled() {
             self.notes.cancelled = self.tickets.cancelled().to_vec();
-            self.save(RecordItem::Cancelled(self.notes.cancelled.clone()), None);
+            self.save_notes();
         }
         self.save_expulsions();
         if self.record.as_mut().is_some_and(|record| record.watch(now)) {
@@ -55,8 +55,9 @@ impl Membership {
             self.stirred = true;
         }
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
-        let write =
-            record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));
+        let write = record.poll_write(now, || {
+            Restored::items(history, self.voter.acceptor(), &self.notes, &self.trail)
+        });
         #[cfg(feature = "sabotage")]
         let released =
             self.who.probe.breaks(crate::Sabotage::ReportSaveEarly).then(|| record.release_early());

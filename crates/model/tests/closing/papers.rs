@@ -62,7 +62,6 @@ impl Papers {
             name: name(),
             ask: false,
             rung: false,
-            side: false,
             channel: None,
             ancestors: Vec::new(),
         };

@@ -64,7 +64,7 @@ fn estate(mut relatives: Vec<SavedCall>) -> Estate {
     } = saved;
     let today = |(number, print)| Parting { number: ViewNumber(number), print };
     let ancestors = saved.ancestors.into_iter().map(|(call, at)| (call, today(at))).collect();
-    let charter = Charter { call, name, ask, rung: false, side: false, channel, ancestors };
+    let charter = Charter { call, name, ask, rung: false, channel, ancestors };
     let legacy = Legacy { charter, parting: today(saved.parting), members, barred, tickets };
     let vouchers =
         saved.vouchers.into_iter().map(|(ticket, signature)| Voucher { ticket, signature });

@@ -237,7 +237,6 @@ impl Story {
                 name: name.clone(),
                 ask: false,
                 rung: false,
-                side: false,
                 channel: None,
                 ancestors: vec![],
             }

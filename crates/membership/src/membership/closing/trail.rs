@@ -43,9 +43,9 @@ impl Membership {
         let Some(history) = &self.history else { return };
         let stretch = Stretch::new(history, &self.keeper.archive, closed, deed);
         heir.keeper.archive.inherit(&self.keeper.archive, self.call, stretch.after);
-        let mut trail: Trail = self.notes.trail.iter().cloned().chain([stretch]).collect();
+        let mut trail: Trail = self.trail.iter().cloned().chain([stretch]).collect();
         trail.drain(..trail.len().saturating_sub(MAX_ANCESTORS));
-        heir.notes.trail = trail;
+        heir.trail = trail;
     }
 
     /// Opens a link to one who knocks at a closed call's `gate`, so that it can ask for the trail.
@@ -89,7 +89,7 @@ impl Membership {
 
     /// `first`, and the stretches after it that `asker` may see and that fit in the message.
     fn trail_from(&self, first: Stretch, asker: &DeviceId) -> Trail {
-        let later = self.notes.trail.iter().skip_while(|it| it.charter != first.charter).skip(1);
+        let later = self.trail.iter().skip_while(|it| it.charter != first.charter).skip(1);
         let mut bytes = wire::encode(&first).len();
         let later = later.take_while(|it| {
             bytes += wire::encode(it).len();
@@ -109,7 +109,7 @@ impl Membership {
     /// The end of `call`, if `asker` may see it. One who has no place here sees only a closing that
     /// it signed.
     fn stretch_for(&self, asker: &DeviceId, call: CallId) -> Option<&Stretch> {
-        let stretch = self.notes.trail.iter().find(|it| it.charter.call == call)?;
+        let stretch = self.trail.iter().find(|it| it.charter.call == call)?;
         let belongs = self.view().is_some_and(|it| it.seat(asker).is_some() || it.dropped(asker));
         let signed = stretch.deed.closing.roll.iter().any(|entry| entry.seat.device == *asker);
         (belongs || signed).then_some(stretch)
@@ -252,11 +252,11 @@ impl Membership {
             let mut ancestors = view.charter.ancestors.iter();
             ancestors.position(|(call, _)| *call == it.charter.call).unwrap_or(MAX_ANCESTORS)
         };
-        let trail = &mut self.notes.trail;
+        let trail = &mut self.trail;
         if trail.len() < MAX_ANCESTORS && trail.iter().all(|it| it.charter != stretch.charter) {
             trail.push(stretch);
             trail.sort_by_key(|it| Reverse(age(it)));
-            self.save(RecordItem::Trail(self.notes.trail.clone()), None);
+            self.save(RecordItem::Trail(self.trail.clone()), None);
         }
     }
 }

@@ -10,7 +10,6 @@ use muster_consensus::{MAX_ANCESTORS, Request};
 
 use crate::membership::Membership;
 use crate::message::Answer;
-use crate::record::RecordItem;
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{Kind, Output, ViewNumber};
 
@@ -35,7 +34,7 @@ impl Membership {
         all.drain(..all.len().saturating_sub(MAX_ANCESTORS));
         if all != self.notes.regroups {
             self.notes.regroups.clone_from(&all);
-            self.save(RecordItem::Regroups(all), None);
+            self.save_notes();
             self.stirred = true;
         }
     }
