@@ -36,8 +36,8 @@ pub use membership::{
 pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
-    Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Seat,
-    SeatIndex, SeatKey, Seats, View, ViewNumber, Vote,
+    Absentee, Ballot, Cause, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, Parting,
+    PollId, Seat, SeatIndex, SeatKey, Seats, View, ViewNumber, Vote, Voucher,
 };
 pub use neighbours::Neighbours;
 pub use output::*;

@@ -13,7 +13,7 @@ use muster_keys::Holder;
 
 use super::Membership;
 use crate::message::Message;
-use crate::record::{Expulsions, RecordItem};
+use crate::record::Expulsions;
 use crate::tuning::{POLL_REPEAT, REPEAT_EVERY};
 use crate::{PollId, View};
 
@@ -129,8 +129,8 @@ impl Membership {
         let (asked, decided) = (self.open_expulsions(view), self.decided(view).collect());
         let expulsions = Expulsions { asked, decided };
         if self.notes.expulsions != expulsions {
-            self.notes.expulsions = expulsions.clone();
-            self.save(RecordItem::Expulsions(expulsions), None);
+            self.notes.expulsions = expulsions;
+            self.save_notes();
         }
     }
 

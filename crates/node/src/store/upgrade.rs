@@ -6,9 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use muster_consensus::{Parting, Voucher};
 use muster_frozen::SavedCall;
-use muster_membership::{Charter, Estate, Legacy};
+use muster_membership::{Charter, Estate, Legacy, Parting, Voucher};
 
 use super::archive::CHAIN;
 use super::{Disk, RECORD, Store, disk, file_name};

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use muster_consensus::Cause;
 use muster_frozen as frozen;
 use muster_node::{
-    CallId, ChainLink, DeviceId, Digest, Fate, Finding, Flaw, Name, View, ViewNumber,
+    CallId, Cause, ChainLink, DeviceId, Digest, Fate, Finding, Flaw, Name, View, ViewNumber,
 };
 
 use super::story::Happening;

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use jiff::tz::TimeZone;
-use muster_consensus::Cause;
+use muster_node::Cause;
 
 use super::papers::{quoted, title};
 use super::story::{Happening, Row, Somebody, Story};

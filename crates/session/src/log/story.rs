@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_consensus::Cause;
-use muster_node::{CallId, DeviceId, Digest, Name, ViewNumber};
+use muster_node::{CallId, Cause, DeviceId, Digest, Name, ViewNumber};
 use serde::Serialize;
 
 use super::chain::{Auditor, LinkFacts, Outcome};
