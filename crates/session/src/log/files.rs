@@ -177,6 +177,12 @@ fn distilled(parts: &BTreeMap<u64, PathBuf>, through: u64, can_wait: bool) -> io
             reading.damaged.push(unreadable(file, &error));
         }
         doomed = if *number <= through { reading.lines.len() } else { doomed };
+        // Spares are three quarters of a log, and those that stay need not be copied.
+        for line in &mut reading.lines[doomed..] {
+            if let LogEntry::Link { spare: Some(spare), .. } = &mut line.entry {
+                *spare = String::new();
+            }
+        }
     }
     let mut text = Vec::new();
     write_versions(&kept::distil(&reading.lines, doomed), stored, &mut text).map(|()| text)
