@@ -130,6 +130,9 @@ impl Pulse<'_> {
     pub const HIDDEN: u8 = 16;
     /// The sender wants to know where the receiver reaches it.
     pub const CURIOUS: u8 = 32;
+    /// Two bits, which change once the sender has sent anything off its route. None is set in a pulse
+    /// that itself goes off it.
+    pub const SPELL: u8 = 64 | 128;
 }
 
 /// What a pulse's sender has seen of its receiver.

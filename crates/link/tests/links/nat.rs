@@ -73,3 +73,50 @@ fn a_move_to_another_nat_is_relayed_and_then_punched_again() {
         assert!(net.is_direct() && net.gap(2) <= ms(500), "seed {seed}: {:?}", net.gap(2));
     }
 }
+
+#[test]
+fn tries_that_lead_nowhere_are_not_told_as_loss() {
+    for (symmetric, seed) in [false, true].into_iter().cycle().zip(0..6) {
+        let mut net = Net::behind(&[(&[1], symmetric), (&[2], false)], CALM, seed);
+        let mut gaps = 0.0_f32;
+        for second in 0..60 {
+            net.streams = if second < 30 { vec![] } else { vec![(1, 2), (2, 1)] };
+            net.run(ms(1_000));
+            for health in [net.health(1, 2), net.health(2, 1)] {
+                assert_eq!(health.route_loss.unwrap_or(0.0), 0.0, "seed {seed}, at {second} s");
+                gaps = gaps.max(health.loss);
+            }
+        }
+        assert!(gaps > 0.0, "seed {seed}: no try was in vain");
+        assert_eq!(net.health(1, 2).route_loss, Some(0.0), "seed {seed}");
+    }
+}
+
+#[test]
+fn real_loss_is_told_on_a_punched_path_and_through_a_relay() {
+    for (symmetric, truth) in [(false, 0.1), (true, 0.19)] {
+        let told = (0..10).map(|seed| {
+            let mut net = Net::behind(&[(&[1], symmetric), (&[2], false)], CALM, seed);
+            net.weather.loss = 0.1;
+            net.streams.push((2, 1));
+            net.run(ms(30_000));
+            net.health(1, 2).route_loss.unwrap()
+        });
+        let mean = told.sum::<f32>() / 10.0;
+        assert!((mean - truth).abs() < 0.03, "{mean} for {truth}");
+    }
+}
+
+#[test]
+fn real_loss_is_told_between_two_who_take_turns_and_never_beat() {
+    let told = (0..10).map(|seed| {
+        let mut net = Net::silent_call(2, Weather { loss: 0.1, ..CALM }, seed);
+        for turn in [(0, 1), (1, 0)].repeat(4) {
+            net.streams = vec![turn];
+            net.run(ms(4_000));
+        }
+        net.health(0, 1).route_loss.unwrap()
+    });
+    let mean = told.sum::<f32>() / 10.0;
+    assert!((mean - 0.1).abs() < 0.03, "{mean}");
+}
