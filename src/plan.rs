@@ -1,6 +1,6 @@
 //! What a command for a peer comes to, and who carries it out: a new peer, or the running one.
 
-use std::net::SocketAddr;
+use muster_session::network::Via;
 use std::path::{Path, PathBuf};
 
 use muster_session::failure::{Failure, Reason};
@@ -19,7 +19,7 @@ struct Plan {
     home: PathBuf,
     request: ControlRequest,
     /// Typed addresses, which a peer that is already running must be given first.
-    via: Vec<SocketAddr>,
+    via: Vec<Via>,
     /// None if the request is for a peer that is already running.
     start: Option<Start>,
 }
@@ -65,7 +65,17 @@ impl PeerCommand {
             Self::Decline(_) => (ControlRequest::Dial(Dial::Decline(None)), None),
             Self::Events(_) => (ControlRequest::Events, None),
             Self::Page { .. } => (ControlRequest::Page, None),
-            Self::Via { addresses, .. } => (ControlRequest::Via(addresses), None),
+            Self::Via { addresses, .. } => {
+                // A name's present address goes with it, for the reply.
+                let mut all = Vec::from_iter(addresses.iter().map(|(_, at)| Via::Address(*at)));
+                all.extend(
+                    addresses
+                        .into_iter()
+                        .map(|it| it.0)
+                        .filter(|it| matches!(it, Via::Name { .. })),
+                );
+                (ControlRequest::Via(all), None)
+            }
             Self::Status(named) => {
                 (ControlRequest::Status { call: Target::from(named).call }, None)
             }

@@ -10,7 +10,7 @@ use muster_node::{Ticket, TicketError};
 use muster_session::check::Check;
 use muster_session::control;
 use muster_session::failure::{Failure, Reason};
-use muster_session::network::{NetworkOptions, parse_via};
+use muster_session::network::{NetworkOptions, Via};
 use muster_session::report::Report;
 use muster_session::session::ControlRequest;
 
@@ -58,6 +58,16 @@ impl Doctor {
             // A reader that has gone still gets the exit status.
             let _ = output.print(&report);
         };
+        let mut given = Vec::from_iter(address);
+        for via in self.network.via() {
+            match via.address() {
+                Ok(address) => given.push(address),
+                Err(why) => tell(Report::Check(
+                    Check::ok("address", muster_session::wording::sentence(&why))
+                        .fail(Reason::Unreachable, "Check its spelling and the name server."),
+                )),
+            }
+        }
         let NetworkOptions { listen, no_discovery, .. } = self.network;
         let inquiry = paths::Examination {
             home: &home,
@@ -65,7 +75,7 @@ impl Doctor {
             listen: peer.as_ref().map(|peer| peer.listen).or(listen),
             discovery: !no_discovery && peer.as_ref().is_none_or(|peer| peer.discovery),
             ticket,
-            given: address.into_iter().chain(self.network.via()).collect(),
+            given,
         };
         inquiry.run(&mut tell);
         if !self.no_sound {
@@ -80,7 +90,10 @@ impl Doctor {
         match text.parse() {
             _ if text.is_empty() => Ok((None, None)),
             Ok(ticket) => Ok((Some(ticket), None)),
-            Err(TicketError::Missing) => parse_via(&text)
+            Err(TicketError::Missing) => text
+                .parse::<Via>()
+                .map_err(String::from)
+                .and_then(|via| via.address())
                 .map(|address| (None, Some(address)))
                 .map_err(|why| Reason::BadAddress.because(format!("this is no ticket: {why}"))),
             Err(error) => Err(Reason::DamagedTicket.because(error)),

@@ -1,9 +1,13 @@
 //! Typed and remembered addresses, and the doctor, on loopback. `checks/networks` has the rest.
 
+use std::fs;
+use std::process::Command;
+
 use nix::sys::signal::Signal;
 use serde_json::json;
+use tempfile::TempDir;
 
-use crate::support::{Device, Process, call_of};
+use crate::support::{Device, Preload, Process, call_of, enrolled};
 
 fn address(device: &Device) -> String {
     device.ask(&["status"])["listen"].as_str().unwrap().to_owned()
@@ -74,4 +78,62 @@ fn an_empty_place_in_the_list_of_addresses_names_nobody() {
     start("").next("started");
     start(&format!("{address}, ")).next("started");
     assert_eq!(start(",127.0.0.1:0").exit(), 2);
+}
+
+/// A resolver that knows only what the test tells it.
+struct Hosts(TempDir, Preload);
+
+impl Hosts {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap(), Preload::of("resolver"))
+    }
+
+    /// With no `address`, a look-up hangs.
+    fn set(&self, name: &str, address: &str) {
+        fs::write(self.0.path().join(name), address).unwrap();
+    }
+
+    fn spawn(&self, mut command: Command) -> Process {
+        command.env("HOSTS", self.0.path());
+        Process::spawn(self.1.under(command))
+    }
+}
+
+#[test]
+fn names_that_fail_or_hang_keep_nobody_off_the_air() {
+    let ([ann, bob], hosts) =
+        (enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED")]), Hosts::new());
+    let (mut anns, at) = ann.up(&[]);
+    hosts.set("slow.test", "");
+    hosts.set("ann.test", "127.0.0.1");
+    let via = format!("slow.test,down.test,{}", at.replace("127.0.0.1", "ann.test"));
+    let mut bobs = hosts.spawn(bob.peer(&["up", "--via", &via]));
+    assert!(bobs.until("looked_up", |it| it["host"] == "down.test")["address"].is_null());
+    bobs.until("view", |it| it["members"].as_array().unwrap().len() == 2);
+    let _press = bob.run(&["talk"]);
+    anns.hears(&["Bob"]);
+
+    let mut doctor = hosts.spawn(bob.command(&["doctor", "--no-sound", "--via", "down.test"]));
+    assert_eq!(doctor.next("path")["name"], "Ann");
+    doctor.fails(12, "unreachable");
+    assert_eq!(hosts.spawn(bob.command(&["via", "down.test"])).exit(), 2);
+    bobs.signal(Signal::SIGINT);
+    assert_eq!(bobs.exit(), 0);
+}
+
+#[test]
+fn a_name_is_found_once_it_can_be_and_followed_to_a_new_address() {
+    let roster = [("Ann", "A1", "MED"), ("Cat", "C1", "OPS"), ("Bob", "B1", "MED OPS")];
+    let ([ann, cat, bob], hosts) = (enrolled(roster), Hosts::new());
+    let (_anns, first) = ann.up(&[]);
+    let [name, second] = ["hq.test", "127.0.0.2"].map(|host| first.replace("127.0.0.1", host));
+    let _cats = cat.up(&["--listen", &second]);
+    let mut bobs = hosts.spawn(bob.peer(&["up", "--via", &name]));
+    assert!(bobs.next("looked_up")["address"].is_null());
+    for (at, who) in [(&first, "Ann"), (&second, "Cat")] {
+        hosts.set("hq.test", at.split_once(':').unwrap().0);
+        assert_eq!(bobs.next("looked_up")["address"], **at);
+        bobs.until("view", |it| it["members"].as_array().unwrap().contains(&json!(who)));
+    }
+    assert_eq!(hosts.spawn(bob.command(&["via", &name])).next("via")["addresses"], json!([second]));
 }

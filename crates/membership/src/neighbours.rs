@@ -83,6 +83,11 @@ impl Neighbours {
         });
     }
 
+    /// Takes back [`Self::add_typed`].
+    pub fn remove_typed(&mut self, address: SocketAddr) {
+        self.change(|lists| lists.typed.retain(|other| *other != address));
+    }
+
     /// Keeps an introducer's address. Returns whether that is news.
     pub fn add_introducer(&mut self, address: SocketAddr) -> bool {
         let news = !self.0.introducers.contains(&address);

@@ -1,12 +1,15 @@
 //! What a person says about the network, and what a peer tells of it.
 
+mod via;
+
 use std::net::{SocketAddr, ToSocketAddrs};
 
 use clap::Args;
 use clap::builder::FalseyValueParser;
-use muster_node::{DEFAULT_PORT, WIRE_VERSION};
+use muster_node::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
 
+pub use self::via::Via;
 use crate::report::SoundState;
 
 /// What to try when nobody answers.
@@ -25,7 +28,7 @@ pub struct NetworkOptions {
     /// Also look for others at this address; may be repeated
     #[arg(long, value_name = "HOST[:PORT]", env = "MUSTER_VIA", value_delimiter = ',')]
     #[arg(value_parser = parse_listed_via)]
-    via: Vec<Option<SocketAddr>>,
+    via: Vec<Option<Via>>,
     // Gains silence: the LAN is not told that this device is there. Off, because peers then find
     // each other only by tickets and known or typed addresses. Turn it on where multicast DNS is
     // unwanted. The gain was not measured. See journal/finding-each-other.md.
@@ -35,8 +38,8 @@ pub struct NetworkOptions {
 }
 
 impl NetworkOptions {
-    pub fn via(&self) -> Vec<SocketAddr> {
-        self.via.iter().flatten().copied().collect()
+    pub fn via(&self) -> Vec<Via> {
+        self.via.iter().flatten().cloned().collect()
     }
 }
 
@@ -77,7 +80,8 @@ pub struct MemberPath {
     /// Whether long datagrams are dropped on the way there, and so go in slices.
     pub narrow: bool,
     pub round_trip_ms: u64,
-    pub loss_percent: u8,
+    /// None until enough packets have come from there.
+    pub loss_percent: Option<u8>,
     pub call: String,
 }
 
@@ -93,7 +97,9 @@ impl MemberPath {
         };
         let narrow =
             if self.narrow { " Long packets are dropped, so they go in slices." } else { "" };
-        format!("{name}: {way}{nat}. Round trip {round_trip_ms} ms, {loss_percent}% lost.{narrow}")
+        let loss = loss_percent
+            .map_or("too few packets to tell the loss".into(), |it| format!("{it}% lost"));
+        format!("{name}: {way}{nat}. Round trip {round_trip_ms} ms, {loss}.{narrow}")
     }
 }
 
@@ -106,57 +112,13 @@ pub fn list(addresses: impl IntoIterator<Item = impl ToString>) -> String {
     addresses.into_iter().map(|address| address.to_string()).collect::<Vec<_>>().join(", ")
 }
 
-/// An address with or without its port, in brackets or not, or a name that the system resolves.
-fn resolve(text: &str, port: u16) -> Option<SocketAddr> {
-    let text = text.trim();
-    let has_port = text.contains("]:") || text.matches(':').count() == 1;
-    let (host, port) = match text.rsplit_once(':').filter(|_| has_port) {
-        Some((host, port)) => (host, port.parse().ok()?),
-        None => (text, port),
-    };
-    let found = (host.trim_matches(['[', ']']), port).to_socket_addrs();
-    found.ok()?.min_by_key(SocketAddr::is_ipv6)
-}
-
 fn parse_listen(text: &str) -> Result<SocketAddr, &'static str> {
-    resolve(text, 0).ok_or("expected an address and a port, such as 0.0.0.0:7460 or [::1]:0")
-}
-
-pub fn parse_via(text: &str) -> Result<SocketAddr, &'static str> {
-    let one_host =
-        |at: &SocketAddr| at.port() != 0 && !at.ip().is_unspecified() && !at.ip().is_multicast();
-    let found = resolve(text, DEFAULT_PORT).filter(one_host);
-    found.map(|at| SocketAddr::new(at.ip().to_canonical(), at.port())).ok_or(
-        "expected a device's address, such as 192.168.1.20, 192.168.1.20:7460 or [fd00::1]:7460, \
-         or a name that this system can look up",
-    )
+    let found = via::split(text, 0)
+        .and_then(|it| it.to_socket_addrs().ok()?.min_by_key(SocketAddr::is_ipv6));
+    found.ok_or("expected an address and a port, such as 0.0.0.0:7460 or [::1]:0")
 }
 
 /// An empty variable, or a comma at the end of a list, names nobody.
-fn parse_listed_via(text: &str) -> Result<Option<SocketAddr>, &'static str> {
-    (!text.trim().is_empty()).then(|| parse_via(text)).transpose()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_address_is_taken_as_people_type_it() {
-        for (typed, meant) in [
-            (" 192.0.2.7 ", "192.0.2.7:7460"),
-            ("192.0.2.7:9", "192.0.2.7:9"),
-            ("2001:DB8::7", "[2001:db8::7]:7460"),
-            ("[2001:db8::7]", "[2001:db8::7]:7460"),
-            ("[2001:db8::7]:9", "[2001:db8::7]:9"),
-            ("fe80::7%lo", "[fe80::7]:7460"),
-            ("[fe80::7%lo]:9", "[fe80::7]:9"),
-            ("::ffff:192.0.2.7", "192.0.2.7:7460"),
-        ] {
-            assert_eq!(parse_via(typed), Ok(meant.parse().unwrap()), "{typed}");
-        }
-        for typed in ["0.0.0.0", "[::]:7460", "192.0.2.7:0", "192.0.2.7:70000", "224.0.0.251"] {
-            assert!(parse_via(typed).is_err(), "{typed}");
-        }
-    }
+fn parse_listed_via(text: &str) -> Result<Option<Via>, &'static str> {
+    (!text.trim().is_empty()).then(|| text.parse()).transpose()
 }

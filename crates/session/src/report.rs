@@ -176,6 +176,11 @@ pub enum Report {
     Via {
         addresses: Vec<std::net::SocketAddr>,
     },
+    /// A typed name leads to a new address, or to none yet.
+    LookedUp {
+        host: String,
+        address: Option<std::net::SocketAddr>,
+    },
     /// A neighbour speaks another wire format.
     OtherVersion {
         address: std::net::SocketAddr,

@@ -86,6 +86,12 @@ impl Narrator {
             Report::Via { addresses } => {
                 return Some(format!("Also looking at {}.", network::list(addresses)));
             }
+            Report::LookedUp { host, address: Some(address) } => {
+                return Some(format!("{host} is at {address}."));
+            }
+            Report::LookedUp { host, address: None } => {
+                return Some(format!("Cannot look up {host}. Still trying."));
+            }
             Report::OtherVersion { address, version } => {
                 let other = network::other_version(*address, *version);
                 return Some(format!("{other} {}", network::SAME_VERSION));

@@ -62,6 +62,12 @@ impl Peer {
         self.share_neighbours();
     }
 
+    /// Takes back [`Self::add_typed`], as when a typed name no longer leads there.
+    pub fn remove_typed(&mut self, address: SocketAddr) {
+        self.neighbours.remove_typed(address);
+        self.share_neighbours();
+    }
+
     /// Says where a device was met. Members of calls are remembered without this.
     pub fn remember(&mut self, device: DeviceId, address: SocketAddr) {
         self.remember_all(vec![(device, address)]);

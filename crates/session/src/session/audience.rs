@@ -269,6 +269,7 @@ fn is_news(report: &Report) -> bool {
             report,
             Report::NoPage(_)
                 | Report::OtherVersion { .. }
+                | Report::LookedUp { .. }
                 | Report::RecordLost { .. }
                 | Report::SettingLost { .. }
                 | Report::RecordingTo { .. }

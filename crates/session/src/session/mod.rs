@@ -26,6 +26,7 @@ mod starting;
 mod talking;
 #[cfg(test)]
 mod tests;
+mod typed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -154,6 +155,13 @@ impl Session {
         self.audience.announce(report);
     }
 
+    fn tell_once_begun(&mut self, report: Report) {
+        match self.next_review {
+            Some(_) => self.announce(report),
+            None => self.early_reports.push(report),
+        }
+    }
+
     /// Hangs up every call, after which the session ends.
     pub fn hang_up_all(&mut self, cx: &mut Context) {
         (self.fallback, self.stays_up, self.next_review) = (None, false, Some(cx.now));
@@ -242,10 +250,7 @@ impl App for Session {
 
     fn handle_kept(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {
         let report = Report::Unsaved { cause: result.as_ref().err().map(ToString::to_string) };
-        match self.next_review {
-            Some(_) => self.announce(report),
-            None => self.early_reports.push(report),
-        }
+        self.tell_once_begun(report);
     }
 
     fn poll_timeout(&self) -> Option<Time> {

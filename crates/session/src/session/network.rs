@@ -1,10 +1,11 @@
-//! The session's part in finding others: typed addresses, fresh tickets, and what `doctor` asks.
+//! The session's part in finding others: fresh tickets, and what `doctor` asks.
 
 use std::net::SocketAddr;
 
-use muster_node::{Context, Peer, Route, SocketFault, View};
+use muster_node::{Context, Handle, Peer, Route, SocketFault, View};
 
 use super::Session;
+use super::typed::Typed;
 use crate::names::label;
 use crate::network::{MemberPath, NetworkState, Refusals};
 use crate::report::Report;
@@ -12,6 +13,10 @@ use crate::report::Report;
 #[derive(Default)]
 pub struct NetworkWatch {
     pub discovery: bool,
+    /// The way back for the answers to look-ups. Without it, no name is looked up.
+    pub handle: Option<Handle<Session>>,
+    /// Newest first.
+    pub(super) typed: Vec<Typed>,
     /// The peer's best address, when last looked at.
     address: Option<SocketAddr>,
     /// How many neighbours of another version have been reported.
@@ -19,11 +24,6 @@ pub struct NetworkWatch {
 }
 
 impl Session {
-    pub fn add_typed(&mut self, cx: &mut Context, addresses: Vec<SocketAddr>) -> Report {
-        addresses.iter().for_each(|address| cx.peer.add_typed(*address));
-        Report::Via { addresses }
-    }
-
     /// A ticket that names an address which has gone is printed again.
     pub(super) fn follow_move(&mut self, cx: &mut Context) {
         let mut present = cx.peer.addresses().iter().filter(|at| !at.ip().is_loopback());
@@ -76,7 +76,7 @@ fn path(peer: &Peer, view: &View, route: Route) -> MemberPath {
         behind_nat: route.health.hidden,
         narrow: route.health.address.is_some_and(|address| peer.is_narrow(address)),
         round_trip_ms: route.health.round_trip.as_millis() as u64,
-        loss_percent: (route.health.loss * 100.0).round() as u8,
+        loss_percent: route.health.route_loss.map(|loss| (loss * 100.0).round() as u8),
         call: view.call().to_string(),
     }
 }

@@ -31,7 +31,7 @@ pub enum ControlRequest {
     /// Finishes once all that the peer has to keep is on the disk, and fails if that is refused.
     Sync,
     Events,
-    Via(Vec<std::net::SocketAddr>),
+    Via(Vec<crate::network::Via>),
     Network,
     /// Never reaches the session: the screens answer it.
     Page,

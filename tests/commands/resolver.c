@@ -1,0 +1,23 @@
+/* Preloaded into a command by networks.rs, so that no name server is asked. Each name is a file in the
+   folder $HOSTS, which holds its address. If the file is empty, the answer waits until it is not. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <limits.h>
+#include <netdb.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
+    char path[PATH_MAX], address[64];
+    snprintf(path, sizeof path, "%s/%s", getenv("HOSTS"), name);
+    for (int read = 0; read != 1; usleep(10000)) {
+        FILE *file = fopen(path, "r");
+        if (!file) return EAI_AGAIN;
+        read = fscanf(file, "%63s", address);
+        fclose(file);
+    }
+    struct addrinfo numeric = *hints;
+    numeric.ai_flags |= AI_NUMERICHOST;
+    return ((__typeof__(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(address, service, &numeric, found);
+}
