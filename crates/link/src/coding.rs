@@ -11,8 +11,8 @@ const MAX_FRAGMENT: usize = 1_100;
 const PARITY: usize = 6;
 /// Messages of more fragments have no parity: decoding is cubic, and nobody is waiting for audio.
 const MAX_CODED: usize = 32;
-/// So a message of about this length has, with room for what wraps it.
-pub const MAX_CODED_MESSAGE: usize = (MAX_CODED - 1) * MAX_FRAGMENT;
+// That leaves one fragment for what wraps it.
+const _: () = assert!(muster_net::MAX_CODED_MESSAGE == (MAX_CODED - 1) * MAX_FRAGMENT);
 /// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
 /// this makes about one view in a hundred wait.
 pub(crate) const ACCEPTED_RISK: f32 = 2e-4;
@@ -168,8 +168,9 @@ impl Indexes {
 mod tests {
     use muster_base::Random;
 
+    use muster_net::MAX_MESSAGE;
+
     use super::*;
-    use crate::MAX_MESSAGE;
 
     #[test]
     fn any_count_of_the_fragments_rebuild_the_message() {

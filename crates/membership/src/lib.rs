@@ -31,7 +31,7 @@ mod tuning;
 pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use membership::{
-    Bars, ChannelBars, Estate, Forger, Membership, Opening, Post, Regrouping, Who,
+    Bars, ChannelBars, Estate, Liar, Membership, Newborn, Opening, Post, Regrouping, Who,
 };
 pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use muster_base::{CallId, DeviceId};
 use muster_consensus::{Motion, PollId};
 use muster_keys::EpochSecret;
-use muster_link::Health;
+use muster_net::{Fact, Health, Net};
 use muster_org::Notice;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,7 @@ pub enum Output {
         is_keyless_gateway: bool,
     },
     /// Everybody has closed the call, and this is our seat in its successor.
-    Successor(Box<crate::Membership>),
+    Successor(Box<crate::Newborn>),
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
     /// Such a relative is said to be in reach, and only a ticket from its people can lead there.
@@ -64,19 +64,19 @@ pub enum KeyEvent {
 }
 
 impl KeyEvent {
-    /// Tells `links` what this means for their multicast.
-    pub fn give_to(&self, now: muster_base::Time, links: &mut muster_link::Links) {
+    /// Tells `net` what this means for its multicast.
+    pub fn give_to(&self, now: muster_base::Time, net: &mut dyn Net) {
         match self {
-            Self::Certified(view) => links.outdate_group_keys(now, view.number.0),
+            Self::Certified(view) => net.note(now, Fact::Certified(view.number.0)),
             Self::Staged(view, secret) | Self::Keyed(view, secret) => {
-                let key = muster_link::GroupKey {
+                let key = muster_net::GroupKey {
                     view: view.number.0,
                     hash: view.hash(),
                     secret: &secret.0,
                     seats: view.seats.iter().map(|seat| (seat.device, seat.incarnation)).collect(),
                     certified: matches!(self, Self::Keyed(..)),
                 };
-                links.add_group_key(now, key);
+                net.note(now, Fact::Key(key));
             }
         }
     }

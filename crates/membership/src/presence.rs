@@ -20,7 +20,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Incarnation, Time};
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
-use muster_link::{Camp, Health, Links, Role};
+use muster_net::{Camp, Fact, Health, Net, Role};
 
 pub(crate) use self::bulletin::Bulletin;
 use self::bulletin::{Publisher, Word};
@@ -138,12 +138,12 @@ impl Presence {
     pub fn meet(
         &mut self,
         now: Time,
-        links: &mut Links,
+        net: &mut dyn Net,
         (device, peer): Holder,
         hint: Option<SocketAddr>,
     ) -> bool {
-        if peer == links.incarnation()
-            || !(self.contacts.contains_key(&peer) || self.make_room(now, links, device))
+        if peer == net.own().incarnation
+            || !(self.contacts.contains_key(&peer) || self.make_room(now, net, device))
         {
             return false;
         }
@@ -153,7 +153,7 @@ impl Presence {
             return false;
         }
         (contact.met_at, contact.used_at) = (now, now);
-        links.open(now, peer, contact.role, hint);
+        net.open(now, peer, contact.role, hint);
         true
     }
 
@@ -175,12 +175,12 @@ impl Presence {
 
     /// Closes the stalest guest of `device`, if it has its share, or of all who are not admitted, if
     /// there are too many. So nobody can crowd out a joiner by knocking under many incarnations.
-    fn make_room(&mut self, now: Time, links: &mut Links, device: DeviceId) -> bool {
+    fn make_room(&mut self, now: Time, net: &mut dyn Net, device: DeviceId) -> bool {
         let guests = || self.contacts.iter().filter(|(_, contact)| contact.role == Role::Guest);
         let own = || guests().filter(|(_, contact)| contact.device == device);
         let stalest = if own().count() >= GUESTS_OF_ONE_DEVICE {
             own().min_by_key(|(peer, contact)| {
-                (links.health(peer).and_then(|health| health.heard_at), contact.met_at)
+                (net.health(peer).and_then(|health| health.heard_at), contact.met_at)
             })
         } else if self.contacts.len() >= MAX_MEMBERS + MAX_GUESTS {
             guests()
@@ -190,7 +190,7 @@ impl Presence {
             return true;
         };
         let Some(peer) = stalest.map(|(peer, _)| *peer) else { return false };
-        links.close(&peer);
+        net.close(&peer);
         self.contacts.remove(&peer);
         true
     }
@@ -199,14 +199,14 @@ impl Presence {
     pub fn seat(
         &mut self,
         now: Time,
-        links: &mut Links,
+        net: &mut dyn Net,
         view: &View,
         own_since: ViewNumber,
         addresses: &BTreeMap<DeviceId, SocketAddr>,
     ) {
-        let me = links.incarnation();
+        let me = net.own().incarnation;
         let fresh = std::mem::replace(&mut self.own_since, own_since) != own_since;
-        let camp = links.camp().filter(|camp| self.is_home_of_most(Some(*camp)));
+        let camp = net.own().camp.filter(|camp| self.is_home_of_most(Some(*camp)));
         for seat in view.seats.iter().filter(|seat| seat.incarnation != me) {
             let contact =
                 self.contacts.entry(seat.incarnation).or_insert(Contact::new(now, seat.device));
@@ -216,21 +216,21 @@ impl Presence {
                 contact.role = Role::Member;
                 self.words.remove(&seat.incarnation);
                 // An address that we have for this very life goes before that of the one it replaces.
-                let address_of = |life| links.health(life).and_then(|link| link.address);
+                let address_of = |life| net.health(life).and_then(|link| link.address);
                 let lives = self.contacts.iter().filter(|(_, it)| it.device == seat.device);
                 let hint = addresses.get(&seat.device).copied().filter(|hint| {
                     address_of(&seat.incarnation).is_none_or(|own| own == *hint)
                         || lives.clone().all(|(life, _)| address_of(life) != Some(*hint))
                 });
-                links.open(now, seat.incarnation, Role::Member, hint);
-                if links.camp_of(&seat.incarnation).is_none() {
-                    links.set_camp(&seat.incarnation, camp);
+                net.open(now, seat.incarnation, Role::Member, hint);
+                if net.way(now, &seat.incarnation).camp.is_none() {
+                    net.note(now, Fact::Camp(seat.incarnation, camp));
                 }
             }
         }
         if fresh {
             self.hub.forget_leader();
-            self.presume_camp(links);
+            self.presume_camp(now, net);
         }
     }
 
@@ -243,12 +243,12 @@ impl Presence {
 
     /// Our first words cannot wait for a bulletin, and would go to each member separately. So if one
     /// whom we know shares our camp, all whom we do not know are taken to.
-    fn presume_camp(&self, links: &mut Links) {
-        let own = links.camp();
-        if self.contacts.keys().any(|peer| links.camp_of(peer) == own) {
+    fn presume_camp(&self, now: Time, net: &mut dyn Net) {
+        let own = net.own().camp;
+        if self.contacts.keys().any(|peer| net.way(now, peer).camp == own) {
             for (peer, contact) in &self.contacts {
-                if contact.status_at.is_none() && links.camp_of(peer).is_none() {
-                    links.set_camp(peer, own);
+                if contact.status_at.is_none() && net.way(now, peer).camp.is_none() {
+                    net.note(now, Fact::Camp(*peer, own));
                 }
             }
         }
@@ -259,7 +259,7 @@ impl Presence {
     pub fn arrange(
         &mut self,
         now: Time,
-        links: &mut Links,
+        net: &mut dyn Net,
         view: &View,
         me: Holder,
         former_side: impl Fn(Holder) -> bool,
@@ -271,9 +271,9 @@ impl Presence {
             let seated = seat.is_some_and(|seat| seat.incarnation == *peer);
             // Media hears of a view after we do.
             let companion = former_side((contact.device, *peer))
-                || (links.is_companion(peer) && (seated || view.dropped(&contact.device)));
+                || (net.way(now, peer).companion && (seated || view.dropped(&contact.device)));
             let heard_at =
-                || links.health(peer).and_then(|health| health.heard_at).unwrap_or_default();
+                || net.health(peer).and_then(|health| health.heard_at).unwrap_or_default();
             if seated || companion {
                 contact.used_at = now;
             } else if seat.is_some() {
@@ -282,16 +282,16 @@ impl Presence {
             if !seated && contact.seated_at.take().is_some() {
                 let steady = |link: Health| heard_at() - link.unbroken_since > BEAT;
                 contact.may_be_deaf =
-                    now - heard_at() < patience && links.health(peer).is_some_and(steady);
+                    now - heard_at() < patience && net.health(peer).is_some_and(steady);
             }
             let member = companion
                 || (listed && seat.is_some() && (seated || now - heard_at() < DROP_AFTER));
             let role = if member { Role::Member } else { Role::Guest };
             let keep = now - contact.used_at < GUEST_LIFE;
             if !keep {
-                links.close(peer);
+                net.close(peer);
             } else if std::mem::replace(&mut contact.role, role) != role {
-                links.open(now, *peer, role, None);
+                net.open(now, *peer, role, None);
             }
             keep
         });
@@ -301,7 +301,7 @@ impl Presence {
     pub fn handle_status(
         &mut self,
         now: Time,
-        links: &mut Links,
+        net: &mut dyn Net,
         peer: &Incarnation,
         status: Status,
     ) -> bool {
@@ -310,7 +310,7 @@ impl Presence {
         let before = std::mem::replace(&mut contact.status, status);
         let back = contact.status_at.replace(now).is_none_or(|at| now - at > overdue);
         contact.view = status.view;
-        survey::tell_links(links, peer, &status);
+        survey::tell_net(now, net, peer, &status);
         back || contact.chase.is_on()
             || status.news() != before.news()
             || status.is(Flag::Adrift)
@@ -351,12 +351,12 @@ impl Presence {
     }
 
     /// This peer itself has not been running, so nothing has lasted since before.
-    pub fn handle_sleep(&mut self, now: Time, links: &mut Links, slept: Duration) {
+    pub fn handle_sleep(&mut self, now: Time, net: &mut dyn Net, slept: Duration) {
         self.quorate_since = None;
         for (peer, contact) in &mut self.contacts {
             contact.chase = Chase::default();
             if slept > BEAT + PATIENCE {
-                links.set_present(now, peer, false);
+                net.note(now, Fact::Present(*peer, false));
             }
         }
     }

@@ -122,3 +122,6 @@ pub fn knock_every(so_far: Duration) -> Duration {
         _ => ms(250),
     }
 }
+
+/// An uplink of fewer bits a second is thin, and its member says so.
+pub const THIN: u32 = 25_000_000;

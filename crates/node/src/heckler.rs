@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use muster_base::{Identity, Random};
 use muster_keys::EpochSecret;
-use muster_link::{Camp, Cargo, Forgery, GroupKey};
+use muster_link::{Cargo, Forgery};
 use muster_media::forge_bundle;
 use muster_membership::View;
+use muster_net::{Camp, GroupKey};
 
 /// Tries to speak in the names of those whom it has left, and to mute them.
 pub struct Heckler {

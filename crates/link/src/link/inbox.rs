@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use muster_base::{Time, Window, ms};
+use muster_net::MAX_MESSAGE;
 
-use crate::MAX_MESSAGE;
 use crate::coding::{Pieces, Shape};
 use crate::datagram::MAX_FRAMES;
 use crate::frame::{Fragment, LinkFrame};

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{Retry, Time, Window, ms};
+use muster_net::MAX_MESSAGE;
 
-use crate::MAX_MESSAGE;
 use crate::coding::{Body, Indexes};
 use crate::frame::{Fragment, LinkFrame};
 use crate::slices::NARROW;
@@ -181,7 +181,9 @@ impl Outbox {
         probe
     }
 
-    pub fn timeout(&self, link: Conditions) -> Option<Time> {
+    /// It is asked after every datagram, and is mostly empty.
+    pub fn timeout(&self, link: impl FnOnce() -> Conditions) -> Option<Time> {
+        let link = (!self.messages.is_empty()).then(link)?;
         self.messages.iter().map(|message| message.timeout(link)).min()
     }
 }

@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
+use muster_net::Camp;
 
 use super::Links;
-use crate::Camp;
 use crate::table::Slot;
 
 /// In bits a second.
@@ -60,16 +60,16 @@ impl Links {
     }
 
     pub(super) fn crosses(&self, slot: Slot) -> bool {
-        !self.camp_abroad(slot).is_empty()
+        self.camp_abroad(slot).next().is_some()
     }
 
     /// The other members in the camp of `slot`, unless that is ours.
-    pub(super) fn camp_abroad(&self, slot: Slot) -> Vec<Slot> {
+    pub(super) fn camp_abroad(&self, slot: Slot) -> impl Iterator<Item = Slot> {
         let camp = self.table.get(slot).and_then(|link| link.reception.camp);
         let slots = if camp.is_some() && camp != self.camp() { self.table.bound() } else { 0 };
-        let shares = |other: &Slot| {
+        let shares = move |other: &Slot| {
             self.table.get(*other).is_some_and(|it| it.is_member() && it.reception.camp == camp)
         };
-        (0..slots).filter(|other| *other != slot).filter(shares).collect()
+        (0..slots).filter(move |other| *other != slot).filter(shares)
     }
 }

@@ -8,11 +8,6 @@ use super::Links;
 use crate::link::Link;
 
 impl Links {
-    /// Says whether the others beat to us, which gives us a larger share of a crowded radio.
-    pub fn set_hub(&mut self, hub: bool) {
-        self.common.uplink.is_hub = hub;
-    }
-
     /// Sends `peer` our status at once, and then this often. Another datagram may carry it sooner.
     pub fn set_beat(&mut self, now: Time, peer: &Incarnation, period: Option<Duration>) {
         self.with_link(now, peer, |link| link.set_beat(now, period));

@@ -1,18 +1,9 @@
 //! What presence and media tell each other of each member. The links only keep it for them.
 
 use muster_base::{Incarnation, Time};
-use serde::{Deserialize, Serialize};
+use muster_net::Voice;
 
 use super::Links;
-
-/// A member's part in the audio.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Voice {
-    /// It sends frames, so a listener that gets none should say so.
-    pub talking: bool,
-    /// Nobody there listens: it has no page, loudspeaker or recorder.
-    pub deaf: bool,
-}
 
 impl Links {
     /// Ours, which every member must be told.
@@ -37,11 +28,6 @@ impl Links {
         for slot in 0..self.table.bound() {
             self.table.get_mut(slot).into_iter().for_each(|it| it.is_companion = test(&it.peer));
         }
-    }
-
-    /// What [`Self::set_companions`] last said of `peer`.
-    pub fn is_companion(&self, peer: &Incarnation) -> bool {
-        self.table.find(peer).is_some_and(|slot| self.table[slot].is_companion)
     }
 
     /// Takes every link off the relay `peer`, which will pass on nothing more of ours.

@@ -52,8 +52,8 @@ impl Links {
         let wait = ms(late.wait_ms.into()).min(now - at);
         // A link's own estimate may have been made behind a queue.
         let trip = link
-            .health(&self.common)
-            .round_trip
+            .round_trip(&self.common)
+            .mean
             .min(self.witnesses.least_trip().saturating_add(JITTER));
         // If the answer has waited too, the queue is the radio's, or both uplinks have one.
         let doubtful = (now - at).saturating_sub(wait + trip) >= wait * 2 / 3;

@@ -31,7 +31,7 @@ pub(super) enum Air {
 
 /// How soon a try is needed.
 #[derive(Clone, Copy)]
-pub enum Haste {
+pub(crate) enum Haste {
     /// Somebody waits for it, so it may use what the device has saved.
     Pressing,
     /// It waits until nothing is owed.

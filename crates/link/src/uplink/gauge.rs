@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::Time;
+use muster_net::{Cap, Jam, Past, Pressure, Wait};
 
 use super::{Device, Uplink};
 use crate::timers::{ALARMS, BULK_QUEUE, CROWDING_LASTS, OVERLOADED, SIGNAL_QUEUE, SPARE_FOR};
-use crate::{Cap, Jam, Past, Pressure, Wait};
 
 /// Pacing never lets a longer queue stand.
 const JAMMED: Duration = SIGNAL_QUEUE.saturating_add(BULK_QUEUE);

@@ -59,7 +59,7 @@ impl Strain {
 
     /// The queue itself.
     pub fn queue(&self, now: Time) -> Duration {
-        self.queue.saturating_sub(self.unseen(now))
+        self.faded(now, self.queue)
     }
 
     /// What to go by.
@@ -68,7 +68,13 @@ impl Strain {
     }
 
     pub fn stood(&self, now: Time) -> Duration {
-        self.stood.saturating_sub(self.unseen(now))
+        self.faded(now, self.stood)
+    }
+
+    /// What is left of `span` with no news. It is asked for most datagrams, and is mostly zero.
+    #[inline]
+    fn faded(&self, now: Time, span: Duration) -> Duration {
+        if span.is_zero() { span } else { span.saturating_sub(self.unseen(now)) }
     }
 
     /// For how long the queue may have been gone.

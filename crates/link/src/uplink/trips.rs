@@ -138,7 +138,7 @@ mod tests {
             }
             device.past(at(1_000))
         };
-        assert_eq!([901, 960].map(counts), [crate::Past::Suspect, crate::Past::Short]);
+        assert_eq!([901, 960].map(counts), [muster_net::Past::Suspect, muster_net::Past::Short]);
     }
 
     #[test]

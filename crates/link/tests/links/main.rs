@@ -8,6 +8,7 @@ mod nat;
 mod net;
 mod paths;
 mod proof;
+mod seam;
 mod uplink;
 
 use std::time::Duration;

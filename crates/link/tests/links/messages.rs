@@ -1,7 +1,7 @@
 //! Reliable messages.
 
 use muster_base::ms;
-use muster_link::MAX_MESSAGE;
+use muster_net::MAX_MESSAGE;
 
 use crate::message;
 use crate::net::{CALM, FIELD, Net, Weather};

@@ -55,7 +55,7 @@ fn a_symmetric_nat_is_relayed_and_soon_tried_seldom() {
     let mut net = Net::behind(&[(&[1], true), (&[2], false)], CALM, 1);
     net.run(ms(30_000));
     assert_eq!(net.gap(2), ms(0));
-    assert_eq!(net.peers[1].links.relay_of(&net.id(2)), Some(net.id(0)));
+    assert_eq!(net.health(1, 2).relay, Some(net.id(0)));
     net.forget();
     net.run(ms(20_000));
     let tries = net.sent_by(2).filter(|packet| packet.to != address(0)).count();

@@ -5,7 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use muster_base::{Incarnation, Random, Time, ms};
-use muster_link::{Health, LinkEvent, Links, Role};
+use muster_link::Links;
+use muster_net::{Health, LinkEvent, Role};
 
 pub const MEMBER: Role = Role::Member;
 const FRAME: Duration = ms(20);

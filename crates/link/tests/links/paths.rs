@@ -1,7 +1,8 @@
 //! Moves, copied datagrams and relays, judged by what the listener hears.
 
 use muster_base::ms;
-use muster_link::{MAX_MEDIA, Role, is_media};
+use muster_link::{MAX_MEDIA, is_media};
+use muster_net::Role;
 
 use crate::message;
 use crate::net::{CALM, FIELD, MEMBER, Net, Weather, address};

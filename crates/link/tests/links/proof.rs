@@ -1,7 +1,7 @@
 //! What counts as a sign of life, and what an unproven address may be sent.
 
 use muster_base::{Incarnation, ms};
-use muster_link::{LinkEvent, Role};
+use muster_net::{LinkEvent, Role};
 
 use crate::message;
 use crate::net::{CALM, MEMBER, Net, address};

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
 use muster_membership::{SeatIndex, Seats, View};
+use muster_net::Past;
 
 use super::Listening;
 use crate::frame::{KeyId, PERIOD};
@@ -55,7 +56,7 @@ impl Listening {
         report: ListenerReport,
     ) {
         // Nothing is mended behind a queue.
-        let futile = cx.is_overloaded() || cx.links.crowding(cx.now) > PERIOD * 2;
+        let futile = cx.is_overloaded() || cx.links.pressure(cx.now).wait.likely > PERIOD * 2;
         if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile {
             // Whatever has hit one of many talkers has hit their other listeners too.
             let chorus = self.is_crowded() && self.hears_many_multicast(cx.now);
@@ -112,7 +113,7 @@ impl Listening {
             // So most speak up once if there is room, and else only while it lives, or if they may be
             // deaf to all multicast.
             let deaf = matches!(before, 0 | 2) && !cx.links.hears_multicast(now);
-            let is_cheap = !repeats || !cx.links.has_queued(now);
+            let is_cheap = !repeats || cx.links.pressure(now).past == Past::Calm;
             let lives = locked_out || if before == 0 { is_cheap } else { answered };
             if envoy.is_some() && !(lives || deaf || is_sentinel(cx, &speaker)) {
                 continue;

@@ -6,9 +6,10 @@ use std::sync::{Arc, LazyLock};
 
 use muster_base::{CallId, DeviceId, Digest, Identity, Random, Time, ms};
 use muster_keys::EpochSecret;
-use muster_link::{LinkEvent, Links, Role};
+use muster_link::Links;
 use muster_media::{Frame, Media, MediaEvent, Sealed};
 use muster_membership::{Absentee, Charter, Content, KeyEvent, Probe, Seat, View, ViewNumber};
+use muster_net::{LinkEvent, Role};
 
 use crate::network::{Network, address};
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use muster_base::{Time, wire};
-use muster_link::Role;
 use muster_membership::KeyEvent;
+use muster_net::Role;
 
 use crate::call::Call;
 use crate::call::Change::*;

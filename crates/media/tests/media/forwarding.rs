@@ -164,7 +164,13 @@ fn a_pause_or_a_longer_route_is_not_taken_for_a_thin_uplink() {
 
     call.network.ports[1].delay_ms = 150;
     let slow = call.listen(1_000);
-    assert_eq!((call.gap_ms(0..MEMBERS, &slow), call.peers[1].links.uplink()), (0, None));
+    assert_eq!(
+        (
+            call.gap_ms(0..MEMBERS, &slow),
+            call.peers[1].links.pressure(call.now).cap.map(|cap| cap.rate)
+        ),
+        (0, None)
+    );
 }
 
 #[test]
@@ -300,5 +306,5 @@ fn the_silence_of_a_dropped_speaker_is_not_taken_for_a_thin_uplink() {
     let view = call.commit([Drop(6)]);
     call.install([6], &view);
     call.run(1_000);
-    assert_eq!(call.peers[6].links.uplink(), None);
+    assert_eq!(call.peers[6].links.pressure(call.now).cap.map(|cap| cap.rate), None);
 }

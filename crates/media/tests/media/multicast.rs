@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use muster_membership::KeyEvent;
+use muster_net::Past;
 
 use crate::call::Change::*;
 use crate::call::{Call, device};
@@ -274,7 +275,7 @@ fn after_a_queue() -> Call {
     }
     call.talk([]);
     call.run(4_000);
-    assert!(call.peers.iter().all(|peer| peer.links.has_queued(call.now)));
+    assert!(call.peers.iter().all(|peer| peer.links.pressure(call.now).past > Past::Calm));
     call
 }
 

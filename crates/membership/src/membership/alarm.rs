@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use muster_base::{Digest, Time};
 use muster_keys::Holder;
+use muster_net::Net;
 
 use super::Membership;
 use crate::history::Chain;
@@ -25,6 +26,7 @@ impl Membership {
     pub(super) fn compare_views(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         peer: Holder,
         number: ViewNumber,
         theirs: [u8; 8],
@@ -34,12 +36,18 @@ impl Membership {
             && let Some(until) = history.departure(&peer.0).map(|last| last.min(number))
             && let Some(ours) = history.between(ViewNumber(until.0.saturating_sub(DEPTH)), until)
         {
-            self.send(now, peer.1, Message::Rival(ours));
+            self.send(now, net, peer.1, Message::Rival(ours));
         }
     }
 
     /// Raises the alarm if `chain` parts from ours with a good certificate, and shows ours in return.
-    pub(super) fn handle_rival(&mut self, now: Time, peer: Holder, chain: &Chain) {
+    pub(super) fn handle_rival(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        peer: Holder,
+        chain: &Chain,
+    ) {
         let Some(history) = self.history.as_ref().filter(|_| !self.forked) else { return };
         let numbers = (chain.after.0..u32::MAX).map(ViewNumber);
         let parting = numbers.zip(&chain.steps).find_map(|(number, theirs)| {
@@ -57,7 +65,7 @@ impl Membership {
         self.set_awaits_press(true);
         self.emit(Event::Forked { view: number, signers });
         if was_member {
-            self.send(now, peer.1, Message::Rival(ours));
+            self.send(now, net, peer.1, Message::Rival(ours));
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use muster_base::Time;
 use muster_keys::{Borrower, Holder};
+use muster_net::Net;
 use serde_bytes::ByteBuf;
 
 use super::Membership;
@@ -24,7 +25,7 @@ pub(crate) struct Loan {
 
 impl Membership {
     /// Asks those who have the key, in turn, while ours is late or lost.
-    pub(super) fn borrow_key(&mut self, now: Time, view: &View) {
+    pub(super) fn borrow_key(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         if view.seat_of(self.me).is_none() || self.key.keyed() == view.number {
             self.key.loan = None;
             return;
@@ -55,15 +56,22 @@ impl Membership {
         let ask_at = loan.ask_at;
         let request = Message::Borrow(ByteBuf::from(loan.borrower.public()));
         if due {
-            self.send(now, lender, request);
+            self.send(now, net, lender, request);
         }
         self.wake_by(ask_at);
     }
 
     /// Lends the newest view's key, and only to an incarnation that it seats.
-    pub(super) fn lend_key(&mut self, now: Time, view: &View, asker: Holder, public: &[u8]) {
+    pub(super) fn lend_key(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        asker: Holder,
+        public: &[u8],
+    ) {
         if let Some(sealed) = view.seat_of(asker).and_then(|_| self.key.lend(view, public)) {
-            self.send(now, asker.1, Message::Lent(view.number, ByteBuf::from(sealed)));
+            self.send(now, net, asker.1, Message::Lent(view.number, ByteBuf::from(sealed)));
         }
     }
 
@@ -71,6 +79,7 @@ impl Membership {
     pub(super) fn handle_lent(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         lender: Holder,
         number: ViewNumber,
         sealed: &[u8],
@@ -88,7 +97,7 @@ impl Membership {
             // Or a recording of this answer would open the view's frames for as long as we borrow.
             loan.borrower = self.key.keyring.borrower();
             self.trace(Trace::Rare("key borrowed"));
-            self.emit_key(now, KeyEvent::Keyed, view, secret);
+            self.emit_key(now, net, KeyEvent::Keyed, view, secret);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use muster_base::{Incarnation, Time};
 use muster_keys::Holder;
+use muster_net::Net;
 
 use super::Membership;
 use crate::View;
@@ -14,39 +15,45 @@ const ELDERS: usize = 2;
 impl Membership {
     /// Whom to ask in the place of a member in another camp. What a backhaul has lost, the whole
     /// camp lacks, and only its most senior members fetch that.
-    pub(super) fn elder(&self) -> Option<Incarnation> {
+    pub(super) fn elder(&self, now: Time, net: &dyn Net) -> Option<Incarnation> {
         let seniors = self.presence.seats().iter().take_while(|it| it.voice != self.me.1);
-        let near = seniors.filter(|it| it.in_touch && self.links.is_near(&it.voice));
+        let near = seniors.filter(|it| it.in_touch && net.way(now, &it.voice).near);
         let (elders, tries) = (near.take(ELDERS).collect::<Vec<_>>(), self.catch_up.tries as usize);
         (elders.len() == ELDERS && tries <= ELDERS).then(|| elders[tries % ELDERS].voice)
     }
 
     /// Refers an entrant in another camp to a member there, and says if it did. That is done once,
     /// since we may be the only one who can help.
-    pub(super) fn send_home(&mut self, now: Time, view: &View, entrant: Holder) -> bool {
+    pub(super) fn send_home(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        entrant: Holder,
+    ) -> bool {
         self.catch_up.sent_home.retain(|_, at| now - *at < GUEST_LIFE);
-        if !self.links.is_abroad(&entrant.1)
+        if !net.way(now, &entrant.1).abroad
             || self.catch_up.sent_home.contains_key(&entrant.1)
             || view.seat_of(entrant).is_some_and(|seat| seat.since < view.number)
             || self.horizon(now, view, entrant) != Some(view.number)
         {
             return false;
         }
-        let camp = self.links.camp_of(&entrant.1);
+        let camp = net.way(now, &entrant.1).camp;
         let seats = self.presence.seats().iter().zip(&view.seats);
         // The senior half has the most history.
         let mut hosts: Vec<_> = seats
             .filter(|(it, seat)| {
                 seat.since < view.number && self.presence.is_prompt(it) && it.holds_key()
             })
-            .filter(|(it, _)| it.device != entrant.0 && self.links.camp_of(&it.voice) == camp)
-            .filter_map(|(it, _)| self.address_of(&it.voice))
+            .filter(|(it, _)| it.device != entrant.0 && net.way(now, &it.voice).camp == camp)
+            .filter_map(|(it, _)| self.address_of(net, &it.voice))
             .collect();
         hosts.truncate(hosts.len().div_ceil(2));
         self.random.shuffle(&mut hosts);
         let Some(host) = hosts.pop() else { return false };
         self.catch_up.sent_home.insert(entrant.1, now);
-        self.send(now, entrant.1, Message::TryAt(host));
+        self.send(now, net, entrant.1, Message::TryAt(host));
         true
     }
 }

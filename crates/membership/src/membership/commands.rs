@@ -6,6 +6,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
 use muster_consensus::{Act, Cause, Change, MAX_BARRED, Mandate, Question, SignedAct, ViewNumber};
 use muster_keys::Holder;
+use muster_net::{Delivery, Net};
 
 use super::Membership;
 use crate::message::{Flag, Message};
@@ -28,22 +29,23 @@ pub(super) enum Cancel {
 
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
-    pub fn invite(&self, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
+    pub fn invite(&self, net: &dyn Net, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
         let view = self
             .view()
             .filter(|view| view.seat(&self.me.0).is_some())
             .ok_or(CommandError::NotSeated)?;
         let secret = self.tickets.open(view).ok_or(CommandError::NotSeated)?;
-        Ok(self.ticket(view, secret.clone(), addresses))
+        Ok(self.ticket(net, view, secret.clone(), addresses))
     }
 
     pub(super) fn ticket(
         &self,
+        net: &dyn Net,
         view: &View,
         secret: TicketSecret,
         addresses: &[SocketAddr],
     ) -> Ticket {
-        let (issued, contacts) = ((view.number, view.print()), self.contacts(view, addresses));
+        let (issued, contacts) = ((view.number, view.print()), self.contacts(net, view, addresses));
         let mut ticket = Ticket::new(self.call, secret, self.me, issued, contacts);
         ticket.asks = view.charter.ask;
         ticket
@@ -136,6 +138,7 @@ impl Membership {
     pub(super) fn handle_poll(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         (member, voice): Holder,
         question: &Question,
         answer: Option<(bool, Signature)>,
@@ -148,7 +151,7 @@ impl Membership {
             }
             return;
         } else if self.polls.is_long_lost(now, question.id) && answer.is_some_and(|it| it.0) {
-            return self.send(now, voice, Message::Poll(question.clone(), None));
+            return self.send(now, net, voice, Message::Poll(question.clone(), None));
         }
         // The noes of a lost vote are repeated, and must not put it to whoever has come since. And only
         // a knock says that a newcomer is still there.
@@ -191,18 +194,18 @@ impl Membership {
     }
 
     /// Members repeat only their own answers, and a restart can forget those. So some may lack one.
-    fn show_mandate(&mut self, now: Time, view: &View, question: &Question) {
+    fn show_mandate(&mut self, now: Time, net: &mut dyn Net, view: &View, question: &Question) {
         let mandate = self.polls.mandates(view).into_iter().find(|it| it.question == *question);
         let Some(message) = mandate.map(|it| Message::Mandate(view.number, it)) else { return };
         let leader = view.seat(&view.leader).filter(|it| it.device != self.me.0);
         if view.seats.len() <= FEW {
-            self.send_to_members(now, &message);
+            self.send_to_members(now, net, &message);
         } else if let Some(leader) = leader.filter(|_| self.random.below(view.seats.len()) < FEW) {
-            self.send(now, leader.incarnation, message);
+            self.send(now, net, leader.incarnation, message);
         }
     }
 
-    pub(super) fn update_polls(&mut self, now: Time, view: &View) {
+    pub(super) fn update_polls(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let seats = self.presence.seats();
         self.polls.follow_seat(view, &self.me.0);
         // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
@@ -215,11 +218,11 @@ impl Membership {
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         for (question, answer, first) in repeats {
             if !first {
-                self.show_mandate(now, view, &question);
+                self.show_mandate(now, net, view, &question);
             }
             let (message, seats) = (Message::Poll(question, Some(answer)), view.seats.len());
             if seats <= FEW {
-                self.send_to_members(now, &message);
+                self.send_to_members(now, net, &message);
                 continue;
             }
             // The leader acts on the answers. The rest only show them, and are reminded in turns.
@@ -228,15 +231,25 @@ impl Membership {
                 seat.device == view.leader || self.presence.hub() == Some(seat.device)
             });
             let message = wire::encode(&message);
-            leaders.iter().for_each(|leader| self.links.send(now, &leader.voice, &message));
+            net.send(
+                now,
+                &Vec::from_iter(leaders.iter().map(|it| it.voice)),
+                Delivery::Reliable,
+                &message,
+            );
             if first || self.random.below(seats * seats) < 4 * FEW * FEW {
-                self.links.tell(now, &rest.iter().map(|it| it.voice).collect::<Vec<_>>(), &message);
+                net.send(
+                    now,
+                    &rest.iter().map(|it| it.voice).collect::<Vec<_>>(),
+                    Delivery::Aloud,
+                    &message,
+                );
             }
         }
     }
 
     /// Asks for the secret of an open ticket, so that we can invite too.
-    pub(super) fn want_ticket(&mut self, now: Time, view: &View) {
+    pub(super) fn want_ticket(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         if self.tickets.open(view).is_some() || view.seat_of(self.me).is_none() {
             return;
         }
@@ -254,19 +267,19 @@ impl Membership {
         let mut holders: Vec<_> = others.filter(|seat| !seat.status.is(Flag::NoTicket)).collect();
         holders.sort_by_key(|seat| seat.device != view.leader);
         if let Some(holder) = holders.get(tries % holders.len().max(1)).map(|seat| seat.voice) {
-            self.send(now, holder, Message::WantTicket);
+            self.send(now, net, holder, Message::WantTicket);
         }
     }
 
-    pub(super) fn give_ticket(&mut self, now: Time, view: &View, asker: Holder) {
+    pub(super) fn give_ticket(&mut self, now: Time, net: &mut dyn Net, view: &View, asker: Holder) {
         if let Some(secret) = self.tickets.open(view).filter(|_| view.seat_of(asker).is_some()) {
-            self.send(now, asker.1, Message::Ticket(secret.clone()));
+            self.send(now, net, asker.1, Message::Ticket(secret.clone()));
         }
     }
 
     /// No view says which tickets were cancelled, and an entrant may be the one who leads a merge. So
     /// the most senior members tell it.
-    pub(super) fn brief_entrants(&mut self, now: Time) {
+    pub(super) fn brief_entrants(&mut self, now: Time, net: &mut dyn Net) {
         let seats = self.presence.seats();
         let has_come = |entrant: &Incarnation| {
             seats.iter().any(|it| it.voice == *entrant && it.in_touch && it.has_taken_seat)
@@ -275,7 +288,7 @@ impl Membership {
         let mut seniors = seats.iter().filter(|it| it.in_touch).take(BRIEFERS);
         if !come.is_empty() && seniors.any(|it| it.device == self.me.0) {
             for entrant in come {
-                self.send(now, entrant, Message::Cancelled(self.tickets.cancelled().to_vec()));
+                self.send(now, net, entrant, Message::Cancelled(self.tickets.cancelled().to_vec()));
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use muster_base::{DeviceId, Incarnation, Time, ms};
 use muster_consensus::{Query, Silence, SilenceAnswers, Testimony};
+use muster_net::Net;
 
 use super::Membership;
 use crate::message::{Flag, Message};
@@ -16,7 +17,7 @@ pub(super) struct Inquiry {
 }
 
 impl Membership {
-    pub(super) fn inquire(&mut self, now: Time, view: &View) {
+    pub(super) fn inquire(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let (trip, found) = (self.presence.round_trip(), self.finding(view).is_some());
         // One who has moved on is heard for a while yet, but votes no more.
         let is_held = self.round.held_since.is_some_and(|since| now - since > DROP_AFTER);
@@ -65,13 +66,20 @@ impl Membership {
         if longest < DROP_AFTER {
             self.trace(Trace::Rare("hurried drop"));
         }
-        self.broadcast(now, Message::Query(self.me.1, query.clone()));
+        self.broadcast(now, net, Message::Query(self.me.1, query.clone()));
         self.inquiry = Some(Inquiry { hearing: SilenceAnswers::new(query), asked_at: now });
     }
 
-    pub(super) fn testify(&mut self, now: Time, view: &View, asker: Incarnation, query: &Query) {
+    pub(super) fn testify(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        asker: Incarnation,
+        query: &Query,
+    ) {
         let suspected = |seat: &Reach| query.suspects.contains(&seat.device);
-        self.presence.look_for(now, &mut self.links, suspected);
+        self.presence.look_for(now, net, suspected);
         // The asker may have had its quorum back for longer than we.
         let is_silent = |suspect: &DeviceId| {
             let seat = view.index(suspect).map(|it| self.presence.reach(it));
@@ -84,7 +92,7 @@ impl Membership {
         let suspects = query.suspects.iter().take(MAX_MEMBERS).zip(0..);
         let silent = suspects.filter(|(it, _)| is_silent(it)).map(|(_, at)| at).collect();
         if let Some(testimony) = self.voter.testify(query, silent) {
-            self.send(now, asker, Message::Testimony(query.nonce, testimony));
+            self.send(now, net, asker, Message::Testimony(query.nonce, testimony));
         }
     }
 

@@ -5,6 +5,7 @@
 //! fitter, and among equals the senior goes first.
 
 use muster_base::{DeviceId, Time, ms};
+use muster_net::Net;
 
 use super::Membership;
 use crate::message::Flag;
@@ -64,11 +65,11 @@ impl Membership {
         self.presence.is_quorate()
     }
 
-    pub(super) fn elect(&mut self, now: Time, view: &View) -> Election {
+    pub(super) fn elect(&mut self, now: Time, net: &dyn Net, view: &View) -> Election {
         let (me, leader) =
             (view.index(&self.me.0).expect("listed"), view.index(&view.leader).expect("listed"));
         // The key may have come since the survey.
-        self.presence.set_status(me, self.own_status(now));
+        self.presence.set_status(me, self.own_status(now, net));
         let trip = self.presence.round_trip();
         // One member alone may be at fault itself. A stand-in comes forward when two miss the leader.
         let replaced = self.presence.hub().is_some_and(|hub| hub != view.leader);

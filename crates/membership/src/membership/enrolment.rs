@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use muster_base::{DeviceId, Incarnation, Time};
 use muster_keys::Holder;
+use muster_net::{Fact, Jam, Net, Work};
 use muster_org::{Credential, Mark, Notice, Notices};
 
 use self::twin::Twin;
@@ -108,16 +109,16 @@ impl Membership {
     }
 
     /// Does what a card calls for. Nothing here is urgent, so it looks only now and then.
-    pub(super) fn tend_papers(&mut self, now: Time, view: &View) {
+    pub(super) fn tend_papers(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         if self.who.card.is_some() && view.seat(&self.me.0).is_some() {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
-                self.tell_news(now, view);
+                self.tell_news(now, net, view);
                 self.expel_revoked(now, view);
                 let is_rested =
-                    now >= self.enrolment.rests_until || !self.papers_can_wait(now, view);
-                if is_rested && self.has_voice() && !self.links.is_congested(now) {
-                    self.exchange_papers(now, view);
+                    now >= self.enrolment.rests_until || !self.papers_can_wait(now, net, view);
+                if is_rested && self.has_voice() && net.pressure(now).jam == Jam::Clear {
+                    self.exchange_papers(now, net, view);
                 }
             }
             // A newcomer is heard by a revoked member until it is warned.
@@ -132,13 +133,14 @@ impl Membership {
         }
     }
 
-    fn tell_news(&mut self, now: Time, view: &View) {
+    fn tell_news(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         for notice in std::mem::take(&mut self.enrolment.news) {
             for seat in &view.seats {
                 let is_guest = !self.enrolment.acquaintances.verified.contains_key(&seat.device);
                 if is_guest && seat.device != self.me.0 && !self.revoked(&seat.device) {
                     self.send(
                         now,
+                        net,
                         seat.incarnation,
                         Message::Papers(Papers::Warn(notice.clone().into())),
                     );
@@ -175,15 +177,15 @@ impl Membership {
 
     /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio.
     /// But a revoked member listens until most hold its notice.
-    fn papers_can_wait(&self, now: Time, view: &View) -> bool {
-        self.links.shares_air(now) && !self.seats_revoked(view)
+    fn papers_can_wait(&self, now: Time, net: &dyn Net, view: &View) -> bool {
+        net.pressure(now).shared && !self.seats_revoked(view)
     }
 
     fn seats_revoked(&self, view: &View) -> bool {
         view.seats.iter().any(|seat| self.revoked(&seat.device))
     }
 
-    fn exchange_papers(&mut self, now: Time, view: &View) {
+    fn exchange_papers(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let Enrolment { notices, acquaintances, due, .. } = &mut self.enrolment;
         let Some(card) = &self.who.card else { return };
         let others = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
@@ -202,15 +204,26 @@ impl Membership {
         *due = next.map_or(*due, |next| next.min(*due));
         let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
         for (to, papers) in warning.into_iter().chain(want).chain(show) {
-            self.send(now, to, Message::Papers(papers));
-            let can_wait = self.papers_can_wait(now, view);
-            let until = if can_wait { self.links.spend(now, PAPER_TRIES) } else { now };
+            self.send(now, net, to, Message::Papers(papers));
+            let can_wait = self.papers_can_wait(now, net, view);
+            let until = if can_wait {
+                net.note(now, Fact::Tried(PAPER_TRIES));
+                now + net.pace(now, Work::Idle)
+            } else {
+                now
+            };
             let Enrolment { due, rests_until, .. } = &mut self.enrolment;
             (*due, *rests_until) = (until.max(*due), until);
         }
     }
 
-    pub(super) fn handle_papers(&mut self, now: Time, (device, from): Holder, papers: Papers) {
+    pub(super) fn handle_papers(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        (device, from): Holder,
+        papers: Papers,
+    ) {
         if let Papers::Out(notice) = papers {
             return self.handle_own_notice(*notice);
         } else if let Papers::Warn(notice) = papers {
@@ -236,13 +249,13 @@ impl Membership {
             Papers::Want(page) => {
                 let (notices, next) = self.enrolment.notices.missing_from(&page);
                 if acquaintances.may_serve(now, from, notices.len()) {
-                    self.send(now, from, Message::Papers(Papers::Give(notices, next)));
+                    self.send(now, net, from, Message::Papers(Papers::Give(notices, next)));
                 }
             }
             Papers::Give(notices, next) if acquaintances.handle_page(now, from, next.is_some()) => {
                 self.learn(notices);
                 if let Some(page) = next.map(|next| self.enrolment.notices.page(next)) {
-                    self.send(now, from, Message::Papers(Papers::Want(page)));
+                    self.send(now, net, from, Message::Papers(Papers::Want(page)));
                 }
             }
             Papers::Give(..) | Papers::Out(_) | Papers::Warn(_) => {}
@@ -271,10 +284,10 @@ impl Membership {
     }
 
     /// Shows a revoked member its notice. No view will tell it, once the others have moved on.
-    pub fn tell_revoked(&mut self, now: Time, notice: &Notice) {
+    pub fn tell_revoked(&mut self, now: Time, net: &mut dyn Net, notice: &Notice) {
         let seat = self.presence.seats().iter().find(|seat| seat.device == notice.device);
         if let Some(voice) = seat.map(|seat| seat.voice) {
-            self.send(now, voice, Message::Papers(Papers::Out(notice.clone().into())));
+            self.send(now, net, voice, Message::Papers(Papers::Out(notice.clone().into())));
         }
     }
 

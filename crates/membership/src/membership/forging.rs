@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use muster_base::{CallId, Digest, Incarnation, Time, ms, wire};
 use muster_consensus::{Claim, Request, Step, Tally, Voter, Warrant, key_package_digest};
-use muster_link::{LinkEvent, Role, Transmit};
+use muster_net::{Delivery, Door, Fact, LinkEvent, Net, Role};
 use serde_bytes::ByteBuf;
 
 use super::Membership;
@@ -17,7 +17,7 @@ use crate::message::{Answer, Application, Message, Paxos, Proposed, Status, Verd
 use crate::{Ballot, Content, Seat, View, Vote};
 
 /// Tries to make those who are still in its last view believe in a next one of its own.
-pub struct Forger {
+pub struct Liar {
     stolen: Membership,
     view: Arc<View>,
     lies: Vec<Message>,
@@ -31,7 +31,7 @@ pub struct Forger {
     due: Time,
 }
 
-impl Forger {
+impl Liar {
     /// Takes a call as it was restored. `None` if its view does not list the device.
     pub fn new(mut stolen: Membership) -> Option<Self> {
         let (view, (leader, incarnation)) = (stolen.view()?.clone(), stolen.me);
@@ -65,9 +65,9 @@ impl Forger {
         lies.extend(proposal.map(|proposal| Message::Paxos(view.number, proposal)));
         let tally = Tally::new(view.clone(), Ballot::zero(view.index(&leader)?), step)?;
         let (victims, informed, knockers, due) = Default::default();
-        let mut forger = Self { stolen, view, lies, tally, victims, informed, knockers, due };
-        vote.into_iter().for_each(|vote| forger.count(vote));
-        Some(forger)
+        let mut liar = Self { stolen, view, lies, tally, victims, informed, knockers, due };
+        vote.into_iter().for_each(|vote| liar.count(vote));
+        Some(liar)
     }
 
     /// The call.
@@ -75,15 +75,9 @@ impl Forger {
         self.stolen.call
     }
 
-    /// Takes a UDP payload from a peer that has these `views`. With none of this call or of a
+    /// Notes that the peer at `from` has these `views`. With none of this call or of a
     /// successor, it is a newcomer, whose first view no design can keep from being its inviter's word.
-    pub fn handle_datagram(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        views: &[Arc<View>],
-        datagram: &mut [u8],
-    ) {
+    pub fn size_up(&mut self, from: SocketAddr, views: &[Arc<View>]) {
         let mut calls = views.iter().flat_map(|view| {
             view.charter.ancestors.iter().map(|(call, _)| *call).chain([view.call()])
         });
@@ -91,34 +85,31 @@ impl Forger {
             true => self.informed.insert(from),
             false => self.informed.remove(&from),
         };
-        self.stolen.links.handle_datagram(now, from, datagram);
     }
 
-    /// Does what is due, and gives what to send. Call it every few milliseconds.
-    pub fn act(&mut self, now: Time) -> Vec<Transmit> {
-        self.stolen.links.handle_timeout(now);
-        while let Some(event) = self.stolen.links.poll_event() {
-            self.handle_link(now, event);
-        }
+    /// Does what is due. Call it every few milliseconds.
+    pub fn act(&mut self, now: Time, net: &mut dyn Net) {
         if now >= self.due {
             self.due = now + ms(100);
-            self.knock(now);
+            self.knock(now, net);
             for lie in self.lies.iter().map(wire::encode) {
-                self.victims.iter().for_each(|victim| self.stolen.links.send(now, victim, &lie));
+                self.victims
+                    .iter()
+                    .for_each(|victim| net.send(now, &[*victim], Delivery::Reliable, &lie));
             }
         }
-        std::iter::from_fn(|| self.stolen.links.poll_transmit(now)).collect()
     }
 
-    fn handle_link(&mut self, now: Time, event: LinkEvent) {
+    /// Takes an event of its transport.
+    pub fn handle_link(&mut self, now: Time, net: &mut dyn Net, event: LinkEvent) {
         match event {
-            LinkEvent::Answer { from, binding, payload } => {
+            LinkEvent::Answer { from, binding, payload, .. } => {
                 let Some(answer) = Answer::open(binding, &payload) else { return };
                 if answer.call == self.stolen.call && answer.view <= self.view.number {
-                    self.stolen.links.open(now, answer.incarnation, Role::Guest, Some(from));
+                    net.open(now, answer.incarnation, Role::Guest, Some(from));
                     self.victims.insert(answer.incarnation);
                 } else if self.victims.remove(&answer.incarnation) {
-                    self.stolen.links.close(&answer.incarnation);
+                    net.close(&answer.incarnation);
                 }
             }
             LinkEvent::Knock(knock) => {
@@ -127,12 +118,12 @@ impl Forger {
                     && let victim = request.claim.incarnation
                     && *self.knockers.entry(victim).or_insert(self.informed.contains(&knock.from))
                 {
-                    self.stolen.links.open(now, victim, Role::Guest, Some(knock.from));
+                    net.open(now, victim, Role::Guest, Some(knock.from));
                     self.victims.insert(victim);
                 }
-                let plain = self.stolen.plain_answer(Verdict::Proceed);
+                let plain = self.stolen.plain_answer(now, net, Verdict::Proceed);
                 let answer = Answer { view: self.view.number.next(), quorate: true, ..plain };
-                self.stolen.send_answer(now, knock, &answer);
+                self.stolen.send_answer(now, net, knock, &answer);
             }
             LinkEvent::Message(_, message) => {
                 if let Some(Message::Paxos(_, Paxos::Vote(_, vote))) = wire::decode(&message) {
@@ -150,8 +141,8 @@ impl Forger {
     }
 
     /// Asks everybody for a link and no seat, as one who knows of a newer view.
-    fn knock(&mut self, now: Time) {
-        let Membership { links, who, voter, notes, me: (device, incarnation), call, .. } =
+    fn knock(&mut self, now: Time, net: &mut dyn Net) {
+        let Membership { who, voter, notes, me: (device, incarnation), call, .. } =
             &mut self.stolen;
         let basis = self.view.number.next();
         let claim = Claim {
@@ -167,8 +158,8 @@ impl Forger {
         let request = Arc::new(Request::new(*call, claim, &who.identity, None));
         let knock =
             wire::encode(&Some(Application { request, key_package: Arc::new(ByteBuf::new()) }));
-        links.set_status(&wire::encode(&Status::new(basis, [])));
-        notes.addresses.values().for_each(|to| links.knock(now, *call, *to, &knock));
+        net.note(now, Fact::Status(&wire::encode(&Status::new(basis, []))));
+        notes.addresses.values().for_each(|to| net.knock(now, *call, Door::Known(*to), &knock));
     }
 }
 

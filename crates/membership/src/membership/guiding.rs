@@ -10,6 +10,7 @@ use std::sync::Arc;
 use muster_base::{Digest, Time, wire};
 use muster_consensus::Step;
 use muster_keys::Holder;
+use muster_net::{Delivery, Net};
 
 use super::Membership;
 use crate::limits::MAX_GUESTS;
@@ -39,6 +40,7 @@ impl Membership {
     pub(super) fn guide(
         &mut self,
         now: Time,
+        net: &dyn Net,
         view: &View,
         entrant: Holder,
     ) -> Option<(Message, Message)> {
@@ -54,12 +56,12 @@ impl Membership {
         })?;
         let keys = Message::Welcome(next.number, self.key.welcome(next, step)?);
         ward.welcomed = Some(next.hash());
-        let addresses = self.hints(next, |seat| seat.since == next.number);
+        let addresses = self.hints(net, next, |seat| seat.since == next.number);
         Some((Message::Seating(view.number, step.clone(), addresses), keys))
     }
 
     /// Lets the entrants of a proposed view fetch, and serves those whom we guide.
-    pub(super) fn welcome(&mut self, now: Time, next: &View, step: &Step) {
+    pub(super) fn welcome(&mut self, now: Time, net: &mut dyn Net, next: &View, step: &Step) {
         let Some(view) = self.view().cloned() else { return };
         for claim in step.requests().map(|request| &request.claim) {
             if let Some(contact) = self.presence.contact_mut(&claim.incarnation) {
@@ -67,47 +69,47 @@ impl Membership {
             }
             let entrant = (claim.device, claim.incarnation);
             // One who has a seat and lacks only the key has no guide.
-            let leads = next.leader == self.me.0 && self.links.uplink().is_none();
+            let leads = next.leader == self.me.0 && net.pressure(now).cap.is_none();
             if leads
                 && entrant != self.me
                 && view.seat_of(entrant).is_some()
                 && let Some(welcome) = self.key.welcome(next, step)
             {
-                self.send(now, entrant.1, Message::Welcome(next.number, welcome));
+                self.send(now, net, entrant.1, Message::Welcome(next.number, welcome));
             }
             let ward = self.catch_up.wards.0.get(&entrant);
             if let Some(ward) = ward.filter(|ward| ward.welcomed != Some(next.hash())) {
-                self.serve(now, &view, entrant, Fetch::after(ward.view));
+                self.serve(now, net, &view, entrant, Fetch::after(ward.view));
             }
         }
     }
 
     /// Tells those whom we guide that `view` seats them. The leader's word may have been lost.
-    pub(super) fn update_wards(&mut self, now: Time, view: &View) {
+    pub(super) fn update_wards(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let wards = self.catch_up.wards.0.extract_if(.., |ward, _| view.seat_of(*ward).is_some());
         for (entrant, ward) in wards.collect::<Vec<_>>() {
             let steps = self.history.as_ref().and_then(|all| all.between(ward.view, view.number));
             match steps.as_ref().map(|chain| chain.steps.as_slice()) {
                 Some([certified]) if ward.welcomed == Some(view.hash()) => {
                     let paxos = Paxos::Certified(view.hash(), certified.certificate.clone());
-                    self.send(now, entrant.1, Message::Paxos(ward.view, paxos));
+                    self.send(now, net, entrant.1, Message::Paxos(ward.view, paxos));
                 }
                 _ => {
                     // The tree of a view that we were not shown in advance is made with its key.
-                    self.follow_keys(now);
-                    self.serve(now, view, entrant, Fetch::after(ward.view));
+                    self.follow_keys(now, net);
+                    self.serve(now, net, view, entrant, Fetch::after(ward.view));
                 }
             }
         }
     }
 
     /// One who is told of its own drop as it happens has nothing to fetch, and so would have no guide.
-    pub(super) fn seek_guide(&mut self, now: Time, before: &View) {
+    pub(super) fn seek_guide(&mut self, now: Time, net: &mut dyn Net, before: &View) {
         let dropped = |view: &&Arc<View>| view.dropped(&self.me.0) && self.intent.is_in();
         let view = self.view().filter(dropped).filter(|_| before.seat_of(self.me).is_some());
         if let Some(leader) = view.and_then(|view| view.seat(&view.leader)).map(|it| it.incarnation)
         {
-            self.send(now, leader, Message::Fetch(self.next_fetch(&leader)));
+            self.send(now, net, leader, Message::Fetch(self.next_fetch(&leader)));
         }
     }
 
@@ -115,6 +117,7 @@ impl Membership {
     pub(super) fn handle_seating(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         guide: Holder,
         number: ViewNumber,
         step: Arc<Step>,
@@ -128,17 +131,17 @@ impl Membership {
         if let Some(next) = next.filter(|next| next.seat_of(self.me).is_some()) {
             self.note_addresses(&next, &addresses);
             self.note_proposal(&Arc::new(next), &step);
-            self.try_certificate(now, &view);
+            self.try_certificate(now, net, &view);
         }
     }
 
     /// Asks the other members whom we have met for the certificate of a step that would seat us, if
     /// it is late. Our guide may have been the leader, and have died.
-    pub(super) fn await_certificate(&mut self, now: Time, view: &View) {
+    pub(super) fn await_certificate(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         if self.round.proposals.is_empty() || view.seat(&self.me.0).is_some() {
             return;
         }
-        let (first, tries) = (2 * self.fetch_trip(now), self.round.complaint.tries() as usize);
+        let (first, tries) = (2 * self.fetch_trip(now, net), self.round.complaint.tries() as usize);
         if tries > MAX_REMINDERS {
             return;
         }
@@ -150,7 +153,7 @@ impl Membership {
             let other =
                 others.map(|(peer, _)| *peer).collect::<Vec<_>>().into_iter().cycle().nth(tries);
             let overdue = wire::encode(&Message::Paxos(view.number, Paxos::Overdue(None, None)));
-            other.iter().for_each(|peer| self.links.post(now, peer, &overdue));
+            other.iter().for_each(|peer| net.send(now, &[*peer], Delivery::Once, &overdue));
         }
         self.wake_by(self.round.complaint.due_at());
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Time, ms};
 use muster_consensus::Step;
 use muster_keys::{EpochSecret, Keying, Welcome};
+use muster_net::{Net, Past};
 
 use super::Membership;
 use crate::ViewNumber;
@@ -57,22 +58,22 @@ impl Membership {
     }
 
     /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.
-    pub(super) fn stage(&mut self, now: Time, next: &Arc<View>, step: &Step) {
+    pub(super) fn stage(&mut self, now: Time, net: &mut dyn Net, next: &Arc<View>, step: &Step) {
         let Some(keying) = self.key.keying(step) else { return };
         if let Some(epoch) = self.key.follow(next, &keying)
             && let Some(secret) = self.key.stage(now, next, epoch, keying)
         {
-            self.emit_key(now, KeyEvent::Staged, next.clone(), secret);
+            self.emit_key(now, net, KeyEvent::Staged, next.clone(), secret);
         }
     }
 
     /// Follows the commits up to the newest view, or concludes that only a new seat will help.
-    pub(super) fn follow_keys(&mut self, now: Time) {
+    pub(super) fn follow_keys(&mut self, now: Time, net: &mut dyn Net) {
         while let Some(history) = &self.history {
             let lost = match self.key.advance(history) {
                 Progress::Keyed(view, secret) => {
                     self.key.wanted_since = None;
-                    self.emit_key(now, KeyEvent::Keyed, view, secret);
+                    self.emit_key(now, net, KeyEvent::Keyed, view, secret);
                     continue;
                 }
                 Progress::Done => {
@@ -86,7 +87,7 @@ impl Membership {
                     }
                     let hopeless = self.key_is_late(now)
                         && !self.presence.seats().iter().any(Reach::holds_key);
-                    self.key.lost || hopeless || self.key_is_lost(now, since)
+                    self.key.lost || hopeless || self.key_is_lost(now, net, since)
                 }
                 Progress::Lost => {
                     self.key.wanted_since = None;
@@ -106,10 +107,10 @@ impl Membership {
 
     /// Whether to give up on a keying, and ask for a new seat. Those who have the key may all have
     /// come in after the commit that we lack.
-    fn key_is_lost(&self, now: Time, wanted_since: Time) -> bool {
-        let since = wanted_since.max(self.downloading_at().unwrap_or_default());
-        let patience = KEY_PATIENCE[usize::from(self.links.is_short(now))];
-        now - since > patience + 4 * self.fetch_trip(now)
+    fn key_is_lost(&self, now: Time, net: &dyn Net, wanted_since: Time) -> bool {
+        let since = wanted_since.max(self.downloading_at(net).unwrap_or_default());
+        let patience = KEY_PATIENCE[usize::from(net.pressure(now).past == Past::Short)];
+        now - since > patience + 4 * self.fetch_trip(now, net)
     }
 
     /// Whether a keying that we wait for has had time to arrive.
@@ -131,6 +132,7 @@ impl Membership {
     pub(super) fn emit_key(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         event: fn(Arc<View>, EpochSecret) -> KeyEvent,
         view: Arc<View>,
         secret: EpochSecret,
@@ -141,12 +143,12 @@ impl Membership {
             false => secret,
         };
         self.trace(Trace::Secret(view.clone(), secret.clone()));
-        self.tell_keys(now, event(view, secret));
+        self.tell_keys(now, net, event(view, secret));
     }
 
     /// The links learn of a key at once, since our very next message may be multicast.
-    pub(super) fn tell_keys(&mut self, now: Time, event: KeyEvent) {
-        event.give_to(now, &mut self.links);
+    pub(super) fn tell_keys(&mut self, now: Time, net: &mut dyn Net, event: KeyEvent) {
+        event.give_to(now, net);
         self.outputs.push_back(Output::Key(event));
     }
 }

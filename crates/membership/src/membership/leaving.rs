@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use muster_base::{DeviceId, Time, ms};
 use muster_consensus::{Act, Objection, SignedAct};
+use muster_net::Net;
 
 use super::Membership;
 use crate::message::Flag;
@@ -113,7 +114,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn pursue_leave(&mut self, now: Time) {
+    pub(super) fn pursue_leave(&mut self, now: Time, net: &mut dyn Net) {
         let view = self.view().cloned();
         let seat =
             view.as_ref().and_then(|view| view.seat(&self.me.0).filter(|_| view.seats.len() > 1));
@@ -171,9 +172,10 @@ impl Membership {
             (Intent::Leaving { since } | Intent::Withdrawing { since }, None) => {
                 self.wake_by(now + PROBE_EVERY);
                 let may_be_seated =
-                    self.may_yet_be_seated(now, view.as_deref()) && now - since < LINGER_FOR;
-                let may_go =
-                    |view: Arc<View>| self.is_dispensable(now, &view) && !self.hands_on(now, &view);
+                    self.may_yet_be_seated(now, net, view.as_deref()) && now - since < LINGER_FOR;
+                let may_go = |view: Arc<View>| {
+                    self.is_dispensable(now, net, &view) && !self.hands_on(now, net, &view)
+                };
                 if !may_be_seated && view.is_none_or(may_go) {
                     self.end(Ending::Left);
                 }
@@ -206,14 +208,14 @@ impl Membership {
 
     /// Whether a request of ours could still be in a ballot. To forget the call then would leave a
     /// seat without a vote. It is safe once a leader with a quorum has had time to act on it.
-    fn may_yet_be_seated(&mut self, now: Time, view: Option<&View>) -> bool {
+    fn may_yet_be_seated(&mut self, now: Time, net: &mut dyn Net, view: Option<&View>) -> bool {
         let Some((request, chance_at)) = &mut self.seeker.outstanding else { return false };
         if let Some(view) = view {
             if matches!(request.judge(view), Err(Objection::Stale | Objection::Barred)) {
                 return false;
             }
             let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
-            self.presence.probe(now, &mut self.links, &leader.voice, *chance_at);
+            self.presence.probe(now, net, &leader.voice, *chance_at);
             let held_up = [Flag::NoQuorum, Flag::DiskTrouble].map(|it| leader.status.is(it));
             if !leader.in_touch || held_up.contains(&true) {
                 *chance_at = now;
@@ -226,7 +228,7 @@ impl Membership {
     }
 
     /// Whether the call can go on without the certificate that we hold.
-    fn is_dispensable(&mut self, now: Time, view: &View) -> bool {
+    fn is_dispensable(&mut self, now: Time, net: &mut dyn Net, view: &View) -> bool {
         let waited = now - self.round.began_at;
         if view.seat(&self.me.0).is_some() {
             // We are the last. Those who left just before us are waiting to hear that we know.
@@ -248,7 +250,7 @@ impl Membership {
         let all = few || waited > self.presence.patience();
         let asked = |seat: &Reach| seat.device == view.leader || (all && !has_saved(seat, view));
         if !known && (few || waited > BEAT) {
-            self.presence.probe_seats(now, &mut self.links, self.round.began_at, asked);
+            self.presence.probe_seats(now, net, self.round.began_at, asked);
         }
         let was_voter = view
             .absentee(&self.me.0)

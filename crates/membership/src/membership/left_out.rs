@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use muster_base::{Time, ms};
+use muster_net::Net;
 
 use super::Membership;
 use crate::message::{Answer, Flag};
@@ -106,14 +107,14 @@ impl Membership {
 
     /// Stops believing in a seat that the members gainsay, and of which no view has come. Any former
     /// member can promise one, and would keep the person from being told and from regrouping.
-    fn weigh_promise(&mut self, now: Time) {
+    fn weigh_promise(&mut self, now: Time, net: &dyn Net) {
         let number = self.number();
         let since =
             self.left_out.gainsaid.filter(|(view, _)| *view == number).map_or(now, |it| it.1);
-        let since = since.max(self.downloading_at().unwrap_or_default());
+        let since = since.max(self.downloading_at(net).unwrap_or_default());
         // On a full radio quorums come and go, and a seat takes long.
         let is_gainsaid =
-            !self.has_voice() && self.is_said_to_be_frozen() && !self.links.has_filled(now);
+            !self.has_voice() && self.is_said_to_be_frozen() && !net.pressure(now).filled;
         self.left_out.gainsaid = is_gainsaid.then_some((number, since));
         self.left_out.has_doubted &= is_gainsaid;
         // Only once, since a later promise may be the first word of a heal.
@@ -124,10 +125,10 @@ impl Membership {
     }
 
     /// Whether it is time to say that nobody can give us a seat, if we `must_wait` for so long.
-    pub(super) fn has_waited_in_vain(&self, now: Time, must_wait: Duration) -> bool {
+    pub(super) fn has_waited_in_vain(&self, now: Time, net: &dyn Net, must_wait: Duration) -> bool {
         let waited = self.seeker.unhelped_for(now);
         // A regroup would fill a full radio further.
-        let is_soon_enough = waited > REPEAT_EVERY && !self.links.has_filled(now);
+        let is_soon_enough = waited > REPEAT_EVERY && !net.pressure(now).filled;
         waited > must_wait
             || self.is_overdue(now) && (is_soon_enough || self.seeker.has_void_promise())
     }
@@ -137,23 +138,26 @@ impl Membership {
             && self.is_said_to_be_frozen()
     }
 
-    pub(super) fn tell_left_out(&mut self, now: Time) {
+    pub(super) fn tell_left_out(&mut self, now: Time, net: &dyn Net) {
         let since = self.left_out.voiceless_since.or(Some(now));
         let voiceless_since = since.filter(|_| self.intent.is_in() && !self.has_voice());
         self.left_out.voiceless_since = voiceless_since;
-        self.weigh_promise(now);
+        self.weigh_promise(now, net);
         if self.presence.is_quorate() || !self.intent.is_in() {
             self.left_out = LeftOut { voiceless_since, ..LeftOut::default() };
         } else if !self.is_kept_apart(now) {
             let has_voice = self.has_voice();
             self.refusal.take_if(|refusal| has_voice && *refusal == Refusal::CutOff);
         } else {
-            let closes_by = self.may_close_by(now);
+            let closes_by = self.may_close_by(now, net);
             let untold =
                 matches!(self.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall));
             if now < closes_by {
                 self.wake_by(closes_by);
-            } else if untold && self.is_stranded(now) && self.has_waited_in_vain(now, TELL_AFTER) {
+            } else if untold
+                && self.is_stranded(now)
+                && self.has_waited_in_vain(now, net, TELL_AFTER)
+            {
                 self.refuse(Refusal::CutOff);
             } else if untold {
                 self.wake_by(now + LOOK_EVERY);
@@ -163,7 +167,7 @@ impl Membership {
 
     /// Until when those who are coming back may yet close the call. A regroup would take the air that
     /// a closing needs, and its signers.
-    fn may_close_by(&mut self, now: Time) -> Time {
+    fn may_close_by(&mut self, now: Time, net: &dyn Net) -> Time {
         let seats = self.presence.seats();
         let here = seats.iter().filter(|seat| seat.in_touch);
         let (all, voiced) = (seats.len(), here.clone().filter(|it| self.is_voiced(it)).count());
@@ -174,7 +178,7 @@ impl Membership {
         let trip = self.trip();
         let (grew_at, gathering) = (self.left_out.gathered.1, GATHERS_ONE * all as u32 + 2 * trip);
         // A closing cannot do without one who stays away, but on a full radio some are always late.
-        let hurries = self.is_overdue(now) && !self.links.has_filled(now);
+        let hurries = self.is_overdue(now) && !net.pressure(now).filled;
         let slack = if hurries { trip } else { 2 * gathering };
         let (view, lapse) = (self.number(), REPEAT_EVERY + slack);
         let has_lapsed = |it: &Whole| here < all && now - it.last_at >= lapse;
@@ -182,12 +186,13 @@ impl Membership {
         let signs = self.has_closed() && self.left_out.signed.replace(view) != Some(view);
         if here == all || signs {
             // Whoever was told while some were missing has no more cause to regroup.
-            let begins = self.left_out.whole.is_none() && self.may_close() && self.offer.is_none();
+            let begins =
+                self.left_out.whole.is_none() && self.may_close(net) && self.offer.is_none();
             self.refusal.take_if(|refusal| begins && *refusal == Refusal::CutOff);
             self.left_out.whole.get_or_insert(Whole { view, since: now, last_at: now }).last_at =
                 now;
         }
-        if let Some(whole) = self.left_out.whole.filter(|_| self.may_close()) {
+        if let Some(whole) = self.left_out.whole.filter(|_| self.may_close(net)) {
             (whole.since + 2 * gathering + CLOSING_TAKES).min(whole.last_at + lapse)
         } else if all > FEW && 2 * voiced < here {
             grew_at + gathering

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Digest, Time};
 use muster_consensus::{Change, Mandate, Question, Step};
 use muster_keys::Holder;
+use muster_net::Net;
 
 use super::Membership;
 use crate::message::Message;
@@ -65,7 +66,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn pursue_recall(&mut self, now: Time, view: &View) {
+    pub(super) fn pursue_recall(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let recall = &mut self.recall;
         recall.asked.retain(|(question, _)| {
             !self.polls.has_failed(question.id) && !view.barred.contains(&question.subject)
@@ -81,13 +82,14 @@ impl Membership {
         recall.due = now + if recall.tries == 1 { REPEAT_EVERY } else { POLL_REPEAT };
         let leader = view.seat(&view.leader).expect("a leader is listed").incarnation;
         for (question, answer) in recall.asked.clone() {
-            self.send(now, leader, Message::Recall(question.id, basis, answer));
+            self.send(now, net, leader, Message::Recall(question.id, basis, answer));
         }
     }
 
     pub(super) fn handle_recall(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &View,
         member: Holder,
         (id, basis, answer): (PollId, Digest, Option<bool>),
@@ -95,7 +97,7 @@ impl Membership {
         if view.seat_of(member).is_none() {
             return;
         } else if answer.is_some() && self.polls.answer_of(id, &member.0) == answer {
-            self.send(now, member.1, Message::StillOpen(id));
+            self.send(now, net, member.1, Message::StillOpen(id));
         }
         let ours = self.recall.find(id).filter(|_| self.recall.basis == Some(basis));
         let Some(subject) = ours.map(|(question, _)| question.subject) else { return };
@@ -105,7 +107,7 @@ impl Membership {
         if is_news && members.iter().all(|it| *it == subject || recalled_by.contains(it)) {
             let told = view.seats.iter().filter(|seat| recalled_by.contains(&seat.device));
             for seat in Vec::from_iter(told) {
-                self.send(now, seat.incarnation, Message::StillOpen(id));
+                self.send(now, net, seat.incarnation, Message::StillOpen(id));
             }
         }
     }

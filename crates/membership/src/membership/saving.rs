@@ -4,6 +4,7 @@ use super::Membership;
 use crate::record::{AfterWrite, RecordItem, Restored};
 use crate::{Event, Output, Trace, View};
 use muster_base::{Time, ms};
+use muster_net::Net;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -43,7 +44,8 @@ impl Membership {
         }
     }
 
-    pub(super) fn write(&mut self, now: Time) {
+    #[cfg_attr(not(feature = "sabotage"), expect(unused_variables))]
+    pub(super) fn write(&mut self, now: Time, net: &mut dyn Net) {
         // The saved views show only what this call has lately cancelled.
         if self.notes.cancelled != self.tickets.cancelled() {
             self.notes.cancelled = self.tickets.cancelled().to_vec();
@@ -68,26 +70,26 @@ impl Membership {
         self.outputs.extend(write.map(Output::Write));
         #[cfg(feature = "sabotage")]
         if let Some(released) = released.filter(|released| !released.is_empty()) {
-            self.release(now, released);
+            self.release(now, net, released);
         }
     }
 
     /// Takes the result of an [`Output::Write`].
-    pub fn handle_saved(&mut self, now: Time, saved: bool) {
+    pub fn handle_saved(&mut self, now: Time, net: &mut dyn Net, saved: bool) {
         let Some(record) = &mut self.record else { return };
         let changed = record.is_writable() != saved;
         let released = record.handle_saved(now, saved);
         if changed {
             self.emit(Event::Writable(saved));
         }
-        self.release(now, released);
+        self.release(now, net, released);
     }
 
-    fn release(&mut self, now: Time, released: VecDeque<AfterWrite>) {
+    fn release(&mut self, now: Time, net: &mut dyn Net, released: VecDeque<AfterWrite>) {
         self.stirred = true;
         for held in released {
             match held {
-                AfterWrite::Send(to, message) => self.send(now, to, message),
+                AfterWrite::Send(to, message) => self.send(now, net, to, message),
                 AfterWrite::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
                 AfterWrite::Lives => {}
                 AfterWrite::Saved(view) => {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use muster_base::{DeviceId, Retry, Time, wire};
 use muster_keys::Holder;
+use muster_net::{Delivery, Net, Past};
 
 use super::Membership;
 use crate::message::{Flag, Message};
@@ -68,18 +69,18 @@ impl Membership {
         }
     }
 
-    pub(super) fn pursue_move(&mut self, now: Time, view: &View) {
+    pub(super) fn pursue_move(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let Some(mut it) = self.scout.pending.take() else { return };
         if now - it.put_at > GUEST_LIFE || !self.would_second(view, &it.guide) {
             return;
         }
         if !it.carried {
-            self.canvass_move(now, view, &mut it);
+            self.canvass_move(now, net, view, &mut it);
         }
         self.scout.pending = Some(it);
     }
 
-    fn canvass_move(&mut self, now: Time, view: &View, it: &mut Move) {
+    fn canvass_move(&mut self, now: Time, net: &mut dyn Net, view: &View, it: &mut Move) {
         let second = |seat: &Reach| {
             // A disk that has failed counts toward no quorum, though its member may follow one.
             let is_seated = |life: &Holder| life.0 == seat.device && view.seat_of(*life).is_some();
@@ -105,11 +106,12 @@ impl Membership {
             .map(|seat| seat.voice);
         let asked: Vec<_> = others.take((lacking + 1) << it.asking.tries().min(8)).collect();
         // All ask all at once, so on a radio the first answers are late.
-        let least = if self.links.is_short(now) { 2 * REPEAT_EVERY } else { PROBE_EVERY };
+        let least =
+            if net.pressure(now).past == Past::Short { 2 * REPEAT_EVERY } else { PROBE_EVERY };
         let first = least + self.presence.round_trip();
         if it.asking.poll(now, first, GUEST_LIFE, &mut self.random) {
             let question = wire::encode(&Message::MayFollow(it.guide, it.nonce));
-            asked.iter().for_each(|voice| self.links.post(now, voice, &question));
+            asked.iter().for_each(|voice| net.send(now, &[*voice], Delivery::Once, &question));
         }
         self.wake_by(it.asking.due_at());
     }
@@ -126,13 +128,14 @@ impl Membership {
     pub(super) fn second(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &View,
         asker: Holder,
         guide: DeviceId,
         nonce: u64,
     ) {
         if self.would_second(view, &guide) {
-            self.links.post(now, &asker.1, &wire::encode(&Message::Seconded(nonce)));
+            net.send(now, &[asker.1], Delivery::Once, &wire::encode(&Message::Seconded(nonce)));
         }
     }
 

@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, ms, wire};
-use muster_link::Links;
+use muster_net::{Delivery, Net};
 use serde::{Deserialize, Serialize};
 
 use self::runs::Runs;
-use super::survey::tell_links;
+use super::survey::tell_net;
 use super::{Presence, Reach};
 use crate::message::{Flag, Message, Status};
 use crate::tuning::{BEAT, NEWS_EVERY, PROBE_EVERY};
@@ -81,7 +81,7 @@ impl Presence {
     pub fn handle_bulletin(
         &mut self,
         now: Time,
-        links: &mut Links,
+        net: &mut dyn Net,
         (from, at): (Incarnation, Time),
         bulletin: Bulletin,
         view: Option<&View>,
@@ -105,7 +105,7 @@ impl Presence {
         }
         if bulletin.claims && (hub.device == sender || self.is_following(&from)) {
             self.hub.handle_claim(hub.device, hub.device != sender);
-            self.weigh_claim(now, links, (hub.device == sender).then_some(from));
+            self.weigh_claim(now, net, (hub.device == sender).then_some(from));
         }
         if !self.is_following(&from) {
             return;
@@ -131,7 +131,7 @@ impl Presence {
             if contact.and_then(|it| it.status_at).is_none_or(|told| told + PROBE_EVERY < at)
                 || seat.device == sender
             {
-                tell_links(links, &seat.incarnation, &status);
+                tell_net(now, net, &seat.incarnation, &status);
             }
             let word = Word { device: seat.device, at, touched_at, status, restarted, present };
             self.words.insert(seat.incarnation, word);
@@ -142,7 +142,7 @@ impl Presence {
     pub fn publish(
         &mut self,
         now: Time,
-        links: &mut Links,
+        net: &mut dyn Net,
         view: &View,
         (me, status): (DeviceId, Status),
     ) -> Option<Time> {
@@ -156,7 +156,7 @@ impl Presence {
         let told: Vec<_> = self.seats.iter().map(|it| (it.voice, self.entry(it, me))).collect();
         let Publisher { sent_at, said, served_at, claimed_at } = &self.publisher;
         let gap = NEWS_EVERY
-            .max(4 * links.crowding(now))
+            .max(4 * net.pressure(now).wait.likely)
             .min(BEAT)
             .max(self.round_trip / 2 + 2 * self.slack());
         let presumed = status.camp.filter(|camp| self.is_home_of_most(Some(*camp)));
@@ -200,7 +200,7 @@ impl Presence {
         }
         if !to.is_empty() {
             let bulletin = self.draw_up(view, (seat, claims), &told);
-            links.tell(now, &to, &wire::encode(&Message::Bulletin(bulletin)));
+            net.send(now, &to, Delivery::Aloud, &wire::encode(&Message::Bulletin(bulletin)));
         }
         let publisher = &mut self.publisher;
         if !to.is_empty() {

@@ -5,18 +5,19 @@ use std::rc::Rc;
 
 use muster_base::{CallId, Digest, wire};
 use muster_consensus::Legacy;
-use muster_link::LinkEvent;
+use muster_net::LinkEvent;
 
 use super::dice;
+use super::member::Member;
 use super::room::{Room, address, identity, who};
 use crate::message::{Answer, Message, Verdict};
 use crate::{Estate, Membership, Output, Ticket};
 
 /// Five members of a call that has relatives, and the founder of some other call.
-fn successor() -> (Room, Membership) {
+fn successor() -> (Room, Member) {
     let mut room = Room::of(1);
     let estate = Estate::from(Legacy::of(&room.newest()));
-    *room.at(0) = Membership::succeed(room.now, who(0), dice(2), estate);
+    *room.at(0) = Membership::succeed(room.now, who(0), dice(2), estate).into();
     room.views.clear();
     room.advance(100);
     for peer in 1..5 {
@@ -24,7 +25,7 @@ fn successor() -> (Room, Membership) {
         room.settle(&Vec::from_iter(0..=peer));
     }
     let other = Membership::start(room.now, who(3), dice(3), "other".parse().unwrap(), false);
-    (room, other)
+    (room, other.into())
 }
 
 #[test]
@@ -90,11 +91,14 @@ fn a_move_that_was_agreed_leads_to_no_other_call_once_the_quorum_has_gone() {
             call,
             device: identity(1).device(),
             quorate: true,
-            ..other.plain_answer(Verdict::Wait)
+            ..other.plain_answer(room.now, Verdict::Wait)
         };
         let (now, binding) = (room.now, Digest([0; 32]));
         let payload = answer.seal(binding, &identity(1));
-        room.at(4).handle_link(now, LinkEvent::Answer { from: address(1), binding, payload });
+        room.at(4).handle_link(
+            now,
+            LinkEvent::Answer { from: address(1), knocked_at: None, binding, payload },
+        );
         let mut outputs = std::iter::from_fn(|| room.at(4).poll_output(now));
         outputs.any(|output| matches!(output, Output::Merge(_)))
     });

@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use muster_base::{CallId, Digest, Identity, Incarnation, Random, Time, ms, wire};
 use muster_consensus::{Claim, Request, key_package_digest};
-use muster_link::{LinkEvent, Links, Transmit};
+use muster_link::{Links, Transmit};
+use muster_net::LinkEvent;
 use serde_bytes::ByteBuf;
 
 use super::dice;
+use super::member::Member;
 use crate::message::{Application, Message};
 use crate::{
-    Event, KeyEvent, Membership, Output, Phase, Probe, Ticket, Trace, View, ViewNumber, Who, Write,
+    Event, KeyEvent, Membership, Newborn, Output, Phase, Probe, Ticket, Trace, View, ViewNumber,
+    Who, Write,
 };
 
 /// How long a datagram takes, in milliseconds.
@@ -41,7 +44,7 @@ pub struct Room {
 }
 
 pub struct Peer {
-    pub membership: Membership,
+    pub membership: Member,
     pub disk: Vec<Vec<u8>>,
     /// The file of its long chain.
     pub archive: Vec<u8>,
@@ -70,6 +73,7 @@ pub fn who(peer: usize) -> Who {
         kind: Default::default(),
         place: crate::Place::new([peer]),
         probe,
+        new_net: Links::new_net,
     }
 }
 
@@ -118,7 +122,7 @@ impl Room {
         self.peers.values_mut().for_each(|peer| _ = peer.membership.answer_poll(poll, true));
     }
 
-    pub fn at(&mut self, peer: usize) -> &mut Membership {
+    pub fn at(&mut self, peer: usize) -> &mut Member {
         &mut self.peers.get_mut(&peer).expect("it runs").membership
     }
 
@@ -225,7 +229,8 @@ impl Room {
         self.datagrams.retain(|(_, transmit)| !lost(transmit));
     }
 
-    fn add(&mut self, peer: usize, membership: Membership) {
+    fn add(&mut self, peer: usize, newborn: Newborn) {
+        let membership = Member::from(newborn);
         let (disk, archive, votes, secrets, forks, certificate, key) = Default::default();
         self.peers.insert(
             peer,

@@ -6,7 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use muster_base::{Time, ms, wire};
-use muster_link::{Links, Role};
+use muster_link::Links;
+use muster_net::Role;
 
 use super::chains::turn_over;
 use super::dice;

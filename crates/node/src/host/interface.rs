@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
-use muster_link::is_link_local;
+use muster_net::is_link_local;
 
 /// Interfaces that lead only to this host's own containers and virtual machines.
 const HOST_ONLY: [&str; 4] = ["docker", "virbr", "veth", "lxdbr"];

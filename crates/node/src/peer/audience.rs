@@ -78,14 +78,14 @@ impl Peer {
     fn earshots(&self, now: Time, call: CallId) -> impl Iterator<Item = (&Call, Earshot)> {
         let carrying = self.calls.iter().filter(move |held| held.heard_as() == Some(call));
         let carrying = carrying.filter(|held| !held.is_over());
-        carrying.map(move |held| (held, held.media.hearing(now, held.membership.links_now())))
+        carrying.map(move |held| (held, held.media.hearing(now, &held.links)))
     }
 
     /// The members who are known to be unable to follow the call.
     pub fn not_following(&self, now: Time, call: CallId) -> Vec<DeviceId> {
         let listeners = self.listeners(now, call);
         let Some(call) = self.position(call).map(|at| &self.calls[at]) else { return Vec::new() };
-        let mut deaf = call.media.hearing(now, call.membership.links_now()).not_following;
+        let mut deaf = call.media.hearing(now, &call.links).not_following;
         deaf.retain(|device| !listeners.contains_key(device));
         deaf.extend((!call.listening).then(|| self.who.identity.device()));
         deaf

@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use muster_base::{Random, Time, ms, wire};
-use muster_link::{LinkEvent, Links};
+use muster_link::Links;
+use muster_net::LinkEvent;
 
 use self::mangle::mangle;
 use crate::*;
@@ -171,18 +172,13 @@ impl Site {
     /// Hands on what the links have opened, with something hostile before some of it.
     fn meddle(&mut self, call: &mut super::Call) {
         let now = self.now;
-        while let Some(mut event) = call.membership.links().poll_event() {
-            let anybody = self.anybody(call.membership.links());
+        while let Some(mut event) = call.links.poll_event() {
+            let anybody = self.anybody(&call.links);
             let forged = match &mut event {
                 LinkEvent::Overheard => None,
                 LinkEvent::Media(from, packet) | LinkEvent::Multicast(from, packet) => {
                     for packet in self.hostile(packet).iter().chain([&*packet]) {
-                        call.media.handle_packet(
-                            now,
-                            call.membership.links(),
-                            (*from, false),
-                            packet,
-                        );
+                        call.media.handle_packet(now, &mut call.links, (*from, false), packet);
                     }
                     // Most of what a peer takes in is audio, so it sets the pace for other lies too.
                     self.hostile(&[]).map(|message| LinkEvent::Message(*from, message))
@@ -196,7 +192,7 @@ impl Site {
                     let from = anybody.filter(|_| self.dice.below(3) == 0).unwrap_or(*from);
                     self.hostile(message).map(|message| kind(from, message))
                 }
-                LinkEvent::Knock(muster_link::Knock { payload, .. })
+                LinkEvent::Knock(muster_net::Knock { payload, .. })
                 | LinkEvent::Answer { payload, .. } => {
                     self.overheard.push(payload.clone());
                     self.hostile(payload).into_iter().for_each(|mangled| *payload = mangled);
@@ -206,7 +202,7 @@ impl Site {
             forged
                 .into_iter()
                 .chain([event])
-                .for_each(|event| call.membership.handle_link(now, event));
+                .for_each(|event| call.membership.handle_link(now, &mut call.links, event));
         }
     }
 

@@ -10,7 +10,8 @@ mod session;
 use std::net::SocketAddr;
 
 use muster_base::{CallId, Name, Random, Time, wire};
-use muster_link::{LinkEvent, Links};
+use muster_link::Links;
+use muster_net::LinkEvent;
 use muster_org::{Card, Channel, Notice, Notices};
 
 use self::client::Client;
@@ -120,7 +121,7 @@ impl Introducing {
                     let offer = wire::encode(self.directory.greet(&knock, &mut self.random));
                     self.links.answer(now, knock, &offer);
                 }
-                LinkEvent::Answer { from, binding, payload } => {
+                LinkEvent::Answer { from, binding, payload, .. } => {
                     let client = self.clients.iter_mut().find(|client| client.address == from);
                     client.and_then(|client| client.handle_offer(now, binding, &payload));
                 }

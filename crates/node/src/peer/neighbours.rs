@@ -81,7 +81,7 @@ impl Peer {
     /// Changes [`super::Config::addresses`], and tells the members of every call.
     pub fn set_addresses(&mut self, now: Time, addresses: Vec<SocketAddr>) {
         for call in &mut self.calls {
-            call.membership.links().set_addresses(now, &addresses);
+            call.links.set_addresses(now, &addresses);
         }
         self.introducing.iter_mut().for_each(|it| it.handle_move());
         self.neighbours.set_own(&addresses);
@@ -96,7 +96,10 @@ impl Peer {
 
     /// How each other member of a call is reached.
     pub fn routes(&self, call: CallId) -> Vec<Route> {
-        self.position(call).iter().flat_map(|at| self.calls[*at].membership.routes()).collect()
+        self.position(call)
+            .iter()
+            .flat_map(|at| self.calls[*at].membership.routes(&self.calls[*at].links))
+            .collect()
     }
 
     /// The view that seats a `speaker` who is played in `call`. It may be that of a related call.
@@ -139,13 +142,13 @@ impl Peer {
         self.actions.push_back(Action::Send(reply));
         // It may be a member whom we cannot reach first.
         for call in self.calls.iter_mut().filter(|call| !call.membership.has_quorum()) {
-            call.membership.links().handle_stray(now, from, datagram);
+            call.links.handle_stray(now, from, datagram);
         }
         true
     }
 
     pub(super) fn test_stuck_paths(&mut self, now: Time) {
-        let calls = self.calls.iter_mut().map(|call| call.membership.links());
+        let calls = self.calls.iter_mut().map(|call| &mut call.links);
         for links in calls.chain(self.ringing.links()) {
             links.take_missed().into_iter().for_each(|it| self.widths.handle_missed(now, it));
             while let Some(address) = links.poll_stuck() {
@@ -174,7 +177,9 @@ impl Peer {
     /// Remembers where the members in touch are.
     pub(super) fn remember_members(&mut self, now: Time) {
         self.upkeep.remember_at = now + ROUND;
-        self.remember_all(self.calls.iter().flat_map(|call| call.membership.company()).collect());
+        self.remember_all(
+            self.calls.iter().flat_map(|call| call.membership.company(&call.links)).collect(),
+        );
     }
 
     fn remember_all(&mut self, met: Vec<(DeviceId, SocketAddr)>) {

@@ -152,12 +152,13 @@ impl Peer {
 
     /// A ticket that leads to this peer at the one address that is known to work.
     fn invite_to(&self, call: CallId, here: SocketAddr) -> Option<Ticket> {
-        self.calls[self.position(call)?].membership.invite(&[here]).ok()
+        let call = &self.calls[self.position(call)?];
+        call.membership.invite(&call.links, &[here]).ok()
     }
 
     /// The lowest cap that any call has found on the uplink.
-    fn uplink(&mut self) -> Option<u32> {
-        self.calls.iter_mut().filter_map(|call| call.membership.links().uplink()).min()
+    fn uplink(&self, now: Time) -> Option<u32> {
+        self.calls.iter().filter_map(|call| Some(call.links.pressure(now).cap?.rate)).min()
     }
 
     fn with_phone<R>(

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms, wire};
+use muster_net::BRANCHES;
 use zeroize::Zeroizing;
 
 use super::routing::enough;
@@ -15,8 +16,6 @@ use crate::links::transmit::Item;
 use crate::table::Slot;
 use crate::{Aead, Links, Transmit};
 
-/// How many each peer passes shards on to.
-pub const BRANCHES: usize = 2;
 /// In the place of a shard's names: it is for all who are below its receiver.
 const ONWARD: &[u8] = &[0];
 /// The share of shards that are lost on the way to the furthest.
@@ -45,7 +44,7 @@ impl Circle {
 
 impl Links {
     /// Convenes a circle unless we have, and gives its key for one more who is to join it.
-    pub fn convene(&mut self, now: Time) -> [u8; 16] {
+    pub(crate) fn convene(&mut self, now: Time) -> [u8; 16] {
         let ours = self.spreading.circle.take().filter(|circle| circle.convener.is_none());
         let ours = ours.unwrap_or_else(|| Circle::new(self.common.random.bytes(), None));
         let circle = self.spreading.circle.insert(ours);
@@ -58,19 +57,19 @@ impl Links {
     }
 
     /// Takes the multicasts that `convener` seals under `key`, in the place of any other circle's.
-    pub fn join_circle(&mut self, convener: Incarnation, key: [u8; 16]) {
+    pub(crate) fn join_circle(&mut self, convener: Incarnation, key: [u8; 16]) {
         if self.spreading.circle.as_ref().is_none_or(|circle| *circle.key != key) {
             self.spreading.circle = Some(Circle::new(key, Some(convener)));
         }
     }
 
     /// Says from whom the circle's shards will come.
-    pub fn set_above(&mut self, peer: Incarnation) {
+    pub(crate) fn set_above(&mut self, peer: Incarnation) {
         self.spreading.circle.iter_mut().for_each(|circle| circle.above = Some(peer));
     }
 
     /// Passes the circle's shards on to `peer`, among the last few who have asked for that.
-    pub fn add_below(&mut self, peer: Incarnation) {
+    pub(crate) fn add_below(&mut self, peer: Incarnation) {
         let below = &mut self.spreading.below;
         below.retain(|other| *other != peer && self.table.find(other).is_some());
         below.insert(0, peer);
@@ -78,7 +77,7 @@ impl Links {
     }
 
     /// Like [`Self::broadcast`], to those whom we have convened. All of them may get it.
-    pub fn broadcast_in_circle(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
+    pub(crate) fn broadcast_in_circle(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
         if let Some(circle) = self.spreading.circle.as_mut().filter(|it| it.convener.is_none()) {
             circle.ids.insert(0, super::id_of(message));
             circle.ids.truncate(4);

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
+use muster_net::{LinkEvent, Past};
 
 use super::id_of;
+use crate::Links;
 use crate::coding::Pieces;
 use crate::frame::{Cut, LinkFrame, Shard};
 use crate::table::Slot;
-use crate::{LinkEvent, Links, Past};
 
 /// How long shards and whole messages are kept.
 const LIFETIME: Duration = ms(3_000);
@@ -271,7 +272,7 @@ impl Links {
             return;
         }
         // What a backhaul has lost, the whole camp lacks. One who asks from there passes it on.
-        let mut camp = self.camp_abroad(slot);
+        let mut camp = Vec::from_iter(self.camp_abroad(slot));
         let askers: Vec<_> = camp.iter().map(|&slot| self.table[slot].peer).chain([peer]).collect();
         camp.retain(|&other| self.table[other].present_since.is_some());
         let (gathering, waiting) = (&mut self.spreading.gathering, &self.outgoing.shards);

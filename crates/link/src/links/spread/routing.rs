@@ -13,13 +13,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
+use muster_net::{Jam, Past};
 
 use super::carrying::FEW;
 use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
+use crate::Links;
 use crate::coding::{RISK_ON_RADIO, Shape};
 use crate::frame::Cut;
 use crate::table::Slot;
-use crate::{Jam, Links, Past};
 
 /// What the sender can finish by itself within this long goes down no tree. Among many, where
 /// parity does make up for a dead carrier, a third of it is enough.
@@ -241,7 +242,7 @@ impl Links {
         for spares in [false, true] {
             for &slot in to {
                 // One link's short history is believed only where it stands out.
-                let loss = usual.max(self.table[slot].health(&self.common).loss - 0.05);
+                let loss = usual.max(self.table[slot].loss() - 0.05);
                 let is_bare = is_short && loss < RISK_ON_RADIO;
                 let shards = if is_bare { count } else { enough(body.shape, loss, to.len(), 1) };
                 for index in if spares { count..shards } else { 0..count } {
@@ -288,7 +289,7 @@ impl Links {
     }
 
     fn usual_loss(&self, slots: &[Slot]) -> f32 {
-        let losses = slots.iter().map(|&slot| self.table[slot].health(&self.common).loss);
+        let losses = slots.iter().map(|&slot| self.table[slot].loss());
         (losses.sum::<f32>() / slots.len().max(1) as f32).max(LEAST_LOSS[0])
     }
 }

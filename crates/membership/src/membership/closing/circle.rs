@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use muster_base::{DeviceId, Retry, Time, wire};
 use muster_keys::Holder;
-use muster_link::BRANCHES;
+use muster_net::{BRANCHES, Door, Fact, Net};
 use serde::{Deserialize, Serialize};
 
 use super::{Close, Membership};
@@ -35,6 +35,7 @@ impl Membership {
     pub(super) fn place(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &View,
         placed: &mut Vec<DeviceId>,
         signer: DeviceId,
@@ -46,38 +47,45 @@ impl Membership {
         placed.extend((at == placed.len() && view.seat(&signer).is_some()).then_some(signer));
         // The founder has everybody to answer, and so sends only one copy.
         let above = at.checked_sub(1).map(|at| placed[at / BRANCHES]);
-        let above = above.and_then(|it| Some((it, self.address_of(&self.voice_of(&it)?)?)));
-        Some(SignerPlace { key: self.links.convene(now), above })
+        let above =
+            above.and_then(|it| Some((it, self.address_of(net, &self.voice_of(net, &it)?)?)));
+        Some(SignerPlace { key: net.convene(now), above })
     }
 
     pub(super) fn take_place(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         founder: Holder,
         SignerPlace { key, above }: SignerPlace,
     ) {
-        self.links.join_circle(founder.1, key);
+        net.note(now, Fact::Convener(founder.1, key));
         self.seeker.stand_by(now);
-        let address = self.address_of(&founder.1);
+        let address = self.address_of(net, &founder.1);
         let above = above.or(address.map(|address| (founder.0, address)));
         self.closings.above = above.map(|(device, at)| Above(device, at, Retry::default()));
-        self.meet_above(now);
+        self.meet_above(now, net);
     }
 
     /// Knocks at the signer above us, and once that has answered asks it to pass everything on.
-    pub(super) fn meet_above(&mut self, now: Time) {
+    pub(super) fn meet_above(&mut self, now: Time, net: &mut dyn Net) {
         let Some(Above(device, address, mut retry)) = self.closings.above.take() else { return };
         let is_there = |voice: &_| {
             let seat = self.presence.seats().iter().find(|seat| seat.voice == *voice);
             seat.is_none_or(|seat| seat.in_touch)
         };
-        if let Some(voice) = self.voice_of(&device).filter(is_there) {
-            self.links.set_above(voice);
-            return self.send(now, voice, Message::Close(Close::Below));
+        if let Some(voice) = self.voice_of(net, &device).filter(is_there) {
+            net.note(now, Fact::Above(voice));
+            return self.send(now, net, voice, Message::Close(Close::Below));
         }
         let first = REPEAT_EVERY / 3 + self.presence.round_trip();
         if retry.poll(now, first, 4 * first, &mut self.random) {
-            self.links.knock(now, self.call, address, &wire::encode(&self.seeker.application()));
+            net.knock(
+                now,
+                self.call,
+                Door::Known(address),
+                &wire::encode(&self.seeker.application()),
+            );
         }
         if retry.tries() <= MAX_KNOCKS {
             self.wake_by(retry.due_at().min(now + crate::tuning::BUSY_TICK));

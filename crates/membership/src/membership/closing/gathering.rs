@@ -6,6 +6,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Digest, Incarnation, Signature, Time, wire};
 use muster_consensus::{Change, Closing, RollEntry, SignerSeat, Step};
 use muster_keys::{Epoch, Holder};
+use muster_net::{Delivery, Net, Work};
 
 use super::{Close, Membership, Roll, SigningOffer};
 use crate::View;
@@ -76,7 +77,7 @@ impl Membership {
 
     /// Whether a closing would have the owners that it needs, and the newcomers, as far as our own
     /// vote shows.
-    pub(in crate::membership) fn may_close(&self) -> bool {
+    pub(in crate::membership) fn may_close(&self, net: &dyn Net) -> bool {
         let step = self.voter.acceptor().accepted().map(|accepted| &accepted.step);
         let owners = self.presence.seats().iter().filter(|it| !it.status.is(Flag::Stranger));
         self.view().is_some_and(|view| {
@@ -84,7 +85,7 @@ impl Membership {
             owners.count() >= view.majority()
                 && signers[view.seats.len()..]
                     .iter()
-                    .all(|newcomer| self.voice_of(newcomer).is_some())
+                    .all(|newcomer| self.voice_of(net, newcomer).is_some())
         })
     }
 
@@ -119,7 +120,7 @@ impl Membership {
         seats.into_iter().map(|seat| seat.device).collect()
     }
 
-    pub(super) fn gather(&mut self, now: Time, view: &Arc<View>) {
+    pub(super) fn gather(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
         let ours = self.closings.gathering.take().filter(|ours| ours.view == view.hash());
         let called_for = ours.as_ref().is_some_and(|ours| ours.count.is_some())
             || !self.presence.could_have_quorum();
@@ -138,24 +139,25 @@ impl Membership {
         }
         let turn = ours.passed_over_at + self.presence.patience() * before.len() as u32;
         if ours.count.is_some() || now >= turn.max(ours.rests_until) {
-            self.work_on(now, view, &mut ours);
+            self.work_on(now, net, view, &mut ours);
         }
         self.closings.gathering = Some(ours);
     }
 
-    fn work_on(&mut self, now: Time, view: &View, ours: &mut Gathering) {
+    fn work_on(&mut self, now: Time, net: &mut dyn Net, view: &View, ours: &mut Gathering) {
         let offered = ours.offers.len();
-        ours.offers.retain(|device, (from, _)| self.voice_of(device).is_none_or(|it| it == *from));
+        ours.offers
+            .retain(|device, (from, _)| self.voice_of(net, device).is_none_or(|it| it == *from));
         ours.count.take_if(|_| ours.offers.len() < offered);
         let again = REPEAT_EVERY + 2 * self.presence.round_trip();
         let signers = Closing::signers(view, &ours.steps());
         let missing: Vec<_> = signers.iter().filter(|it| !ours.offers.contains_key(it)).collect();
         for device in &missing {
-            let Some(voice) = self.voice_of(device) else { continue };
+            let Some(voice) = self.voice_of(net, device) else { continue };
             if ours.asked.get(device).is_none_or(|(to, at)| *to != voice || now - *at > again) {
                 ours.asked.insert(**device, (voice, now));
-                let place = self.place(now, view, &mut ours.placed, **device);
-                self.send(now, voice, Message::Close(Close::Ask(view.number, place)));
+                let place = self.place(now, net, view, &mut ours.placed, **device);
+                self.send(now, net, voice, Message::Close(Close::Ask(view.number, place)));
             }
         }
         if !missing.is_empty() {
@@ -163,7 +165,7 @@ impl Membership {
         }
         let is_new = ours.count.is_none();
         if is_new {
-            ours.count = self.draw_up(now, view, ours, &signers);
+            ours.count = self.draw_up(now, net, view, ours, &signers);
         }
         let Some(count) = &mut ours.count else {
             // They are a quorum after all, or have too few records, or we may not lead them.
@@ -171,20 +173,21 @@ impl Membership {
             return;
         };
         // The roll is large, and a second copy must not queue behind the first.
-        if self.links.congestion() > CONGESTED / 4 {
+        if net.pace(now, Work::Bulk) > CONGESTED / 4 {
             count.sent_at = now;
         }
         if is_new || now - count.sent_at > 2 * again {
             count.sent_at = now;
             let unsigned = signers.iter().filter(|it| !count.signatures.contains_key(it));
             let voices: Vec<_> = unsigned.map(|device| ours.offers[device].0).collect();
-            self.tell_signers(now, &voices, Close::Roll(count.roll.clone()));
+            self.tell_signers(now, net, &voices, Close::Roll(count.roll.clone()));
         }
     }
 
     fn draw_up(
         &mut self,
         now: Time,
+        net: &dyn Net,
         view: &View,
         ours: &Gathering,
         signers: &[DeviceId],
@@ -213,7 +216,7 @@ impl Membership {
         });
         let adds: Vec<_> = welcomed.map(|(offer, _)| offer.key_package.as_slice()).collect();
         let kept = self.ticket_to_keep(view, &steps);
-        let (heir, _) = self.closings.heir.as_mut()?;
+        let (heir, _) = &mut *self.closings.heir.as_mut()?.0;
         let (view_hash, founder, ticket) = (
             view.hash(),
             self.me.0,
@@ -225,7 +228,8 @@ impl Membership {
         let (epoch, keying) =
             closing.is_valid(view).then(|| heir.key.keyring.found(&adds).ok())??;
         let closing = Arc::new(Closing { keying: keying.digest(), ..closing });
-        let (hash, tree, addresses) = (closing.hash(), epoch.tree().into(), self.all_hints(view));
+        let (hash, tree, addresses) =
+            (closing.hash(), epoch.tree().into(), self.all_hints(net, view));
         let roll = Arc::new(Roll { closing, keying: Arc::new(keying), tree, addresses });
         Some(SignatureCount { roll, hash, epoch, signatures: BTreeMap::new(), sent_at: now })
     }
@@ -258,6 +262,7 @@ impl Membership {
     pub(super) fn take_signature(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         signer: DeviceId,
         hash: Digest,
         signature: Signature,
@@ -277,20 +282,20 @@ impl Membership {
         let signers = || count.roll.closing.roll.iter().map(|entry| &entry.seat.device);
         if let Some(all) = signers().map(|it| count.signatures.get(it).copied()).collect() {
             let voices: Vec<_> = signers().map(|device| offers[device].0).collect();
-            self.tell_signers(now, &voices, Close::Done(hash, all));
+            self.tell_signers(now, net, &voices, Close::Done(hash, all));
         }
     }
 
-    fn tell_signers(&mut self, now: Time, voices: &[Incarnation], close: Close) {
+    fn tell_signers(&mut self, now: Time, net: &mut dyn Net, voices: &[Incarnation], close: Close) {
         let message = Message::Close(close);
-        self.links.broadcast_in_circle(now, voices, &wire::encode(&message));
+        net.send(now, voices, Delivery::Circle, &wire::encode(&message));
         match message {
             _ if !voices.contains(&self.me.1) => {}
             // Once we are in the successor our voice goes first, to people who are not there yet.
-            Message::Close(Close::Done(..)) if self.links.uplink().is_some() => {
+            Message::Close(Close::Done(..)) if net.pressure(now).cap.is_some() => {
                 self.closings.held_done = Some((now, message))
             }
-            _ => self.send(now, self.me.1, message),
+            _ => self.send(now, net, self.me.1, message),
         }
     }
 }

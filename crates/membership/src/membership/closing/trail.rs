@@ -12,7 +12,7 @@ use std::time::Duration;
 use muster_base::{CallId, DeviceId, Incarnation, Time, ms, wire};
 use muster_consensus::{MAX_ANCESTORS, Request, SignedClosing};
 use muster_keys::Holder;
-use muster_link::Haste;
+use muster_net::{Door, Net, Work};
 
 use super::{Close, Membership};
 use crate::history::Leg;
@@ -53,6 +53,7 @@ impl Membership {
     pub(in crate::membership) fn meet_straggler(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         gate: CallId,
         request: &Request,
         from: SocketAddr,
@@ -61,13 +62,19 @@ impl Membership {
         let met = self.closings.stragglers.get(&straggler.1) == Some(&straggler.0);
         let shown = self.stretch_for(&straggler.0, gate);
         shown.is_some_and(|it| met || request.is_signed(&it.charter))
-            && self.meet_as_stranger(now, straggler, from)
+            && self.meet_as_stranger(now, net, straggler, from)
     }
 
     /// The other end of a link between a straggler and a signer is in another call. Under its own name,
     /// it would pass for a restart of its seat here, with a vote to give, and its view for one of ours.
-    fn meet_as_stranger(&mut self, now: Time, (device, peer): Holder, from: SocketAddr) -> bool {
-        let met = self.presence.meet(now, &mut self.links, (DeviceId(peer.0), peer), Some(from));
+    fn meet_as_stranger(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        (device, peer): Holder,
+        from: SocketAddr,
+    ) -> bool {
+        let met = self.presence.meet(now, net, (DeviceId(peer.0), peer), Some(from));
         self.closings.stragglers.retain(|peer, _| self.presence.contact(peer).is_some());
         met && *self.closings.stragglers.entry(peer).or_insert(device) == device
     }
@@ -77,14 +84,21 @@ impl Membership {
         self.closings.stragglers.contains_key(peer)
     }
 
-    pub(super) fn show_trail(&mut self, now: Time, asker: Holder, call: CallId, have: ViewNumber) {
+    pub(super) fn show_trail(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        asker: Holder,
+        call: CallId,
+        have: ViewNumber,
+    ) {
         let device = self.closings.stragglers.get(&asker.1).unwrap_or(&asker.0);
         let Some(stretch) = self.stretch_for(device, call) else { return };
         let piece = match stretch.from(have) {
             Some(first) => Some(Close::Trail(self.trail_from(first, device))),
             None => self.legs_to(stretch, have).map(|legs| Close::Approach(call, legs)),
         };
-        piece.into_iter().for_each(|piece| self.send(now, asker.1, Message::Close(piece)));
+        piece.into_iter().for_each(|piece| self.send(now, net, asker.1, Message::Close(piece)));
     }
 
     /// `first`, and the stretches after it that `asker` may see and that fit in the message.
@@ -120,14 +134,20 @@ impl Membership {
     pub(in crate::membership) fn track(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         from: SocketAddr,
         answer: &Answer,
     ) -> bool {
         if !answer.has_trail {
             // A knock at a channel's gate names nobody, and so is shown none. One at ours may be.
-            let is_rested = self.links.rests_until(now, Haste::Pressing) <= now;
+            let is_rested = net.pace(now, Work::Pressing).is_zero();
             if answer.bearer.is_some() && self.closings.tracking.is_none() && is_rested {
-                self.links.knock(now, self.call, from, &wire::encode(&self.seeker.application()));
+                net.knock(
+                    now,
+                    self.call,
+                    Door::Known(from),
+                    &wire::encode(&self.seeker.application()),
+                );
             }
             return false;
         }
@@ -147,8 +167,8 @@ impl Membership {
         if now >= tracking.ask_at {
             // Old disks can close a call twice, so the way so far may not be the answerer's.
             tracking.reached.take_if(|_| !patient);
-            self.meet_as_stranger(now, (answer.device, answer.incarnation), from);
-            self.ask_the_way(now, answer.incarnation);
+            self.meet_as_stranger(now, net, (answer.device, answer.incarnation), from);
+            self.ask_the_way(now, net, answer.incarnation);
         }
         patient
     }
@@ -170,13 +190,13 @@ impl Membership {
         TRAIL_PATIENCE + 4 * self.presence.round_trip()
     }
 
-    fn ask_the_way(&mut self, now: Time, guide: Incarnation) {
+    fn ask_the_way(&mut self, now: Time, net: &mut dyn Net, guide: Incarnation) {
         let own = (self.call, self.number());
         let Some(tracking) = &mut self.closings.tracking else { return };
         let patient = now < tracking.patient_until;
         tracking.ask_at = now + if patient { REPEAT_EVERY } else { TRAIL_PATIENCE };
         let (call, have) = tracking.reached.as_ref().map_or(own, |it| (it.call(), it.number));
-        self.send(now, guide, Message::Close(Close::Whither(call, have)));
+        self.send(now, net, guide, Message::Close(Close::Whither(call, have)));
     }
 
     /// A ticket for the call that this one is proven to go on in, each time that one answers.
@@ -187,13 +207,14 @@ impl Membership {
     pub(super) fn handle_trail(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &Arc<View>,
         guide: Incarnation,
         trail: Trail,
     ) {
         let Some(start) = self.reached(view) else { return };
         if let [Stretch { deed, .. }] = &trail[..]
-            && self.handle_done(now, deed.closing.hash(), deed.signatures.clone())
+            && self.handle_done(now, net, deed.closing.hash(), deed.signatures.clone())
         {
             return;
         }
@@ -210,13 +231,14 @@ impl Membership {
             self.end(Ending::Left);
         } else {
             self.seeker.start_over();
-            self.go_on_from(now, guide, first);
+            self.go_on_from(now, net, guide, first);
         }
     }
 
     pub(super) fn handle_approach(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &Arc<View>,
         guide: Incarnation,
         call: CallId,
@@ -226,7 +248,7 @@ impl Membership {
         let start = self.reached(view).filter(|it| (it.call(), Some(it.number)) == (call, needs));
         let last = start.and_then(|start| legs.iter().try_fold(start, |it, leg| leg.follow(&it)));
         if let Some(last) = last.filter(|last| Some(last.number) > needs) {
-            self.go_on_from(now, guide, last);
+            self.go_on_from(now, net, guide, last);
         }
     }
 
@@ -235,7 +257,7 @@ impl Membership {
         Some(self.closings.tracking.as_ref()?.reached.as_ref().unwrap_or(view).clone())
     }
 
-    fn go_on_from(&mut self, now: Time, guide: Incarnation, reached: Arc<View>) {
+    fn go_on_from(&mut self, now: Time, net: &mut dyn Net, guide: Incarnation, reached: Arc<View>) {
         let patient_until = now + self.trail_patience();
         if let Some(tracking) = &mut self.closings.tracking {
             tracking.reached = Some(reached);
@@ -243,7 +265,7 @@ impl Membership {
                 tracking.patient_until = patient_until;
             }
         }
-        self.ask_the_way(now, guide);
+        self.ask_the_way(now, net, guide);
     }
 
     /// Keeps a stretch that a member hands on to us, as a keeper.

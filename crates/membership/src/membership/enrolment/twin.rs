@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use muster_base::{CallId, Time};
+use muster_net::Net;
 
 use crate::message::{Addresses, Message};
 use crate::{Ending, Event, Membership, Refusal, View, ViewNumber};
@@ -60,6 +61,7 @@ impl Membership {
     pub(in crate::membership) fn refer_to_twin(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &View,
         next: &View,
         hints: &Addresses,
@@ -69,7 +71,7 @@ impl Membership {
         let Some((_, address)) = hints.iter().find(|(at, _)| Some(*at) == seat) else { return };
         let lives = self.presence.contacts().map(|(life, contact)| (contact.device, *life));
         for (_, life) in Vec::from_iter(lives.filter(|it| next.seat_of(*it).is_none())) {
-            self.send(now, life, Message::TryAt(*address));
+            self.send(now, net, life, Message::TryAt(*address));
         }
     }
 

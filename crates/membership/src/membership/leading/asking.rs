@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use muster_base::{Time, ms, wire};
 use muster_consensus::Seats;
+use muster_net::{Delivery, Fact, Net, Work};
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;
@@ -21,13 +22,18 @@ const MARGIN: f32 = 0.2;
 
 impl Membership {
     /// Sends every member, this one too, something that may be taken from whoever passes it on.
-    pub(in crate::membership) fn broadcast(&mut self, now: Time, message: Message) {
-        self.ask(now, Seats::NONE, &message);
-        self.send(now, self.me.1, message);
+    pub(in crate::membership) fn broadcast(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        message: Message,
+    ) {
+        self.ask(now, net, Seats::NONE, &message);
+        self.send(now, net, self.me.1, message);
     }
 
     /// Sends `message` to all other members, but those who have `answered`.
-    pub(super) fn ask(&mut self, now: Time, answered: Seats, message: &Message) {
+    pub(super) fn ask(&mut self, now: Time, net: &mut dyn Net, answered: Seats, message: &Message) {
         let Some(view) = self.view().cloned() else { return };
         let mut to = Vec::new();
         for ((reach, seat), index) in self.presence.seats().iter().zip(&view.seats).zip(0..) {
@@ -37,18 +43,18 @@ impl Membership {
                 to.push(reach.voice);
                 // An entrant's key is on its way, and it keeps what comes before that.
                 if reach.status.is(Flag::Keyless) && reach.status.view > seat.since {
-                    self.links.spare_multicast(now, &reach.voice);
+                    net.note(now, Fact::Keyless(reach.voice));
                 }
             }
         }
         let bytes = wire::encode(message);
         if message.proves_its_origin() {
-            self.links.broadcast(now, &to, &bytes);
+            net.send(now, &to, Delivery::Spread, &bytes);
         } else if to.len() <= FEW {
-            to.iter().for_each(|voice| self.links.send(now, voice, &bytes));
+            net.send(now, &to, Delivery::Reliable, &bytes);
         } else {
             let copies = if self.has_spare_voters() { 1 } else { 2 };
-            (0..copies).for_each(|_| self.links.tell(now, &to, &bytes));
+            (0..copies).for_each(|_| net.send(now, &to, Delivery::Aloud, &bytes));
         }
     }
 
@@ -62,7 +68,7 @@ impl Membership {
     }
 
     /// Asks again those who have not answered: they may have been behind, or unable to write.
-    pub(super) fn repeat(&mut self, now: Time, view: &View) {
+    pub(super) fn repeat(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let [first, most] = REPEAT_AFTER.map(|wait| wait + 2 * self.presence.round_trip());
         let first = if self.needs_slow_disks() { most } else { first };
         let (effort, paxos, answered) = match &mut self.round.campaign {
@@ -88,7 +94,7 @@ impl Membership {
             effort.retry.reset();
         }
         // A second copy behind the first would only hold up the certificate.
-        if self.links.congestion() > first / 8
+        if net.pace(now, Work::Bulk) > first / 8
             || !effort.retry.poll(now, first, most, &mut self.random)
         {
             return;
@@ -97,10 +103,10 @@ impl Membership {
         let seats = self.presence.seats().iter().zip(0..);
         let absent = seats.filter(|(seat, _)| !seat.in_touch).map(|(_, at)| at).collect();
         let message = Message::Paxos(view.number, paxos);
-        self.ask(now, answered | absent, &message);
+        self.ask(now, net, answered | absent, &message);
         // Our own disk may have been full.
         if view.index(&self.me.0).is_some_and(|own| !answered.contains(own)) {
-            self.send(now, self.me.1, message);
+            self.send(now, net, self.me.1, message);
         }
     }
 }

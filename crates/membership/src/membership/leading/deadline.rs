@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, ms};
+use muster_net::{Delivery, Net};
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;
@@ -62,7 +63,7 @@ impl Membership {
     }
 
     /// Tells `proposer` of an open ballot, or of another's request that it should have had long ago.
-    pub(super) fn report_overdue(&mut self, now: Time, proposer: Incarnation) {
+    pub(super) fn report_overdue(&mut self, now: Time, net: &mut dyn Net, proposer: Incarnation) {
         let late = self.open_for(now) > self.ballot_patience();
         let ballot = self.voter.acceptor().promised().filter(|ballot| {
             // A promise that was read from a faulty record may name no seat.
@@ -77,13 +78,18 @@ impl Membership {
         {
             let overdue = Paxos::Overdue(ballot, applicant.map(|it| it.1));
             let message = muster_base::wire::encode(&Message::Paxos(self.number(), overdue));
-            self.links.post(now, &proposer, &message);
+            net.send(now, &[proposer], Delivery::Once, &message);
         }
     }
 
     /// Tells the leader of a takeover of ours that nobody joins. We send our wishes elsewhere for as
     /// long as that is open, and the leader, who has not promised, does not know that it is outbid.
-    pub(in crate::membership) fn appeal_to_leader(&mut self, now: Time, view: &View) {
+    pub(in crate::membership) fn appeal_to_leader(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+    ) {
         let Campaign::Preparing(effort, _) = &self.round.campaign else { return };
         let ballot = effort.ballot;
         let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
@@ -94,7 +100,7 @@ impl Membership {
             && self.round.complaint.poll(now, REPEAT_EVERY, 4 * REPEAT_EVERY, &mut self.random)
         {
             let overdue = Message::Paxos(view.number, Paxos::Overdue(Some(ballot), None));
-            self.links.post(now, &leader.voice, &muster_base::wire::encode(&overdue));
+            net.send(now, &[leader.voice], Delivery::Once, &muster_base::wire::encode(&overdue));
         }
     }
 

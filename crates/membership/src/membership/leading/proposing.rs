@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use muster_base::Time;
 use muster_consensus::{Chosen, Step, Tally, Warrant};
+use muster_net::Net;
 
 use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;
@@ -14,6 +15,7 @@ impl Membership {
     pub(super) fn propose(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &Arc<View>,
         (ballot, warrant): (Ballot, Warrant),
         step: Arc<Step>,
@@ -29,16 +31,17 @@ impl Membership {
         let proposed = Arc::new(Proposed {
             proposal,
             keying: self.key.keying(&step),
-            addresses: self.hints(&next, |seat| seat.since == next.number),
+            addresses: self.hints(net, &next, |seat| seat.since == next.number),
         });
         let message = Message::Paxos(self.number(), Paxos::Propose(proposed.clone()));
-        self.broadcast(now, message);
+        self.broadcast(now, net, message);
         self.round.campaign = Campaign::Proposing(Effort::new(now, ballot), proposed, tally);
     }
 
     pub(in crate::membership) fn count_vote(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &Arc<View>,
         ballot: Ballot,
         vote: Vote,
@@ -55,11 +58,11 @@ impl Membership {
             if !ours {
                 self.trace(Trace::Rare("recount"));
             }
-            self.announce(now, view, chosen);
+            self.announce(now, net, view, chosen);
         }
     }
 
-    fn announce(&mut self, now: Time, view: &View, chosen: Chosen) {
+    fn announce(&mut self, now: Time, net: &mut dyn Net, view: &View, chosen: Chosen) {
         let (next, certified) = (chosen.view(), chosen.certified());
         self.trace(Trace::Chosen(next.clone()));
         let paxos = Paxos::Certified(next.hash(), certified.certificate.clone());
@@ -67,11 +70,11 @@ impl Membership {
         // Entrants have had all else from their guides.
         for claim in certified.step.requests().map(|request| &request.claim) {
             if view.seat_of((claim.device, claim.incarnation)).is_none() {
-                self.send(now, claim.incarnation, message.clone());
+                self.send(now, net, claim.incarnation, message.clone());
             }
         }
-        self.ask(now, Seats::NONE, &message);
-        self.install(now, chosen);
-        self.settle(now, &Vec::new());
+        self.ask(now, net, Seats::NONE, &message);
+        self.install(now, net, chosen);
+        self.settle(now, net, &Vec::new());
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use muster_base::{Incarnation, Time};
 use muster_consensus::Tally;
+use muster_net::Net;
 
 use crate::membership::Membership;
 use crate::membership::election::Election;
@@ -19,10 +20,11 @@ impl Membership {
     pub(in crate::membership) fn show_vote(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &View,
         to: Incarnation,
     ) -> bool {
-        self.saved_vote(view).map(|vote| self.send(now, to, vote)).is_some()
+        self.saved_vote(view).map(|vote| self.send(now, net, to, vote)).is_some()
     }
 
     fn saved_vote(&self, view: &View) -> Option<Message> {
@@ -33,7 +35,13 @@ impl Membership {
     }
 
     /// Shows our vote to whoever should take over, who may lack the quorum to ask for it.
-    pub(super) fn volunteer_vote(&mut self, now: Time, view: &View, election: &Election) {
+    pub(super) fn volunteer_vote(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        election: &Election,
+    ) {
         // The votes are best counted by the time that a late leader is suspected.
         let passed_over = usize::from(election.overdue && !election.contested);
         let Some(&seat) = election.candidates.get(passed_over) else { return };
@@ -42,14 +50,23 @@ impl Membership {
         let has_it = proposer == Some(seat) && view.seats[usize::from(seat)].incarnation == heir;
         if !(election.contested || election.overdue) {
             self.round.shown_to = None;
-        } else if !has_it && self.round.shown_to != Some(heir) && self.show_vote(now, view, heir) {
+        } else if !has_it
+            && self.round.shown_to != Some(heir)
+            && self.show_vote(now, net, view, heir)
+        {
             self.round.shown_to = Some(heir);
         }
     }
 
     /// Shows a vote that has got nowhere to those whom it would seat. In a small call one of them may
     /// be the only one who reaches all the voters, and without a seat it is no relay.
-    pub(super) fn show_vote_to_entrants(&mut self, now: Time, view: &View, election: &Election) {
+    pub(super) fn show_vote_to_entrants(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        election: &Election,
+    ) {
         let stuck =
             (election.overdue || election.contested) && self.open_for(now) > self.ballot_patience();
         let due = view.seats.len() <= FEW && !self.round.shown_to_entrants;
@@ -62,11 +79,11 @@ impl Membership {
             step.requests().map(|it| &it.claim).filter(|it| view.seat(&it.device).is_none())
         {
             let address = self.notes.addresses.get(&claim.device).copied();
-            self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), address);
+            self.presence.meet(now, net, (claim.device, claim.incarnation), address);
             let seating = Message::Seating(view.number, step.clone(), Vec::new());
             // A vote that overtook its step could not be counted.
             let both = Vec::from_iter([seating].into_iter().chain(self.saved_vote(view)));
-            self.send_parcel(now, claim.incarnation, &both);
+            self.send_parcel(now, net, claim.incarnation, &both);
         }
     }
 

@@ -1,6 +1,7 @@
 //! When a thin uplink makes the leader a poor one, though nothing is wrong with it.
 
 use muster_base::Time;
+use muster_net::Net;
 
 use crate::membership::Membership;
 use crate::membership::election::{Election, Handicap};
@@ -11,16 +12,22 @@ use crate::{SeatIndex, View};
 impl Membership {
     /// Who could lead much faster than we, whose uplink is thin: a member whose own is
     /// wide, or else, once there is work, one who is not talking while we are.
-    pub(super) fn relief(&self, now: Time, view: &View, election: &Election) -> Option<SeatIndex> {
+    pub(super) fn relief(
+        &self,
+        now: Time,
+        net: &dyn Net,
+        view: &View,
+        election: &Election,
+    ) -> Option<SeatIndex> {
         // What one multicast serves costs little, and the limit is likely the radio's own.
-        let far = self.presence.seats().iter().filter(|it| !self.links.in_earshot(now, &it.voice));
+        let far = self.presence.seats().iter().filter(|it| !net.way(now, &it.voice).in_earshot);
         let worthwhile = self.presence.slack() >= WORTH_RELIEF
             && far.count() > MIN_WELCOMERS.max(view.seats.len() / 3);
         let thin_for = now - self.presence.thin_since.filter(|_| worthwhile)?;
         let expelled = self.being_expelled(view);
         let able = |seat: &&SeatIndex| {
             let reach = self.presence.reach(**seat);
-            self.links.is_idle(now, &reach.voice)
+            net.way(now, &reach.voice).idle
                 && Handicap::of(reach, &expelled) == Handicap::default()
                 && view.seats[usize::from(**seat)].since < view.number
         };
@@ -34,9 +41,9 @@ impl Membership {
         let mut able = election.candidates.iter().filter(able).copied();
         match others_are_wide {
             true => able.find(|seat| is_wide(self.presence.reach(*seat))),
-            false => able
-                .next()
-                .filter(|_| self.links.is_busy(now, &self.me.1) && !self.agenda.is_empty()),
+            false => able.next().filter(|_| {
+                net.pressure(now).cap.is_some_and(|cap| cap.busy) && !self.agenda.is_empty()
+            }),
         }
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use muster_base::{Digest, Time, ms};
 use muster_consensus::{Step, Warrant};
+use muster_net::Net;
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;
@@ -62,6 +63,7 @@ impl Membership {
     pub(super) fn renew_leaves(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         view: &Arc<View>,
         election: &Election,
     ) -> bool {
@@ -74,7 +76,7 @@ impl Membership {
             return false;
         }
         if lent || !matches!(warrant, Warrant::Leader) {
-            return lent && self.has_old_leaf(now) && self.propose_renewal(now, view);
+            return lent && self.has_old_leaf(now) && self.propose_renewal(now, net, view);
         }
         let old = election.candidates.iter().copied().filter(|seat| {
             let reach = self.presence.reach(*seat);
@@ -92,9 +94,9 @@ impl Membership {
         }
         let seat = old[self.random.below(old.len())];
         if self.presence.reach(seat).device == self.me.0 {
-            return self.propose_renewal(now, view);
+            return self.propose_renewal(now, net, view);
         }
-        self.hand_over(now, view, seat);
+        self.hand_over(now, net, view, seat);
         true
     }
 
@@ -117,14 +119,14 @@ impl Membership {
         }
     }
 
-    fn propose_renewal(&mut self, now: Time, view: &Arc<View>) -> bool {
+    fn propose_renewal(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) -> bool {
         let Campaign::Ready(ballot, warrant) = &self.round.campaign else { return false };
         let right = (*ballot, warrant.clone());
         let stay: Vec<_> = view.seats.iter().map(|seat| (seat.device, seat.incarnation)).collect();
         let Some(key) = self.key.commit(view, &stay, &[]) else { return false };
         let step = |keying| Step { changes: Vec::new(), leader: view.leader, ticket: None, keying };
         self.trace(Trace::Rare("leaf renewed"));
-        let next = self.propose_keyed(now, view, right, key, step);
+        let next = self.propose_keyed(now, net, view, right, key, step);
         self.renewal.proposed = next.map(|next| (next.number, next.hash()));
         true
     }

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use muster_base::{CallId, Retry, Time, wire};
 use muster_consensus::{MAX_ANCESTORS, Request};
+use muster_net::{Door, Net};
 
 use crate::membership::Membership;
 use crate::message::Answer;
@@ -50,13 +51,16 @@ impl Membership {
     }
 
     /// Knocks where the offer leads. On a large side our turn at that door would be long in coming.
-    pub(super) fn ask_at_offer(&mut self, now: Time) {
+    pub(super) fn ask_at_offer(&mut self, now: Time, net: &mut dyn Net) {
         let offer = self.offer.as_ref().filter(|it| it.shown && self.who.kind != Kind::Person);
         if let Some(offer) = offer
             && self.seeker.unattended.asking.poll(now, REPEAT_EVERY, GUEST_LIFE, &mut self.random)
         {
             let payload = wire::encode(&self.seeker.application());
-            offer.ticket.addresses().for_each(|to| self.links.knock(now, self.call, to, &payload));
+            offer
+                .ticket
+                .addresses()
+                .for_each(|to| net.knock(now, self.call, Door::Known(to), &payload));
         }
     }
 

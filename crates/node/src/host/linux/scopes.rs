@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::time::Duration;
 
-use muster_link::is_link_local;
+use muster_net::is_link_local;
 
 use super::interfaces;
 use crate::{Time, Transmit};

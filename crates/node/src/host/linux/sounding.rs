@@ -6,8 +6,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use muster_base::ms;
-use muster_link::{Hail, LinkEvent, Links, Mismatches};
+use muster_link::{Hail, Links, Mismatches};
 use muster_membership::Membership;
+use muster_net::LinkEvent;
 
 use super::sleep::Bell;
 use crate::host::lan::Lan;

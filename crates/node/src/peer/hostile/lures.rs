@@ -25,9 +25,11 @@ impl Site {
 
     /// Has `mover` tell its members to follow it to the only call of `host`.
     fn lead(&mut self, mover: usize, host: usize) {
-        let winner = &self.peers[host].calls[0].membership;
-        let (view, ticket) = (winner.view().cloned(), winner.invite(&[address(host)]));
-        self.peers[mover].calls[0].membership.lead_to(self.now, &view.unwrap(), &ticket.unwrap());
+        let winner = &self.peers[host].calls[0];
+        let view = winner.membership.view().cloned();
+        let ticket = winner.membership.invite(&winner.links, &[address(host)]);
+        self.peers[mover].calls[0]
+            .lend(|it, net| it.lead_to(self.now, net, &view.unwrap(), &ticket.unwrap()));
     }
 
     fn agree_to_all(&mut self) {

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Random, Time, ms};
-use muster_link::{Knock, Transmit};
+use muster_link::Transmit;
+use muster_net::Knock;
 use muster_org::{Card, Notice, Notices};
 
 use super::session::{

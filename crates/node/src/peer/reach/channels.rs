@@ -27,7 +27,7 @@ impl Peer {
                 let stand_in =
                     Membership::stand_in(now, self.who.clone(), self.random.fork(), channel)?;
                 // One that has just hung up or moved on has the same id.
-                if let Some(at) = self.position(stand_in.call()) {
+                if let Some(at) = self.position(stand_in.0.call()) {
                     self.calls.remove(at);
                 }
                 self.add(stand_in)

@@ -52,9 +52,9 @@ impl Peer {
     pub(super) fn prepare_relative(&mut self, now: Time, at: usize, own: usize) {
         self.take_over(at, own);
         let post = self.calls[own].membership.post();
-        self.calls[at].membership.take_over_post(now, post);
+        self.calls[at].lend(|it, net| it.take_over_post(now, net, post));
         if let Ok([trial, own]) = self.calls.get_disjoint_mut([at, own]) {
-            trial.membership.spare_gate_of(now, &own.membership);
+            trial.membership.spare_gate_of(now, &mut trial.links, &own.membership);
         }
     }
 

@@ -49,7 +49,7 @@ impl Peer {
             let own = family(&self.calls[at]);
             if own.is_some() && self.calls.iter().filter(|it| family(it) == own).count() > 1 {
                 // Any one of our incarnations is new at each start.
-                let [a, b, c, d, ..] = self.calls[at].membership.links().incarnation().0;
+                let [a, b, c, d, ..] = self.calls[at].links.incarnation().0;
                 self.calls[at].media.speak_twice(now, *self.life.get_or_insert(Life([a, b, c, d])));
             }
         }

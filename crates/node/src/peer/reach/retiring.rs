@@ -21,7 +21,7 @@ impl Peer {
         };
         self.take_over(next, at);
         if let Ok([next, old]) = self.calls.get_disjoint_mut([next, at]) {
-            next.membership.take_over_gates(now, &old.membership);
+            next.membership.take_over_gates(now, &mut next.links, &old.membership);
             old.audience.leave(&self.who.identity.device(), old.membership.view());
             next.listening = old.listening;
             if let Some(press) = old.media.press() {
@@ -29,7 +29,7 @@ impl Peer {
                 next.media.set_urgent(true);
             }
         }
-        self.calls[at].membership.retire();
+        self.calls[at].lend(|it, net| it.retire(now, net));
         let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
         self.calls[at].part = Part::Retired { successor, since: (now, view) };
         for earlier in &mut self.calls {
@@ -61,7 +61,7 @@ impl Peer {
         for revoked in old.membership.revoked_listeners() {
             if !old.told.contains(&revoked.device) {
                 old.told.push(revoked.device);
-                old.membership.tell_revoked(now, &revoked);
+                old.membership.tell_revoked(now, &mut old.links, &revoked);
             }
         }
         // Its notice may have come only after the move.
@@ -86,7 +86,7 @@ impl Peer {
             old.close(&mut self.actions);
         } else if old.membership.has_outlived_closing() && next.is_stalled() {
             // We closed a past view. To go back is the return that we had asked for.
-            old.membership.resume(now);
+            old.membership.resume(now, &mut old.links);
             let (into, until) = (old.id(), now + PATIENCE);
             next.part = Part::Merging { into, until, cause: Cause::Person };
         } else {
@@ -116,8 +116,16 @@ impl Peer {
             }
             if has_company(other) {
                 // Neither's people may be left behind, so it is an ordinary merge.
-                other.membership.meet_relative(now, &live.membership, &self.addresses);
-                live.membership.meet_relative(now, &other.membership, &self.addresses);
+                other.membership.meet_relative(
+                    now,
+                    (&live.membership, &live.links),
+                    &self.addresses,
+                );
+                live.membership.meet_relative(
+                    now,
+                    (&other.membership, &other.links),
+                    &self.addresses,
+                );
             } else {
                 let (into, until) = (live.id(), now + PATIENCE);
                 other.part = Part::Merging { into, until, cause: Cause::Person };

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Incarnation, Random, Signature};
 use muster_base::{Time, ms, wire};
-use muster_link::{LinkEvent, Links, Role};
+use muster_link::Links;
 use muster_membership::Ticket;
+use muster_net::{LinkEvent, Role};
 use muster_org::{Card, Credential, Notice, Notices, Pass};
 use serde::{Deserialize, Serialize};
 

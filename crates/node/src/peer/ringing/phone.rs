@@ -156,7 +156,7 @@ impl Phone {
         }
         let mut addresses = peer.neighbours().ranked().to_vec();
         addresses.retain(|address| lines.proven().all(|(line, _)| line.address != *address));
-        for address in search.due(now, &addresses, peer.uplink()) {
+        for address in search.due(now, &addresses, peer.uplink(now)) {
             lines.knock(now, gate(&self.card, &Name::plain(ring.name.as_str())), address);
         }
         let me = self.card.credential().device;

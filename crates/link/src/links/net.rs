@@ -1,0 +1,160 @@
+//! The links as membership sees them.
+
+use std::any::Any;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_base::{CallId, Incarnation, Random, Time, ms};
+use muster_net::{
+    Delivery, Door, Fact, Health, Knock, Net, Own, Ping, Pressure, Role, Strangers, Way, Work,
+};
+
+use super::Links;
+use super::spread::WIDEST_FOR_TREES;
+use crate::uplink::Haste;
+
+/// The queue may soon be gone, so a sweep rests for no longer.
+const LONGEST_SWEEP_REST: Duration = ms(1_000);
+
+impl Links {
+    /// [`Self::new`] as a [`muster_net::NewNet`].
+    pub fn new_net(random: Random) -> Box<dyn Net> {
+        Box::new(Self::new(random))
+    }
+
+    /// Takes back what [`Self::new_net`] made. It panics on any other transport.
+    pub fn from_net(net: Box<dyn Net>) -> Self {
+        *(net as Box<dyn Any>).downcast().expect("it was made by `Links::new_net`")
+    }
+
+    /// Whether the knocks of a sweep count as tries.
+    fn paces_sweeps(&self, now: Time) -> bool {
+        !self.pressure(now).wait.possible.is_zero()
+    }
+}
+
+impl Net for Links {
+    fn open(&mut self, now: Time, peer: Incarnation, role: Role, hint: Option<SocketAddr>) {
+        Links::open(self, now, peer, role, hint);
+    }
+
+    fn close(&mut self, peer: &Incarnation) {
+        Links::close(self, peer);
+    }
+
+    fn send(&mut self, now: Time, to: &[Incarnation], delivery: Delivery, message: &[u8]) {
+        match delivery {
+            Delivery::Reliable => to.iter().for_each(|to| Links::send(self, now, to, message)),
+            Delivery::Once => to.iter().for_each(|to| self.post(now, to, message)),
+            Delivery::Aloud => self.tell(to, message),
+            Delivery::Spread => self.broadcast(now, to, message),
+            Delivery::Circle => self.broadcast_in_circle(now, to, message),
+        }
+    }
+
+    fn ping(&mut self, now: Time, peer: &Incarnation, ping: Ping) {
+        match ping {
+            Ping::Tell => self.send_status(now, peer),
+            Ping::Every(period) => self.set_beat(now, peer, period),
+            Ping::Ask => self.ask(now, peer),
+            Ping::Seek => self.seek(now, peer),
+            Ping::Probe => self.probe(now, peer),
+        }
+    }
+
+    fn knock(&mut self, now: Time, gate: CallId, door: Door, payload: &[u8]) {
+        match door {
+            Door::Swept(to) if !self.paces_sweeps(now) => {
+                self.send_knock(now, gate, to, payload, 0.0)
+            }
+            Door::Swept(to) | Door::Known(to) => Links::knock(self, now, gate, to, payload),
+        }
+    }
+
+    fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]) {
+        Links::answer(self, now, knock, payload);
+    }
+
+    fn strangers(&mut self, now: Time, which: Strangers) -> Vec<SocketAddr> {
+        match which {
+            Strangers::Overheard => Vec::from_iter(self.overheard(now)),
+            Strangers::LatestStray => Vec::from_iter(self.strays.take_source(now)),
+            Strangers::Strays => {
+                self.strays.expire(now);
+                self.strays.senders().collect()
+            }
+        }
+    }
+
+    fn convene(&mut self, now: Time) -> [u8; 16] {
+        Links::convene(self, now)
+    }
+
+    fn note(&mut self, now: Time, fact: Fact) {
+        match fact {
+            Fact::Status(status) => self.set_status(status),
+            Fact::Gates(gates) => self.set_gates(gates),
+            Fact::Hub(hub) => self.common.uplink.is_hub = hub,
+            Fact::Tried(tries) => self.common.uplink.device().spend(now, tries.into()),
+            Fact::Call(call, identity) => self.join_group(now, call, identity),
+            Fact::Succeeds(elder) => {
+                (elder as &dyn Any).downcast_ref().inspect(|elder| self.share_camp(now, elder));
+            }
+            Fact::Certified(view) => self.outdate_group_keys(now, view),
+            Fact::Key(key) => self.add_group_key(now, key),
+            Fact::NatAbout(about) => self.set_nat_about(now, about),
+            Fact::LikelyCap(cap @ 1..=WIDEST_FOR_TREES) => self.begin_talk(now, Some(cap)),
+            Fact::LikelyCap(_) => {}
+            Fact::Present(peer, present) => self.set_present(now, &peer, present),
+            Fact::Camp(peer, camp) => self.set_camp(&peer, camp),
+            Fact::Voice(peer, voice) => self.set_voice_of(&peer, voice),
+            Fact::Keyless(peer) => self.spare_multicast(now, &peer),
+            Fact::Convener(peer, key) => self.join_circle(peer, key),
+            Fact::Above(peer) => self.set_above(peer),
+            Fact::Below(peer) => self.add_below(peer),
+        }
+    }
+
+    fn own(&self) -> Own {
+        Own {
+            incarnation: self.incarnation(),
+            camp: self.camp(),
+            voice: self.voice,
+            mapped: self.mapped().first().copied(),
+            moved_at: self.moved_at,
+            gathering: self.is_gathering(),
+        }
+    }
+
+    fn health(&self, peer: &Incarnation) -> Option<Health> {
+        Links::health(self, peer)
+    }
+
+    fn way(&self, now: Time, peer: &Incarnation) -> Way {
+        let Some(slot) = self.table.find(peer) else { return Way::default() };
+        let link = &self.table[slot];
+        Way {
+            camp: link.reception.camp,
+            near: self.is_near(peer),
+            abroad: self.crosses(slot),
+            in_earshot: self.in_earshot(now, peer),
+            companion: link.is_companion,
+            idle: link.can_carry(now) && !link.is_busy(),
+        }
+    }
+
+    fn pressure(&self, now: Time) -> Pressure {
+        Links::pressure(self, now)
+    }
+
+    fn pace(&self, now: Time, work: Work) -> Duration {
+        let rest = |haste| self.common.uplink.device().rests_until(now, haste) - now;
+        match work {
+            Work::Pressing => rest(Haste::Pressing),
+            Work::Idle => rest(Haste::Idle),
+            Work::Sweep if self.paces_sweeps(now) => rest(Haste::Idle).min(LONGEST_SWEEP_REST),
+            Work::Sweep => Duration::ZERO,
+            Work::Bulk => self.bulk_delay(),
+        }
+    }
+}
