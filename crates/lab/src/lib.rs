@@ -19,4 +19,4 @@ pub mod scenario;
 pub mod search;
 pub mod sim;
 
-pub use run::offset_wall_clock;
+pub use run::{WallClockShim, offset_wall_clock};

@@ -19,6 +19,7 @@ mod processes;
 pub(crate) mod progress;
 pub(crate) mod records;
 mod relay;
+mod wall_clock;
 mod wire;
 
 use std::net::{IpAddr, ToSocketAddrs};
@@ -33,12 +34,12 @@ use muster_node::{Digest, Sabotage, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::clock::Clock;
-pub use self::clock::offset_wall_clock;
 use self::conductor::Caller;
 use self::host::{Host, Site};
 use self::layout::Layout;
 use self::records::RECORDS;
 use self::relay::Relay;
+pub use self::wall_clock::{WallClockShim, offset_wall_clock};
 use self::wire::Harm;
 use crate::director::Stage;
 use crate::orders::Dispatch;
@@ -168,6 +169,11 @@ impl Run {
 
     fn host(&self, clock: Clock) -> Result<Host> {
         let Scenario { seed, steps, churn, .. } = &*self.scenario;
+        let sets_clocks = steps.iter().any(|step| matches!(step.deed, StepAction::Clock(_)));
+        ensure!(
+            !(sets_clocks && cfg!(target_feature = "crt-static")),
+            "a static build cannot play a `clock` step with real processes"
+        );
         let mut absences = churn.iter().flat_map(|churn| &churn.weights);
         let site = Site {
             seed: *seed,

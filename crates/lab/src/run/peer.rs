@@ -18,11 +18,11 @@ use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 
-use super::clock::offset_wall_clock;
 use super::disk::FaultyDisk;
 use super::framed::{Framed, read_one};
 use super::host::Site;
 use super::layout::listening;
+use super::wall_clock::offset_wall_clock;
 use super::wire::{Controls, Wire};
 use crate::actor::Actor;
 use crate::dice;
@@ -73,7 +73,9 @@ pub fn main() -> Result<()> {
 
 fn live(setup: Setup, lab: Framed<UnixStream>) -> Result<()> {
     let Setup { site, briefing, address, .. } = setup;
-    offset_wall_clock(setup.wall_offset);
+    if setup.wall_offset != 0.0 {
+        offset_wall_clock(setup.wall_offset)?;
+    }
     let record = RecordFile::create(&setup.record).context("cannot start its record")?;
     let life = (briefing.peer as u64) << 32 | u64::from(briefing.life);
     let dice = dice::new(briefing.seed, "wire", life);
@@ -166,7 +168,9 @@ impl App for LabPeer {
                 PeerInput::Disk(setting) => {
                     *self.disk.lock().expect("nothing panics with it") = setting
                 }
-                PeerInput::Clock(offset) => offset_wall_clock(offset),
+                PeerInput::Clock(offset) => {
+                    offset_wall_clock(offset).expect("the lab has given it the shim")
+                }
             }
         }
         self.pass_on();

@@ -21,6 +21,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 
+use super::WallClockShim;
 use crate::record::PeerIndex;
 
 const WORKERS: usize = 4;
@@ -35,6 +36,7 @@ pub struct Processes {
     workers: Vec<(Sender<Job>, JoinHandle<()>)>,
     failures: Receiver<anyhow::Error>,
     cpu_of_killed: Duration,
+    shim: WallClockShim,
 }
 
 /// A process is signalled only while its `Child` is held, so its id cannot have been reused.
@@ -54,6 +56,7 @@ impl Processes {
         ensure!(most >= needed, "{peers} peers need {needed} open files; `ulimit -Hn` is {most}");
         setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
 
+        let shim = WallClockShim::new()?;
         let (failed, failures) = mpsc::channel();
         let worker = |_| {
             let (jobs, queue) = mpsc::channel::<Job>();
@@ -66,7 +69,13 @@ impl Processes {
             (jobs, thread::spawn(work))
         };
         let workers = (0..WORKERS).map(worker).collect();
-        Ok(Self { running: BTreeMap::new(), workers, failures, cpu_of_killed: Duration::ZERO })
+        Ok(Self {
+            running: BTreeMap::new(),
+            workers,
+            failures,
+            cpu_of_killed: Duration::ZERO,
+            shim,
+        })
     }
 
     /// Starts `muster lab peer`, and returns the other end of its standard input, which can be
@@ -78,6 +87,7 @@ impl Processes {
         // Through /proc, so that a rebuild in mid-run cannot change the program.
         let mut command = Command::new("/proc/self/exe");
         command.arg0(env::current_exe()?).args(["lab", "peer"]);
+        self.shim.give_to(&mut command);
         // In a group of its own it misses the terminal's Ctrl-C, and the kernel hangs it up if the
         // lab dies while it is stopped.
         command.process_group(0).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
