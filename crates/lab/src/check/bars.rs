@@ -91,6 +91,15 @@ fn leak(
     if together == 1 && chain.follows_closing(lane.call) {
         return None;
     }
+    // That call's own vote may admit anybody whose bar has gone with the disks that held it.
+    let remembers = |who: CastIndex| {
+        let bars = known_bars(case, who, cast[who].part.life_at(lane.used.start));
+        bars.get(device).is_some_and(|since| *since <= lane.used.start)
+    };
+    let has_signed = view.seats[&speaker].since == 1 && chain.follows_closing(lane.call);
+    if has_signed && !(0..cast.len()).filter(|who| *who != listener).any(remembers) {
+        return None;
+    }
 
     // It cannot know, so only its call's vote or its person's act may move its microphone.
     let notes = notes.filter(|noted| noted.at <= lane.used.start);

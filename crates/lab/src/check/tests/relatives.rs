@@ -8,7 +8,7 @@ use muster_node::{Action, CallId, Digest, EpochSecret, Event, Trace, View, ViewN
 use super::promises::split;
 use super::story::{CALL, Change, Story, change, ms};
 use crate::check::sframe::SframeKey;
-use crate::record::{Deed, PeerIndex, next_sequence};
+use crate::record::{Deed, DiskState, PeerIndex, next_sequence};
 use crate::report::Promise;
 
 const SECRET: [u8; 32] = [9; 32];
@@ -176,6 +176,47 @@ fn a_key_that_was_shared_with_the_barred_is_given_up_as_soon_as_the_bar_is_known
     assert!(leaks(3000) && !leaks(3200));
 }
 
+/// Peer 0 talks in a successor of the `closed` view, which seats a signer and then a follower.
+fn leaks_in_a_successor(
+    mut story: Story,
+    step: u8,
+    closed: u32,
+    [signer, follower]: [PeerIndex; 2],
+) -> bool {
+    story.act(2990, 0, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
+    let draft = story.draft(&change(3000, &[signer], &[signer, follower]));
+    let ancestors = vec![(CALL, ViewNumber(closed).into())];
+    let charter = Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
+    let (step, seats) = (Digest([step; 32]), draft.seats[..1].to_vec());
+    let first = as_first(Content { charter, step, seats, ..Content::clone(&draft) });
+    let number = ViewNumber(2);
+    let own = Arc::new(muster_node::Seat { since: number, ..(*draft.seats[1]).clone() });
+    let seats = vec![first.seats[0].clone(), own];
+    let second = Arc::new(View::unchecked(Content { number, seats, ..Content::clone(&first) }));
+    story.act(2900, signer, Action::Trace(RELATIVE, Trace::Installed(first, None)));
+    story.act(3000, 0, Action::Trace(RELATIVE, Trace::Installed(second.clone(), None)));
+    say(&mut story, &second, 1, &[0]);
+    story.check().violations.iter().any(|it| it.detail.contains("nobody had pressed"))
+}
+
+#[test]
+fn a_signer_may_talk_to_a_newcomer_whose_bar_every_disk_has_lost() {
+    let leaks = |untold: &[PeerIndex], seats: [PeerIndex; 2]| {
+        let mut story = Story::new(5, 4000);
+        let (old, bar) = (story.last(), change(1500, &[0, 1, 2], &[0, 1, 2, 3]));
+        story.expel(1400, 4, &[0, 1, 2]);
+        story.commit(Change { barred: vec![4], untold: untold.into(), ..bar });
+        story.deed(1600, split(&[0, 4], &[1, 2, 3]));
+        story.deed(1600, Deed::Restart(0, DiskState::Old));
+        story.install(1700, 0, &old, None);
+        story.press(1800, 0, CALL);
+        leaks_in_a_successor(story, 1, 1, seats)
+    };
+    assert!(!leaks(&[1, 2, 3], [0, 4]));
+    assert!(leaks(&[2, 3], [0, 4]), "peer 1 knows of the bar");
+    assert!(leaks(&[1, 2, 3], [4, 0]), "no vote of its own call gave it that listener");
+}
+
 #[test]
 fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed() {
     let leaks = |step: u8, closed: u32| {
@@ -187,21 +228,7 @@ fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed()
         story.commit(Change { dropped: vec![0, 4], ..change(1300, &[1, 2, 3], &[1, 2, 3]) });
         story.expel(1400, 4, &[1, 2, 3]);
         story.commit(Change { barred: vec![4], ..change(1500, &[1, 2, 3], &[1, 2, 3]) });
-        story.act(2990, 0, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
-        let draft = story.draft(&change(3000, &[4], &[4, 0]));
-        let ancestors = vec![(CALL, ViewNumber(closed).into())];
-        let charter =
-            Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
-        let (step, seats) = (Digest([step; 32]), draft.seats[..1].to_vec());
-        let first = as_first(Content { charter, step, seats, ..Content::clone(&draft) });
-        let number = ViewNumber(2);
-        let own = Arc::new(muster_node::Seat { since: number, ..(*draft.seats[1]).clone() });
-        let seats = vec![first.seats[0].clone(), own];
-        let second = Arc::new(View::unchecked(Content { number, seats, ..Content::clone(&first) }));
-        story.act(2900, 4, Action::Trace(RELATIVE, Trace::Installed(first, None)));
-        story.act(3000, 0, Action::Trace(RELATIVE, Trace::Installed(second.clone(), None)));
-        say(&mut story, &second, 1, &[0]);
-        story.check().violations.iter().any(|it| it.detail.contains("nobody had pressed"))
+        leaks_in_a_successor(story, step, closed, [4, 0])
     };
     assert!(!leaks(1, 3));
     assert!(leaks(0, 3), "a regroup");

@@ -172,6 +172,22 @@ fn a_member_that_is_cut_off_may_go_where_its_calls_quorum_has_just_chosen_to() {
 }
 
 #[test]
+fn a_member_whose_person_has_gone_ahead_may_second_a_move_there() {
+    let moves = |gone_to: CallId| {
+        let mut story = Story::new(2, 4000);
+        story.deed(1000, Deed::Join(2, 0));
+        story.commit(Change { untold: vec![2], ..change(1100, &[0, 1], &[0, 1, 2]) });
+        story.act(1500, 2, Action::Event(CALL, Event::RegroupOffered { successor: gone_to }));
+        story.act(1500, 2, Action::Event(gone_to, Event::Phase(Phase::Live)));
+        story.deed(2000, split(&[0], &[1, 2]));
+        story.deed(2000, Deed::Disk { peer: 2, sync_ms: 0.0, full: true });
+        story.trace(3050, 1, Trace::Seconded(RELATIVE));
+        !is_unasked(seat_in_relative(story, 1, 3100), 1)
+    };
+    assert!(moves(RELATIVE) && !moves(OTHER));
+}
+
+#[test]
 fn a_full_disk_may_second_a_move_but_makes_no_minority_a_quorum() {
     let moves = |full: &[PeerIndex], parted: bool| {
         let mut story = Story::new(5, 4000);

@@ -45,13 +45,16 @@ pub fn was_seconded(case: &Case, who: CastIndex, claim: &Noted) -> bool {
     };
     [who].into_iter().chain(0..case.cast.len()).any(chose)
         || follows_majority(case, who, call, at)
-        || reaches_unhealthy_quorum(case, who, call, at)
+        || reaches_unhealthy_quorum(case, who, claim)
 }
 
-/// Whether those whom `who` reached were a quorum of `call` that can second a move, though no vote is
+/// Whether those whom `who` reached were a quorum that can second a move, though no vote is
 /// demanded of it. Either a split parts them, and only a restarted member is between. Or some have full disks
 /// that it could not know of: a second is never saved, so it shows none to be full.
-fn reaches_unhealthy_quorum(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
+fn reaches_unhealthy_quorum(case: &Case, who: CastIndex, claim: &Noted) -> bool {
+    let Noted { at, call, note, .. } = *claim;
+    // A device lends its vote to a seat that came only when its person was there already.
+    let may_second = |own: &Noted| own.call == call || note == Note::Seconded(own.call);
     let Some(view) = case.chain.last(call, at) else { return false };
     let (epoch, mut count, mut counted) = (case.world.at(at), VoteCount::default(), Vec::new());
     let reaches = |member: CastIndex| {
@@ -64,7 +67,7 @@ fn reaches_unhealthy_quorum(case: &Case, who: CastIndex, call: CallId, at: Micro
         let mut known = notes.iter().filter(|it| it.call == call && it.at < known_until);
         let last_write = known.rfind(|it| matches!(it.note, Note::WriteDone { .. }));
         let has_failed = last_write.is_some_and(|it| it.note == Note::WriteDone { synced: false });
-        if !has_failed && held(&notes).last().is_some_and(|own| own.call == call) {
+        if !has_failed && held(&notes).last().is_some_and(may_second) {
             let is_sure = seat.life == state.life as usize;
             count.add(if is_sure { Standing::Sure } else { Standing::Restarted }, false);
             counted.push(member);
