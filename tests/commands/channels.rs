@@ -270,6 +270,7 @@ fn whoever_remembers_a_bar_is_told_so_and_is_heard_by_all_but_its_subject() {
     assert!(!approvals(0, 2).contains("Ann"));
     let in_dis_log = approvals(3, 1);
     assert!(!in_dis_log.contains("Ann"), "{in_dis_log} has somebody who was never asked");
+    assert!(site.devices[3].words(&["log", "--json"]).contains(r#""cause":"bar""#));
 }
 
 fn seats(count: usize) -> impl Fn(&Value) -> bool {

@@ -124,6 +124,11 @@ fn the_homes_of_format_4_open_whole() {
     open_whole(FOURTH);
 }
 
+#[test]
+fn the_homes_of_format_5_open_whole() {
+    open_whole(TODAYS);
+}
+
 /// In an earlier format each goes on in a successor of their own, and one then moves to the other's.
 fn open_whole(format: &str) {
     let [ann, bob] = ["Ann", "Bob"].map(|name| saved_in(format, name));
@@ -136,7 +141,14 @@ fn open_whole(format: &str) {
     let (mut anns, address) = ann.up(&[]);
     let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
     bobs.args(["--via", &address]);
-    let _bobs = Process::spawn(bobs);
+    let mut bobs = Process::spawn(bobs);
+    if format == TODAYS {
+        // These are copies of the homes that held the seats, so they cannot close the call.
+        anns.phase("cut_off");
+        ann.ask(&["regroup", "Saved"]);
+        bobs.next("regroup_offered");
+        bob.ask(&["regroup"]);
+    }
     let view = anns.until("view", |view| view["members"].as_array().unwrap().len() == 2);
     assert_eq!(view["call_name"], "Saved");
     anns.hears(&["Bob"]);

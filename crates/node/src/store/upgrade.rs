@@ -78,6 +78,20 @@ mod tests {
     use crate::{Config, Folder, Home, Random};
 
     #[test]
+    fn a_rung_call_and_a_side_call_are_read_as_fleeting() {
+        let calls = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved/2/Ann/calls");
+        let found = Store::new(Folder::open(calls).unwrap()).load().unwrap();
+        // The charter's three flags follow the call's name. The first says whether it asks.
+        let fleeting = [0, 1, 2].map(|flag| {
+            let mut entries = found[0].entries.clone().unwrap();
+            let name = entries[0].windows(5).position(|it| it == b"Saved").unwrap();
+            entries[0][name + 5 + flag] = 1;
+            SavedCall::read(2, &entries).unwrap().is_fleeting
+        });
+        assert_eq!(fleeting, [false, true, true]);
+    }
+
+    #[test]
     fn a_rung_call_ends_with_the_upgrade_and_any_other_goes_on() {
         let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved/1/Ann");
         let card = Home::peek_card(&home).unwrap().unwrap();
