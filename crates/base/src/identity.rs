@@ -7,7 +7,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{DeviceId, is_good_signature, wire};
+use crate::{DeviceId, Work, is_good_signature, wire};
 
 /// A signing key. Clones share one copy of the secret.
 #[derive(Clone)]
@@ -22,6 +22,7 @@ struct IdentityKeys {
 impl Identity {
     /// The key that RFC 8032 derives from `seed`.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Work::Sign.note(1);
         let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
         let device = DeviceId(pair.public_key().as_ref().try_into().expect("32-byte public key"));
         Self(Arc::new(IdentityKeys { seed: Zeroizing::new(*seed), pair, device }))
@@ -40,6 +41,7 @@ impl Identity {
     /// Signs `purpose`, a zero byte and the encoded `value`.
     pub fn sign<T: Serialize + ?Sized>(&self, purpose: &str, value: &T) -> Signature {
         let message = wire::encode_for(purpose, value);
+        Work::Sign.note(1);
         let signature = self.0.pair.sign(&message);
         // No other peer of this thread need check it.
         is_good_signature(&self.device().0, &message, signature.as_ref(), || true);
@@ -61,6 +63,7 @@ impl DeviceId {
         value: &T,
         signature: &Signature,
     ) -> bool {
+        Work::Verify.note(1);
         let key = UnparsedPublicKey::new(&ED25519, &self.0);
         let (message, signature) = (wire::encode_for(purpose, value), &signature.0);
         is_good_signature(&self.0, &message, signature, || key.verify(&message, signature).is_ok())

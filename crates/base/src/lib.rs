@@ -11,6 +11,7 @@ mod retry;
 mod time;
 mod window;
 pub mod wire;
+mod work;
 
 pub use bucket::{Bucket, Buckets};
 pub use identity::{Identity, Signature};
@@ -21,3 +22,4 @@ pub use random::Random;
 pub use retry::Retry;
 pub use time::{Time, ms};
 pub use window::Window;
+pub use work::{Done, Work};

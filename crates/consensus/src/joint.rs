@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use blst::min_pk::Signature as Point;
 use blst::{BLST_ERROR, MultiPoint};
-use muster_base::{Digest, Proven, Signature, wire};
+use muster_base::{Digest, Proven, Signature, Work, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::seat_key::{SUITE, Share, is_summed};
@@ -67,7 +67,13 @@ impl<T: Ord + Serialize> Joint<T> {
                 })
             }
             Proof::Sum(sum) if sound && is_summed(view) => {
-                remembering(Digest::of("muster sum", &(view.hash(), topic, self)), || {
+                let claim = Digest::of("muster sum", &(view.hash(), topic, self));
+                Work::Pairing.note_once_for(claim, self.groups.len());
+                Work::AddKey.note_once_for(claim, count);
+                for seat in self.seats().iter() {
+                    Work::UnpackKey.note_once_for(view.seats[usize::from(seat)].key.id(), 1);
+                }
+                remembering(claim, || {
                     self.check_sum(view, topic, sum) == Some(BLST_ERROR::BLST_SUCCESS)
                 })
             }
@@ -171,6 +177,7 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
         let share = |seat| self.entries[&seat].share;
         let signers = groups.values().flat_map(|seats| seats.iter());
         let proof = if is_summed(view) && !seats.is_empty() {
+            Work::AddShare.note(seats.len());
             let points: Vec<_> = signers.map(|it| share(it).point()).collect::<Option<_>>()?;
             let weights: Vec<_> = groups.values().flat_map(|seats| weights(view, *seats)).collect();
             Proof::Sum(points.mult(&weights, WEIGHT_BITS).to_signature().compress())
@@ -187,6 +194,7 @@ impl<T: Serialize> ShareEntry<T> {
         match self.share {
             Share::Single(signature) => key.single.signed(statement, &signature),
             Share::Summable(_) => {
+                Work::Pairing.note(1);
                 self.share.point().zip(key.point()).is_some_and(|(share, key)| {
                     share.verify(true, &wire::encode(&statement), SUITE, &[], &key, true)
                         == BLST_ERROR::BLST_SUCCESS

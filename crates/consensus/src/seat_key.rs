@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use blst::min_pk::{PublicKey, SecretKey};
-use muster_base::{DeviceId, Digest, Identity, Random, Signature, wire};
+use muster_base::{DeviceId, Digest, Identity, Random, Signature, Work, wire};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -70,9 +70,12 @@ impl SeatSecret {
     /// Signs as the members of `view` do together.
     pub fn share<T: Serialize>(&self, view: &View, statement: Statement<T>) -> Share {
         match is_summed(view) {
-            true => Share::Summable(
-                self.summable.sign(&wire::encode(&statement), SUITE, &[]).compress(),
-            ),
+            true => {
+                Work::Share.note(1);
+                Share::Summable(
+                    self.summable.sign(&wire::encode(&statement), SUITE, &[]).compress(),
+                )
+            }
             false => Share::Single(self.sign(statement)),
         }
     }
@@ -90,6 +93,10 @@ impl SingleKey {
 }
 
 impl SeatKey {
+    pub(crate) fn id(&self) -> Digest {
+        Digest(self.single.0.0)
+    }
+
     /// The BLS half. Whether it is in the right subgroup is checked on the sum.
     pub(crate) fn point(&self) -> Option<PublicKey> {
         let is_finite = |point: &PublicKey| *point != PublicKey::default();

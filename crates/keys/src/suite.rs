@@ -15,7 +15,7 @@ use mls_rs_crypto_hpke::context::{ContextR, ContextS};
 use mls_rs_crypto_hpke::dhkem::DhKem;
 use mls_rs_crypto_hpke::hpke::Hpke;
 use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
-use muster_base::{Random, is_good_signature};
+use muster_base::{Random, Work, is_good_signature};
 use zeroize::Zeroizing;
 
 /// The one cipher suite that Muster speaks.
@@ -67,10 +67,12 @@ impl CryptoProvider for Suite {
     }
 }
 
-/// Writes trait methods that pass their arguments on to the unseeded implementation.
+/// Writes trait methods that pass their arguments on to the unseeded implementation, each
+/// after the [`Work`] that it is.
 macro_rules! forward {
-    ($to:ident: $(fn $name:ident($($arg:ident: $type:ty),*) -> $output:ty;)*) => {
+    ($to:ident: $($([$work:ident])* fn $name:ident($($arg:ident: $type:ty),*) -> $output:ty;)*) => {
         $(fn $name(&self, $($arg: $type),*) -> $output {
+            $(Work::$work.note(1);)*
             self.$to().$name($($arg),*)
         })*
     };
@@ -131,6 +133,7 @@ impl CipherSuiteProvider for Suite {
     }
 
     fn verify(&self, key: &SignaturePublicKey, signature: &[u8], data: &[u8]) -> Result<()> {
+        Work::Verify.note(1);
         let check = || self.plain().verify(key, signature, data).is_ok();
         let is_good = is_good_signature(key, data, signature, check);
         is_good.then_some(()).ok_or(AwsLcCryptoError::InvalidSignature)
@@ -138,30 +141,30 @@ impl CipherSuiteProvider for Suite {
 
     forward! { plain:
         fn cipher_suite() -> CipherSuite;
-        fn hash(data: &[u8]) -> Result<Vec<u8>>;
-        fn mac(key: &[u8], data: &[u8]) -> Result<Vec<u8>>;
+        [Hash] fn hash(data: &[u8]) -> Result<Vec<u8>>;
+        [Hash] fn mac(key: &[u8], data: &[u8]) -> Result<Vec<u8>>;
         fn aead_seal(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Result<Vec<u8>>;
         fn aead_open(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Result<SecretBytes>;
         fn aead_key_size() -> usize;
         fn aead_nonce_size() -> usize;
-        fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Result<SecretBytes>;
-        fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Result<SecretBytes>;
+        [Hash] fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Result<SecretBytes>;
+        [Hash] fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Result<SecretBytes>;
         fn kdf_extract_size() -> usize;
-        fn hpke_open(
+        [Agree] fn hpke_open(
             sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8],
             aad: Option<&[u8]>
         ) -> Result<SecretBytes>;
-        fn hpke_open_psk(
+        [Agree] fn hpke_open_psk(
             sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8],
             aad: Option<&[u8]>, psk: HpkePsk<'_>
         ) -> Result<SecretBytes>;
-        fn hpke_setup_r(
+        [Agree] fn hpke_setup_r(
             kem_output: &[u8], secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8]
         ) -> Result<Self::HpkeContextR>;
-        fn kem_derive(ikm: &[u8]) -> Result<(HpkeSecretKey, HpkePublicKey)>;
+        [Sign] fn kem_derive(ikm: &[u8]) -> Result<(HpkeSecretKey, HpkePublicKey)>;
         fn kem_public_key_validate(key: &HpkePublicKey) -> Result<()>;
         fn signature_key_derive_public(key: &SignatureSecretKey) -> Result<SignaturePublicKey>;
-        fn sign(key: &SignatureSecretKey, data: &[u8]) -> Result<Vec<u8>>;
+        [Sign] fn sign(key: &SignatureSecretKey, data: &[u8]) -> Result<Vec<u8>>;
     }
 }
 
@@ -197,8 +200,8 @@ impl DhType for SeededCurve {
     }
 
     forward! { plain:
-        fn dh(secret: &HpkeSecretKey, public: &HpkePublicKey) -> Result<Vec<u8>>;
-        fn to_public(secret: &HpkeSecretKey) -> Result<HpkePublicKey>;
+        [Agree] fn dh(secret: &HpkeSecretKey, public: &HpkePublicKey) -> Result<Vec<u8>>;
+        [Sign] fn to_public(secret: &HpkeSecretKey) -> Result<HpkePublicKey>;
         fn bitmask_for_rejection_sampling() -> SamplingMethod;
         fn secret_key_size() -> usize;
         fn public_key_size() -> usize;

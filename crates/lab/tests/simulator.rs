@@ -26,7 +26,7 @@ const EVENTFUL: &str = "
 
 fn play(text: &str, seed: u64, sabotage: Option<Sabotage>) -> Outcome {
     let scenario = Scenario::parse(text, Some(seed)).unwrap();
-    Sim::new(scenario, Options { sabotage, timeline: None }).run()
+    Sim::new(scenario, Options { sabotage, ..Options::default() }).run()
 }
 
 #[test]
@@ -36,6 +36,29 @@ fn one_seed_gives_one_run() {
     };
     let first = records(1);
     assert!(first == records(1) && first != records(2));
+}
+
+#[test]
+fn computing_takes_time_in_step_with_slowness_and_a_run_still_repeats() {
+    let join_ms = |computing| {
+        let text = "
+            duration_s = 1
+            peers = 17
+            network = { delay_ms = 5 }
+            call = [{ name = 'ops', members = '0-15' }]
+            step = [{ at_s = 0.2, do = 'join', who = 16 }]";
+        let scenario = Scenario::parse(text, None).unwrap();
+        let report = Sim::new(scenario, Options { computing, ..Options::default() }).run().check();
+        assert_eq!(report.exit_status(), 0, "{report}");
+        serde_json::to_value(report).unwrap()["join_ms"]["max"].as_f64().unwrap()
+    };
+    // The second run of a kind finds its signatures already checked by this thread.
+    let [free, server, again, tablet] = [0.0, 1.0, 1.0, 4.0].map(join_ms);
+    assert_eq!(server, again);
+    assert!(
+        free + 3.0 < server && 2.0 * (server - free) < tablet - free,
+        "{free} {server} {tablet}"
+    );
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use aws_lc_rs::hkdf::{self, HKDF_SHA256, Prk, Salt};
-use muster_base::{Incarnation, Random};
+use muster_base::{Incarnation, Random, Work};
 use zeroize::Zeroizing;
 
 use crate::Aead;
@@ -29,6 +29,7 @@ impl IncarnationSecret {
     }
 
     pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Work::Sign.note(1);
         let key = PrivateKey::from_private_key(&X25519, seed).expect("any 32 bytes are a key");
         let public = key.compute_public_key().expect("every key has a public half");
         Self { key, incarnation: Incarnation(public.as_ref().try_into().expect("32 bytes")) }
@@ -36,6 +37,7 @@ impl IncarnationSecret {
 
     /// Shows `derive` the shared secret. `None` for a low-order point.
     pub fn agree<T>(&self, public: &[u8; 32], derive: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        Work::Agree.note(1);
         let public = UnparsedPublicKey::new(&X25519, public);
         agreement::agree(&self.key, public, (), |shared| Ok(derive(shared))).ok()
     }

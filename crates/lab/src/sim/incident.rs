@@ -56,7 +56,7 @@ impl Incident {
         let scenario = Scenario::parse(&format!("duration_s = 2e6\n{text}"), None).unwrap();
         let detail = std::env::var("MUSTER_TIMELINE").ok();
         let timeline = detail.map(|detail| Detail::from_str(&detail, true).unwrap());
-        let mut sim = Sim::new(scenario.clone(), Options { timeline, sabotage: None });
+        let mut sim = Sim::new(scenario.clone(), Options { timeline, ..Options::default() });
         sim.witness = Some(Onlooker::default());
         while sim.director.stage() < Stage::Playing && sim.step(None) {}
         assert_eq!(sim.director.log().failures, [""; 0]);

@@ -1,0 +1,65 @@
+//! A count of the costly things that a thread does, from which the simulator charges for computing.
+
+use std::cell::RefCell;
+
+use crate::Digest;
+
+thread_local!(static DONE: RefCell<Option<Vec<Done>>> = const { RefCell::new(None) });
+
+/// Something that takes a processor a fixed time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// One hash, or one step of a key schedule.
+    Hash,
+    /// Making an Ed25519 signature, or a public key on the same curve.
+    Sign,
+    /// Checking one.
+    Verify,
+    /// X25519.
+    Agree,
+    /// Making a BLS signature.
+    Share,
+    /// Unpacking one, and adding it to a weighted sum.
+    AddShare,
+    /// Unpacking a BLS key.
+    UnpackKey,
+    /// Adding one to a weighted sum.
+    AddKey,
+    /// Checking a BLS signature or sum on one message.
+    Pairing,
+}
+
+/// Work that was done, or that a peer with a thread to itself would have done.
+#[derive(Clone, Copy, Debug)]
+pub struct Done {
+    /// What it was.
+    pub work: Work,
+    /// How often.
+    pub times: usize,
+    /// If a peer remembers the result, what it is remembered by.
+    pub once_for: Option<Digest>,
+}
+
+impl Work {
+    /// Counts it, if this thread [counts](Self::count).
+    pub fn note(self, times: usize) {
+        self.push(times, None);
+    }
+
+    /// Counts work whose result is remembered, perhaps from another peer of this thread.
+    pub fn note_once_for(self, subject: Digest, times: usize) {
+        self.push(times, Some(subject));
+    }
+
+    /// Runs `task`, and gives what it has done.
+    pub fn count<T>(task: impl FnOnce() -> T) -> (T, Vec<Done>) {
+        DONE.set(Some(Vec::new()));
+        (task(), DONE.take().unwrap_or_default())
+    }
+
+    fn push(self, times: usize, once_for: Option<Digest>) {
+        DONE.with_borrow_mut(|done| {
+            done.iter_mut().for_each(|done| done.push(Done { work: self, times, once_for }));
+        });
+    }
+}
