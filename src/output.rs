@@ -30,7 +30,7 @@ impl Printer {
     pub fn print(&mut self, report: &Report) -> io::Result<()> {
         let text = match &mut self.narrator {
             Some(narrator) => narrator.tell(report),
-            None => Some(serde_json::to_string(report)?),
+            None => Some(report.to_json()?),
         };
         // Standard output is flushed at each line's end.
         let out: &mut dyn Write = if self.aside { &mut io::stderr() } else { &mut io::stdout() };

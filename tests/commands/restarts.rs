@@ -22,12 +22,14 @@ fn a_killed_peer_comes_back_without_a_ticket() {
 fn a_call_returns_after_everybody_is_killed() {
     let devices = ["Ann", "Bob"].map(Device::new);
     let peers = call_of(&devices);
-    let call = &devices[0].ask(&["status"])["calls"][0]["call"];
+    let before = &devices[0].ask(&["status"])["calls"][0];
+    let (call, origin) = (&before["call"], &before["origin"]);
     drop(peers);
     let mut bob = devices[1].start(&["join"]);
     let mut ann = devices[0].start(&["call"]);
     let moved = ann.until("moved", |moved| &moved["call"] == call);
-    ann.until("ticket", |ticket| ticket["call"] == moved["successor"]);
+    let ticket = ann.until("ticket", |ticket| ticket["call"] == moved["successor"]);
+    assert!(origin.is_string() && [&moved, &ticket].iter().all(|it| &it["origin"] == origin));
     ann.hears(&["Bob"]);
     bob.hears(&["Ann"]);
 }

@@ -59,13 +59,47 @@ id!(
     Incarnation, 32
 );
 id!(
-    /// A call. It is random and never travels in the clear, so knowing it gets a knock answered.
+    /// One branch of a call: a chain of views. It is random and never travels in the clear, so knowing
+    /// it gets a knock answered. It ends in the call's [`Origin`].
     CallId, 16
 );
 id!(
     /// A SHA-256 hash.
     Digest, 32
 );
+
+/// A call from join to hang-up, whatever closings, regroups and merges it goes through.
+///
+/// Displays as hex.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Origin(pub [u8; 10]);
+
+impl CallId {
+    /// The call that this is a branch of.
+    pub fn origin(self) -> Origin {
+        Origin(*self.0.last_chunk().expect("an id is longer"))
+    }
+}
+
+impl Origin {
+    /// A branch of this call, which begins as `fresh` does.
+    pub fn branch(self, mut fresh: CallId) -> CallId {
+        *fresh.0.last_chunk_mut().expect("an id is longer") = self.0;
+        fresh
+    }
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&HEXLOWER.encode(&self.0))
+    }
+}
+
+impl fmt::Debug for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self:.8}")
+    }
+}
 
 impl Digest {
     /// The hash of `purpose`, a zero byte and the encoded `value`.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::step::forget_oldest;
 use crate::{Absentee, Change, Content, Legacy, MAX_LEFT, Seat, SeatKey, Step, View, ViewNumber};
 
-/// A proposal to close one view. Its hash is the successor's id, so no id has two first views.
+/// A proposal to close one view. Its hash begins the successor's id, so no id has two first views.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Closing {
     /// The hash of the view that is closed.
@@ -237,7 +237,8 @@ impl Closing {
     /// The successor's first view. Somebody must be seated.
     fn successor(&self, view: &View) -> Option<View> {
         let hash = self.hash();
-        let call = CallId(*hash.0.first_chunk().expect("a digest is longer"));
+        let fresh = CallId(*hash.0.first_chunk().expect("a digest is longer"));
+        let call = view.charter.root().origin().branch(fresh);
         let seats: Vec<_> = self.seats().collect();
         seats.first()?;
         let mut first = Content {

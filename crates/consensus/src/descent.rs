@@ -34,6 +34,13 @@ pub struct Legacy {
     pub tickets: Vec<DeviceId>,
 }
 
+impl Charter {
+    /// The oldest branch of the call, or its channel's gate.
+    pub fn root(&self) -> CallId {
+        self.ancestors.last().map_or(self.call, |(root, _)| *root)
+    }
+}
+
 impl Parting {
     /// From a call whose last known view is `view`.
     pub fn at(view: &View) -> Self {

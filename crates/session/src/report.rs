@@ -309,6 +309,9 @@ pub struct SpeakerReport {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallState {
+    /// The same through every move.
+    #[serde(default)]
+    pub origin: String,
     /// Number 0 and no members while this peer has no seat.
     #[serde(flatten)]
     pub view: ViewReport,
@@ -429,6 +432,23 @@ impl From<Phase> for PhaseReport {
             Phase::CutOff => Self::CutOff,
             Phase::Leaving => Self::Leaving,
         }
+    }
+}
+
+impl Report {
+    /// The line of `--json`. A report that names a call gains that call's `origin`.
+    pub fn to_json(&self) -> serde_json::Result<String> {
+        #[derive(Serialize)]
+        struct Line<'a> {
+            #[serde(flatten)]
+            report: &'a Report,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            origin: Option<&'a str>,
+        }
+        let fields = serde_json::to_value(self)?;
+        let digits = |call: &str| call.len().checked_sub(2 * size_of::<muster_node::Origin>());
+        let origin = fields["call"].as_str().and_then(|call| call.get(digits(call)?..));
+        serde_json::to_string(&Line { report: self, origin })
     }
 }
 

@@ -290,6 +290,7 @@ mod tests {
     fn call(phase: PhaseReport, reached: usize, count: usize) -> CallState {
         let names = |count| (0..count).map(|at: usize| at.to_string()).collect();
         CallState {
+            origin: String::new(),
             view: ViewReport {
                 members: names(count),
                 devices: names(count),

@@ -201,6 +201,7 @@ impl ShownCall {
             other => other,
         };
         CallState {
+            origin: status.call.origin().to_string(),
             listeners: listeners.keys().map(DeviceId::to_string).collect(),
             unlisted: unlisted.map(tag).collect(),
             view: view.map_or_else(unseated, names::members),
