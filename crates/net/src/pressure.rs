@@ -19,6 +19,8 @@ pub struct Pressure {
     pub shared: bool,
     /// Whether packets were dear when we last sent any: there was a cap, or our own were late.
     pub thin: bool,
+    /// Whether so many calls share the device that each must ask little of it, and it should lead none.
+    pub laden: bool,
 }
 
 /// An uplink that is a limit.
@@ -66,9 +68,7 @@ pub enum Past {
     /// None.
     #[default]
     Calm,
-    /// One that a single stall would explain.
-    Suspect,
-    /// One that it would not.
+    /// One that no single stall would explain.
     Queued,
     /// That, on a shared radio or nearly full. Even what people wait for is then spared.
     Short,

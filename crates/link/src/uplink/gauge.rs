@@ -1,6 +1,5 @@
 //! Reads the controller's many signs as one [`Pressure`]. Nothing outside the controller sees them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::Time;
@@ -11,6 +10,8 @@ use crate::timers::{ALARMS, BULK_QUEUE, CROWDING_LASTS, OVERLOADED, SIGNAL_QUEUE
 
 /// Pacing never lets a longer queue stand.
 const JAMMED: Duration = SIGNAL_QUEUE.saturating_add(BULK_QUEUE);
+/// A device with more calls is laden.
+const FEW_CALLS: usize = 4;
 
 impl Uplink {
     pub fn pressure(&self, now: Time) -> Pressure {
@@ -34,6 +35,7 @@ impl Uplink {
             filled: is_remembered(now, device.filled_at),
             shared: device.shares_air(now),
             thin: device.cap.is_some() || is_late(),
+            laden: self.calls() > FEW_CALLS,
         }
     }
 
@@ -41,7 +43,7 @@ impl Uplink {
     fn share_of(&self, whole: u32, device: &Device, now: Time) -> Cap {
         let sent_at = device.ledger.last_at();
         let others = device.media.rate(sent_at).saturating_sub(self.media.rate(sent_at));
-        let calls = (Arc::strong_count(&self.controller.0) as u32 - 1).clamp(1, 4);
+        let calls = self.calls().min(FEW_CALLS) as u32;
         Cap {
             rate: whole.saturating_sub(others / 2 * 3).max(whole / calls),
             backlog: device.backlog(now),
@@ -64,10 +66,9 @@ impl Device {
     }
 
     pub(super) fn past(&self, now: Time) -> Past {
-        match is_remembered(now, self.confirmed_at) {
+        match is_remembered(now, self.queued_at) {
             true if is_remembered(now, self.filled_at) || self.shares_air(now) => Past::Short,
             true => Past::Queued,
-            false if is_remembered(now, self.queued_at) => Past::Suspect,
             false => Past::Calm,
         }
     }

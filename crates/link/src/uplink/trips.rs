@@ -45,19 +45,15 @@ pub(super) struct Trips {
 pub(crate) struct Quickest(Option<([Duration; 2], Time)>);
 
 impl Trips {
+    /// It must have been seen at more than one moment: whoever wakes from a stall reads and answers
+    /// all that has waited at once.
     pub fn queue(&self, now: Time) -> Duration {
-        self.queue.queue(now)
+        if self.seen.1 - self.seen.0 >= APART { self.queue.queue(now) } else { Duration::ZERO }
     }
 
     /// The same, unless it has stood for so long that a link which is really cut must be tried again.
     pub fn young_queue(&self, now: Time) -> Duration {
         if self.queue.stood(now) < YOUNG { self.queue(now) } else { Duration::ZERO }
-    }
-
-    /// Whether the queue was seen at more than one moment. Whoever wakes from a stall reads and answers
-    /// all that has waited at once.
-    pub fn has_recurred(&self) -> bool {
-        self.seen.1 - self.seen.0 >= APART
     }
 
     /// Whether there has been time to measure the queue. More of that would only keep it full.
@@ -88,7 +84,7 @@ impl Trips {
 
     /// Takes a wait that was seen on one way alone.
     pub fn add_wait(&mut self, now: Time, wait: Duration) {
-        self.seen = (if self.queue(now).is_zero() { now } else { self.seen.0 }, now);
+        self.seen = (if self.queue.queue(now).is_zero() { now } else { self.seen.0 }, now);
         self.queue.add(now, wait.min(FULL_QUEUE));
     }
 }
@@ -138,7 +134,7 @@ mod tests {
             }
             device.past(at(1_000))
         };
-        assert_eq!([901, 960].map(counts), [muster_net::Past::Suspect, muster_net::Past::Short]);
+        assert_eq!([901, 960].map(counts), [muster_net::Past::Calm, muster_net::Past::Short]);
     }
 
     #[test]
