@@ -110,9 +110,7 @@ fn so_is_one_on_links_of_18_ms_soon_after_a_member_has_stalled() {
         call.make("2", "pause").advance(1_000).make("2", "resume").advance(2_000 + 7 * seed % 100);
         gap_at_a_cut(&mut call, talker, listener)
     });
-    muster_known::issue("A bridge is found late", "the gaps are", || {
-        assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
-    });
+    assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
 }
 
 #[test]
