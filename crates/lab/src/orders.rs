@@ -34,6 +34,8 @@ pub struct Briefing {
     pub parts: Vec<CallBrief>,
     /// The channels on its card. With none, it has no card.
     pub channels: Vec<CallIndex>,
+    /// What its host calls its network.
+    pub site: Option<muster_node::Site>,
 }
 
 /// How a peer's disk behaves.

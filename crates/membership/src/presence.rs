@@ -20,7 +20,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Incarnation, Time};
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
-use muster_net::{Camp, Fact, Health, Net, Role};
+use muster_net::{Fact, Health, Net, Role, Site};
 
 pub(crate) use self::bulletin::Bulletin;
 use self::bulletin::{Publisher, Word};
@@ -206,7 +206,7 @@ impl Presence {
     ) {
         let me = net.own().incarnation;
         let fresh = std::mem::replace(&mut self.own_since, own_since) != own_since;
-        let camp = net.own().camp.filter(|camp| self.is_home_of_most(Some(*camp)));
+        let camp = net.own().site.filter(|camp| self.is_home_of_most(Some(*camp)));
         for seat in view.seats.iter().filter(|seat| seat.incarnation != me) {
             let contact =
                 self.contacts.entry(seat.incarnation).or_insert(Contact::new(now, seat.device));
@@ -223,8 +223,8 @@ impl Presence {
                         || lives.clone().all(|(life, _)| address_of(life) != Some(*hint))
                 });
                 net.open(now, seat.incarnation, Role::Member, hint);
-                if net.way(now, &seat.incarnation).camp.is_none() {
-                    net.note(now, Fact::Camp(seat.incarnation, camp));
+                if net.way(now, &seat.incarnation).site.is_none() {
+                    net.note(now, Fact::Site(seat.incarnation, camp));
                 }
             }
         }
@@ -236,19 +236,19 @@ impl Presence {
 
     /// Whether a crowd is in `camp`, and few are elsewhere. An entrant is then taken to be there too
     /// until the hub denies it, or every talker would send it a copy of its own.
-    fn is_home_of_most(&self, camp: Option<Camp>) -> bool {
-        let there = self.seats.iter().filter(|seat| camp.is_some() && seat.status.camp == camp);
+    fn is_home_of_most(&self, camp: Option<Site>) -> bool {
+        let there = self.seats.iter().filter(|seat| camp.is_some() && seat.status.site == camp);
         there.count() > FEW.max(self.seats.len() * 3 / 4)
     }
 
     /// Our first words cannot wait for a bulletin, and would go to each member separately. So if one
     /// whom we know shares our camp, all whom we do not know are taken to.
     fn presume_camp(&self, now: Time, net: &mut dyn Net) {
-        let own = net.own().camp;
-        if self.contacts.keys().any(|peer| net.way(now, peer).camp == own) {
+        let own = net.own().site;
+        if self.contacts.keys().any(|peer| net.way(now, peer).site == own) {
             for (peer, contact) in &self.contacts {
-                if contact.status_at.is_none() && net.way(now, peer).camp.is_none() {
-                    net.note(now, Fact::Camp(*peer, own));
+                if contact.status_at.is_none() && net.way(now, peer).site.is_none() {
+                    net.note(now, Fact::Site(*peer, own));
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation};
 
-use crate::{Camp, Net, Voice};
+use crate::{Net, Site, Voice};
 
 /// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,8 +112,10 @@ pub enum Fact<'a> {
     // Of one peer.
     /// Whether it is in touch, with us or with our hub. A new link's peer is.
     Present(Incarnation, bool),
-    /// What it, or a bulletin, says of its camp.
-    Camp(Incarnation, Option<Camp>),
+    /// What it, or a bulletin, says of its site.
+    Site(Incarnation, Option<Site>),
+    /// The same of whether it hears multicast there. Until then it is taken to, if we do.
+    InCamp(Incarnation, bool),
     /// The same of its voice.
     Voice(Incarnation, Voice),
     /// It lacks our key, and cannot open what we multicast just now.

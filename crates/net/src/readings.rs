@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{Incarnation, Time};
+use muster_base::{Digest, Incarnation, Time};
 use serde::{Deserialize, Serialize};
 
 /// What is known of our own end.
@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize};
 pub struct Own {
     /// Its name.
     pub incarnation: Incarnation,
-    /// Our camp, which every member must be told.
-    pub camp: Option<Camp>,
+    /// Our site, which every member must be told.
+    pub site: Option<Site>,
+    /// Whether we have lately heard multicast there, which they must be told too.
+    pub in_camp: bool,
     /// What media says of us, which they must be told as well.
     pub voice: Voice,
     /// Where members reach us, if that is no address of this host: the outside of a NAT.
@@ -63,8 +65,8 @@ pub struct Health {
 /// Where a peer is, seen from here.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Way {
-    /// The camp that it was last said to be in.
-    pub camp: Option<Camp>,
+    /// The site that it was last said to be at.
+    pub site: Option<Site>,
     /// Whether that is ours, so that what passes between us crosses no backhaul.
     pub near: bool,
     /// Whether it shares that with other members, and not with us.
@@ -77,9 +79,26 @@ pub struct Way {
     pub idle: bool,
 }
 
-/// Labels those who hear each other's multicast.
+/// Labels those who share a local network, and so its way out. One that a host gives is the same in
+/// every call, and outlasts restarts, new addresses and silence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Camp(pub [u8; 2]);
+pub struct Site(pub [u8; 2]);
+
+impl Site {
+    /// This bit tells the labels that were drawn, and sorts them last.
+    const DRAWN: u8 = 0x80;
+
+    /// The label of the network that a host knows by these marks. It is too short to give them away.
+    pub fn of(marks: &impl Serialize) -> Self {
+        let [first, second, ..] = Digest::of("muster site", marks).0;
+        Self([first & !Self::DRAWN, second])
+    }
+
+    /// The label of a peer whose host cannot name its network.
+    pub fn drawn([first, second]: [u8; 2]) -> Self {
+        Self([first | Self::DRAWN, second])
+    }
+}
 
 /// A member's part in the audio.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,3 +108,6 @@ pub struct Voice {
     /// Nobody there listens: it has no page, loudspeaker or recorder.
     pub deaf: bool,
 }
+
+#[doc(hidden)]
+pub use Site as Camp;

@@ -7,7 +7,7 @@ use muster_keys::EpochSecret;
 use muster_link::{Cargo, Forgery};
 use muster_media::forge_bundle;
 use muster_membership::View;
-use muster_net::{Camp, GroupKey};
+use muster_net::{GroupKey, Site};
 
 /// Tries to speak in the names of those whom it has left, and to mute them.
 pub struct Heckler {
@@ -45,7 +45,7 @@ impl Heckler {
             seat: [own, victim][random.below(2)],
             counter: 1 + (u64::from(u32::from_le_bytes(random.bytes())) >> random.below(32)),
             // The lowest label wins.
-            camp: Camp([[0, 0], random.bytes()][random.below(2)]),
+            site: Site([[0, 0], random.bytes()][random.below(2)]),
             cargo,
             payload,
         };

@@ -218,6 +218,8 @@ impl Director {
             sabotage: self.sabotage,
             disk: person.disk,
             channels: person.channels.clone(),
+            site: (self.scenario.radio_of(peer))
+                .map(|on| muster_node::Site::of(&self.scenario.radios[on].name)),
             parts: person.calls.iter().map(|&call| self.part(call)).collect(),
         };
         let person = &mut self.cast.peers[peer];

@@ -86,6 +86,7 @@ fn live(setup: Setup, lab: Framed<UnixStream>) -> Result<()> {
     let mut store = Store::new(folder.context("cannot open its home")?);
     let mut peer = Peer::new(Config { random: fresh_random(), ..briefing.config(address) });
     peer.set_place(briefing.place());
+    peer.set_site(Time::default(), briefing.site);
     let now = site.clock.now();
     store.restore(&mut peer, now)?;
 

@@ -99,6 +99,7 @@ impl SimHost {
         }
         let mut peer = Peer::new(config);
         peer.set_place(briefing.place());
+        peer.set_site(Time::default(), briefing.site);
         // Nothing here harms what was synced, so a damaged record is the peer's own doing.
         let restored = self.store.restore(&mut peer, now);
         if !restored.as_ref().is_ok_and(Vec::is_empty) {

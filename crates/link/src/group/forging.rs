@@ -2,7 +2,9 @@
 
 use muster_base::{CallId, Identity, Incarnation, Random, Time, wire};
 
-use super::{Camp, Cargo, Group, GroupKey};
+use muster_net::Site;
+
+use super::{Cargo, Group, GroupKey};
 use crate::frame::{Cut, LinkFrame, Shard};
 
 /// A datagram for the group, every field of which is its maker's choice.
@@ -12,8 +14,8 @@ pub struct Forgery {
     pub seat: u16,
     /// At least 1. A high one would make a listener pass over all that this seat really sends.
     pub counter: u64,
-    /// The camp that it claims to be from.
-    pub camp: Camp,
+    /// The site that it claims to be from.
+    pub site: Site,
     /// What the payload is.
     pub cargo: Cargo,
     /// What it carries.
@@ -33,7 +35,7 @@ impl Forgery {
         let mut group = Group::new(now, call, signer.clone(), random);
         group.add_key(now, Incarnation([0; 32]), GroupKey { certified: true, ..key });
         (group.keys[0].seat, group.counter) = (Some(self.seat), self.counter - 1);
-        group.camping.handle_heard(now, self.camp);
+        group.camping.handle_heard(now, self.site);
         group
             .seal(now, Default::default(), self.cargo, &self.payload)
             .expect("it has a key and a seat")

@@ -1,13 +1,13 @@
-//! The link between two camps, which all their members share.
+//! The link between two sites, which all their members share.
 //!
 //! It is often a twentieth as wide as their radios, and one download fills its queue for longer than
 //! voice can wait. Nobody sends over it often enough to measure it. So downloads cross at a pace
-//! that a thin one bears, which costs a wide one little: most are served within the camp.
+//! that a thin one bears, which costs a wide one little: most are served within the site.
 
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
-use muster_net::Camp;
+use muster_net::Site;
 
 use super::Links;
 use crate::table::Slot;
@@ -38,37 +38,71 @@ impl Backhaul {
 }
 
 impl Links {
-    /// Whether `peer` shares our camp, so that what passes between us crosses no backhaul.
-    pub fn is_near(&self, peer: &Incarnation) -> bool {
-        self.camp_of(peer).is_some_and(|camp| Some(camp) == self.camp())
+    /// Says what the host calls its network, if it can tell.
+    pub fn set_network(&mut self, now: Time, network: Option<Site>) {
+        self.network = network;
+        self.group.iter_mut().for_each(|group| group.camping.set_given(now, network));
     }
 
-    /// Whether `peer` shares a camp with other members, and not with us.
+    /// Our site, which every member must be told.
+    pub fn site(&self) -> Option<Site> {
+        self.group.as_ref().map(|group| group.camping.site()).or(self.network)
+    }
+
+    /// The same, if we have lately heard multicast there.
+    pub fn camp(&self) -> Option<Site> {
+        let camping = self.group.as_ref().map(|group| &group.camping);
+        camping.filter(|it| it.hears()).map(|it| it.site())
+    }
+
+    /// The site that `peer` was last said to be at. One that no other member shares may be left unsaid.
+    pub fn site_of(&self, peer: &Incarnation) -> Option<Site> {
+        self.table[self.table.find(peer)?].reception.site
+    }
+
+    /// Takes what `peer`, or a bulletin, says of its site.
+    pub fn set_site(&mut self, peer: &Incarnation, site: Option<Site>) {
+        self.table.find(peer).into_iter().for_each(|slot| self.table[slot].reception.site = site);
+    }
+
+    /// The same of whether it hears multicast there.
+    pub fn set_in_camp(&mut self, peer: &Incarnation, hears: bool) {
+        if let Some(slot) = self.table.find(peer) {
+            self.table[slot].reception.in_camp = Some(hears);
+        }
+    }
+
+    /// Whether `peer` shares our site, so that what passes between us crosses no backhaul.
+    pub fn is_near(&self, peer: &Incarnation) -> bool {
+        self.site_of(peer).is_some_and(|site| Some(site) == self.site())
+    }
+
+    /// Whether `peer` shares a site with other members, and not with us.
     pub fn is_abroad(&self, peer: &Incarnation) -> bool {
         self.table.find(peer).is_some_and(|slot| self.crosses(slot))
     }
 
-    /// Our camp, if there is another. Only its members then tell of our uplink: a backhaul's queue
-    /// must not pass for a cap, which would slow all that we say within the camp.
-    pub(super) fn uplink_camp(&self) -> Option<Camp> {
+    /// Our site, if there is another. Only its members then tell of our uplink: a backhaul's queue
+    /// must not pass for a cap, which would slow all that we say within the site.
+    pub(super) fn uplink_site(&self) -> Option<Site> {
         let links = (0..self.table.bound()).filter_map(|slot| self.table.get(slot));
-        let camps = links.filter(|link| link.is_member()).filter_map(|link| link.reception.camp);
-        let own = self.camp().filter(|own| camps.clone().any(|camp| camp == *own))?;
-        let mut others: Vec<_> = camps.filter(|camp| *camp != own).collect();
+        let sites = links.filter(|link| link.is_member()).filter_map(|link| link.reception.site);
+        let own = self.site().filter(|own| sites.clone().any(|site| site == *own))?;
+        let mut others: Vec<_> = sites.filter(|site| *site != own).collect();
         others.sort_unstable();
         others.windows(2).any(|two| two[0] == two[1]).then_some(own)
     }
 
     pub(super) fn crosses(&self, slot: Slot) -> bool {
-        self.camp_abroad(slot).next().is_some()
+        self.site_abroad(slot).next().is_some()
     }
 
-    /// The other members in the camp of `slot`, unless that is ours.
-    pub(super) fn camp_abroad(&self, slot: Slot) -> impl Iterator<Item = Slot> {
-        let camp = self.table.get(slot).and_then(|link| link.reception.camp);
-        let slots = if camp.is_some() && camp != self.camp() { self.table.bound() } else { 0 };
+    /// The other members at the site of `slot`, unless that is ours.
+    pub(super) fn site_abroad(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        let site = self.table.get(slot).and_then(|link| link.reception.site);
+        let slots = if site.is_some() && site != self.site() { self.table.bound() } else { 0 };
         let shares = move |other: &Slot| {
-            self.table.get(*other).is_some_and(|it| it.is_member() && it.reception.camp == camp)
+            self.table.get(*other).is_some_and(|it| it.is_member() && it.reception.site == site)
         };
         (0..slots).filter(move |other| *other != slot).filter(shares)
     }

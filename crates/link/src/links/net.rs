@@ -106,7 +106,8 @@ impl Net for Links {
             Fact::LikelyCap(cap @ 1..=WIDEST_FOR_TREES) => self.begin_talk(now, Some(cap)),
             Fact::LikelyCap(_) => {}
             Fact::Present(peer, present) => self.set_present(now, &peer, present),
-            Fact::Camp(peer, camp) => self.set_camp(&peer, camp),
+            Fact::Site(peer, site) => self.set_site(&peer, site),
+            Fact::InCamp(peer, hears) => self.set_in_camp(&peer, hears),
             Fact::Voice(peer, voice) => self.set_voice_of(&peer, voice),
             Fact::Keyless(peer) => self.spare_multicast(now, &peer),
             Fact::Convener(peer, key) => self.join_circle(peer, key),
@@ -118,7 +119,8 @@ impl Net for Links {
     fn own(&self) -> Own {
         Own {
             incarnation: self.incarnation(),
-            camp: self.camp(),
+            site: self.site(),
+            in_camp: self.camp().is_some(),
             voice: self.voice,
             mapped: self.mapped().first().copied(),
             moved_at: self.moved_at,
@@ -134,7 +136,7 @@ impl Net for Links {
         let Some(slot) = self.table.find(peer) else { return Way::default() };
         let link = &self.table[slot];
         Way {
-            camp: link.reception.camp,
+            site: link.reception.site,
             near: self.is_near(peer),
             abroad: self.crosses(slot),
             in_earshot: self.in_earshot(now, peer),

@@ -31,7 +31,7 @@ impl Links {
             && payload >= LEAST_PAYLOAD
             && link.is_member()
             && link.paths.address().map(Path::Direct) == Some(path)
-            && self.uplink_camp().is_none_or(|camp| link.reception.camp == Some(camp));
+            && self.uplink_site().is_none_or(|camp| link.reception.site == Some(camp));
         if watched { self.common.uplink.device().watch(now, link.peer, payload) } else { 0 }
     }
 

@@ -141,11 +141,11 @@ impl Links {
 
     /// Keeps the members who answer, and fills the places of the rest.
     fn choose_witnesses(&mut self, now: Time) {
-        let only = self.uplink_camp();
+        let only = self.uplink_site();
         let (serving, table) = (&mut self.witnesses.serving, &self.table);
         let can_serve = |link: &Link| {
             matches!(link.paths.route(), Some(Path::Direct(_)))
-                && (only.is_none() || link.reception.camp == only)
+                && (only.is_none() || link.reception.site == only)
         };
         let is_heeded = |link: &Link| link.is_member() && link.present_since.is_some();
         let patience = WITNESS_SILENCE + 2 * self.common.round_trip().mean;

@@ -276,11 +276,11 @@ impl Call {
         let all: Vec<_> = self
             .peers
             .iter()
-            .map(|it| (it.links.incarnation(), it.links.voice(), it.links.camp()))
+            .map(|it| (it.links.incarnation(), it.links.voice(), it.links.site(), it.links.camp()))
             .collect();
         let sides: Vec<_> = self.network.ports.iter().map(|port| port.side).collect();
         for (at, side) in sides.iter().enumerate() {
-            for (other, (peer, voice, camp)) in all.iter().enumerate() {
+            for (other, (peer, voice, site, camp)) in all.iter().enumerate() {
                 let reached_at = self.reached_at.entry((at, other)).or_default();
                 if self.peers[other].running && sides[other] == *side {
                     *reached_at = self.now;
@@ -288,7 +288,8 @@ impl Call {
                 let links = &mut self.peers[at].links;
                 links.set_present(self.now, peer, self.now - *reached_at < ms(700));
                 links.set_voice_of(peer, *voice);
-                links.set_camp(peer, *camp);
+                links.set_site(peer, *site);
+                links.set_in_camp(peer, camp.is_some());
             }
         }
     }

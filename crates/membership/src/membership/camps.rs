@@ -39,14 +39,14 @@ impl Membership {
         {
             return false;
         }
-        let camp = net.way(now, &entrant.1).camp;
+        let camp = net.way(now, &entrant.1).site;
         let seats = self.presence.seats().iter().zip(&view.seats);
         // The senior half has the most history.
         let mut hosts: Vec<_> = seats
             .filter(|(it, seat)| {
                 seat.since < view.number && self.presence.is_prompt(it) && it.holds_key()
             })
-            .filter(|(it, _)| it.device != entrant.0 && net.way(now, &it.voice).camp == camp)
+            .filter(|(it, _)| it.device != entrant.0 && net.way(now, &it.voice).site == camp)
             .filter_map(|(it, _)| self.address_of(net, &it.voice))
             .collect();
         hosts.truncate(hosts.len().div_ceil(2));

@@ -159,20 +159,23 @@ impl Presence {
             .max(4 * net.pressure(now).wait.likely)
             .min(BEAT)
             .max(self.round_trip / 2 + 2 * self.slack());
-        let presumed = status.camp.filter(|camp| self.is_home_of_most(Some(*camp)));
+        let presumed = status.site.filter(|camp| self.is_home_of_most(Some(*camp)));
         let is_news =
             |(seat, (voice, (entry, late))): (&Reach, &(Incarnation, (BulletinEntry, bool)))| {
                 let Some((old, was_late)) = said.get(voice) else { return false };
                 // All have taken an entrant to be where most are.
                 if old.status == Status::default() && presumed.is_some() && !was_late {
-                    return seat.status != Status::default() && seat.status.camp != presumed;
+                    return seat.status != Status::default()
+                        && (seat.status.site != presumed
+                            || seat.status.is(Flag::InCamp) != status.is(Flag::InCamp));
                 }
                 let fitness = seat.device == me || seat.device == view.leader;
                 let begins = |flag| entry.status.is(flag) && !old.status.is(flag);
                 (*was_late && !late)
                     || (entry.present, entry.restarted) != (old.present, old.restarted)
                     || (fitness && entry.status.fitness() != old.status.fitness())
-                    || entry.status.camp != old.status.camp
+                    || entry.status.site != old.status.site
+                    || entry.status.is(Flag::InCamp) != old.status.is(Flag::InCamp)
                     || (*late && old.status.is(Flag::Talking))
                     || begins(Flag::Hidden)
             };
@@ -221,9 +224,10 @@ impl Presence {
     /// What to say of `seat`, and whether it is late.
     fn entry(&self, seat: &Reach, me: DeviceId) -> (BulletinEntry, bool) {
         let mut status = seat.status;
-        let mates = self.seats.iter().filter(|other| other.status.camp == seat.status.camp);
+        let mates = self.seats.iter().filter(|other| other.status.site == seat.status.site);
         // What differs from seat to seat, and nobody needs, would only make the bulletin long.
-        status.camp.take_if(|_| mates.take(2).count() < 2);
+        status.site.take_if(|_| mates.take(2).count() < 2);
+        status.set(Flag::InCamp, status.is(Flag::InCamp) && status.site.is_some());
         if seat.device != me {
             status.thin_kbit = 0;
             for flag in [Flag::Hub, Flag::Adrift, Flag::Uninformed, Flag::Settled] {
@@ -247,7 +251,7 @@ impl Presence {
         for ((_, (entry, is_late)), index) in told.iter().zip(0..) {
             let mut entry = *entry;
             if entries.len() >= MAX_ENTRIES && !entry.status.is(Flag::Hub) {
-                (entry.status.view, entry.status.camp) = Default::default();
+                (entry.status.view, entry.status.site) = Default::default();
             }
             seats.push(entries.iter().position(|it| *it == entry).unwrap_or_else(|| {
                 entries.push(entry);

@@ -89,6 +89,13 @@ impl Peer {
         self.share_neighbours();
     }
 
+    /// Says which network the host is on, before [`Self::set_addresses`] if both change. Without it
+    /// the peer learns that from multicast, and anew after each restart or move.
+    pub fn set_site(&mut self, now: Time, site: Option<crate::Site>) {
+        self.calls.iter_mut().for_each(|call| call.links.set_network(now, site));
+        self.site = site;
+    }
+
     /// Says which addresses every ticket must name: one on each network that the host is on.
     pub fn set_ways_in(&mut self, ways_in: Vec<SocketAddr>) {
         self.upkeep.ways_in = ways_in;

@@ -121,7 +121,7 @@ impl Links {
         }
         // The radio tries four times over to reach the dead.
         rest.retain(|&slot| few || self.table[slot].present_since.is_some());
-        for camp in self.other_camps(now, &rest) {
+        for camp in self.other_sites(&rest) {
             let cut = cut(MAX_SHARD, camp.len()).expect("it fits with all the names");
             if self.hand_out(now, cut, message, &camp, 1) {
                 rest.retain(|slot| !camp.contains(slot));
@@ -169,8 +169,11 @@ impl Links {
     ) -> Reliance {
         let Broadcast { repeats, ref message, .. } = *broadcast;
         // We may go by a label that we have overheard. Whoever has opened our multicast bears that one's.
-        let labels = [self.camp(), self.group.as_ref().map(|group| group.camping.proven())];
-        let listens = |it: &Slot| labels.contains(&self.table[*it].reception.camp) && repeats < 2;
+        let labels = [self.site(), self.group.as_ref().map(|group| group.camping.proven())];
+        let listens = |it: &Slot| {
+            let reception = &self.table[*it].reception;
+            labels.contains(&reception.site) && reception.in_camp == Some(true) && repeats < 2
+        };
         let (listeners, rest): (Vec<_>, Vec<_>) = to.iter().copied().partition(listens);
         let rest = if listeners.len() < MIN_LISTENERS {
             to
@@ -205,13 +208,11 @@ impl Links {
     }
 
     /// Those of `slots` who share a camp that is not ours, camp by camp.
-    pub(super) fn other_camps(&self, now: Time, slots: &[Slot]) -> Vec<Vec<Slot>> {
+    pub(super) fn other_sites(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
         let mut camps = BTreeMap::<_, Vec<_>>::new();
         for &slot in slots {
-            if let Some(camp) = self.table[slot]
-                .reception
-                .camp
-                .filter(|it| Some(*it) != self.camp() && self.is_sound(now, *it))
+            if let Some(camp) =
+                self.table[slot].reception.site.filter(|it| Some(*it) != self.site())
             {
                 camps.entry(camp).or_default().push(slot);
             }

@@ -21,7 +21,7 @@ impl Links {
         let seats =
             |slot: &Slot| self.group.as_ref().is_some_and(|it| it.seats(&self.table[*slot].peer));
         keyed.retain(|slot| payload.len() <= LONGEST && seats(slot));
-        let camps = self.other_camps(now, &keyed);
+        let camps = self.other_sites(&keyed);
         if (is_heard || !camps.is_empty())
             && let Some(datagram) = self.seal_multicast(now, Cargo::Frames, &payload)
         {
@@ -43,7 +43,7 @@ impl Links {
     fn is_one_camp(&self, slots: &[Slot]) -> bool {
         slots
             .windows(2)
-            .all(|two| self.table[two[0]].reception.camp == self.table[two[1]].reception.camp)
+            .all(|two| self.table[two[0]].reception.site == self.table[two[1]].reception.site)
     }
 
     /// Takes what the member in `from` has brought. An envoy passes it on even if it lacks the key.
