@@ -108,6 +108,3 @@ pub struct Voice {
     /// Nobody there listens: it has no page, loudspeaker or recorder.
     pub deaf: bool,
 }
-
-#[doc(hidden)]
-pub use Site as Camp;
