@@ -2,6 +2,7 @@
 
 mod batch;
 mod files;
+mod gateway;
 mod group;
 mod interfaces;
 mod multicast;
@@ -51,6 +52,10 @@ impl Machine for Linux {
 
     fn watch_interfaces(&self) -> io::Result<Box<dyn InterfaceWatch>> {
         Ok(Box::new(interfaces::Netlink::watch()?))
+    }
+
+    fn gateway(&self, interface: &Interface) -> Option<[u8; 6]> {
+        gateway::of(&interface.name)
     }
 
     fn files(&self) -> &dyn Files {

@@ -20,6 +20,11 @@ pub trait Machine: Send + Sync {
     fn interfaces(&self, bound: IpAddr) -> io::Result<Vec<Interface>>;
     /// Starts to watch for changes of those.
     fn watch_interfaces(&self) -> io::Result<Box<dyn InterfaceWatch>>;
+    /// The hardware address of the router through which `interface` leads out, where the system
+    /// tells. It shows who shares a way out, even where no multicast passes.
+    fn gateway(&self, _interface: &Interface) -> Option<[u8; 6]> {
+        None
+    }
     /// Its disk.
     fn files(&self) -> &dyn Files;
 }
