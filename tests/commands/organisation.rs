@@ -335,11 +335,13 @@ fn a_guest_is_warned_of_a_lost_tablet_and_is_not_heard_by_it_even_after_a_no() {
     eventually(|| gus.words(&["vote"]).contains("Its card is revoked").then_some(()));
     gus.ask(&["vote", "no"]);
     call.until("poll", |poll| poll["carried"] == false);
-    let playing = |device: &Device| device.ask(&["status"])["calls"][0]["speakers"].clone();
-    eventually(|| (playing(&lost) == json!([])).then_some(()));
+    let tallies = || lost.ask(&["status"])["calls"][0]["speakers"].clone();
+    let is_deaf = |all: &Value| all.as_array().unwrap().iter().all(|it| it["recent"] == 0);
+    let heard = eventually(|| Some(tallies()).filter(is_deaf));
+    assert!(heard.to_string().contains("Gus"), "{heard}");
     for _ in 0..2 {
         call.until("hearing", hears_gus);
-        assert_eq!(playing(&lost), json!([]));
+        assert_eq!(tallies(), heard);
     }
     assert!(gus.words(&["status"]).contains("It cannot hear you"));
 }

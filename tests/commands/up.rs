@@ -95,8 +95,9 @@ fn up_opens_or_joins_each_channel_muted_and_stays_out_of_one_that_was_left() {
 fn a_channel_prints_a_new_ticket_only_to_somebody_who_has_asked_for_one() {
     let [ann, ben] = enrolled([("Ann", "A-1", "MED-1"), ("Ben", "B-2", "MED-1")]);
     let (mut anns, address) = ann.up(&[]);
-    let (mut bens, _) = ben.up(&["--via", &address]);
     ann.ask(&["join", "MED-1", "--open"]);
+    anns.view_of(&["Ann"]);
+    let (mut bens, _) = ben.up(&["--via", &address]);
     anns.view_of(&["Ann", "Ben"]);
     assert_eq!(ann.invite(&["--cancel", "med-1"]), anns.ticket());
     bens.until("view", |view| view["number"] == 3);
