@@ -52,3 +52,11 @@ On five more seeds of `rekey_storm` the median was 175 to 187 ms before and 182 
 The search played the 6,669 seeds of up to 12 peers among 404000000 to 404008999. Before, 114 failed, and after, 119. Seeds with a Regroup went from 1,170 to 1,156.
 In the first 3,000, `progress` rose from 12 to 21, which looked like a cost. In the rest it was 16 and 15. One seed raised an alarm of safety, which was
 [an older fault](bugs/open-outlives-hang-up.md).
+
+## What it does not cover
+
+A tester formed a call of three, and had eight join 100 ms later and die at the first seat. It froze four times of four. The three were themselves newer than a beat,
+so they counted as part of the crowd, and a crowd that is already half of the list does not wait. Making each wave wait would add 100 ms for each
+doubling of a call that forms, which is five times for sixty, to protect calls that are younger than half a second. The manual now states that age.
+
+With real processes on a full machine one call of eight still froze, and none of sixteen on free cores: a crowd that is killed late has lived out its probation.

@@ -51,6 +51,8 @@ restarts.
 
 ## One tie-breaker
 
+Tie-breakers have since [been deleted](owners.md): a copied home made two of them.
+
 A quorum needs half the seats sure, so a restarted member matters only in a list of even length, and one is
 enough. The ballot names that one by hash, where it used to list all. Only a seated incarnation proposes, and
 it knows its own ballots, so the ballot's nonce went too.
