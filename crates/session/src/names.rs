@@ -40,10 +40,21 @@ pub fn label_among<'a>(
     if looks.misleads || namesakes.count() > 1 { tag(name, device) } else { name.to_owned() }
 }
 
+/// What [`label_among`] gives for each of `people`, without comparing every pair.
+pub fn labels<'a>(people: impl Iterator<Item = (&'a DeviceId, &'a Name)> + Clone) -> Vec<String> {
+    let looks = Vec::from_iter(people.clone().map(|(_, name)| Looks::of(name.as_str())));
+    let unclear = Looks::have_doubles(&looks).zip(&looks).map(|(has, it)| has || it.misleads);
+    let label = |((device, name), is_unclear): ((_, &Name), _)| match is_unclear {
+        true => tag(name, device),
+        false => name.to_string(),
+    };
+    people.zip(unclear).map(label).collect()
+}
+
 pub fn members(view: &View) -> ViewReport {
     ViewReport {
         number: view.number.0,
-        members: view.seats.iter().map(|seat| label(view, &seat.device)).collect(),
+        members: labels(view.seats.iter().map(|seat| (&seat.device, &seat.name))),
         devices: view.seats.iter().map(|seat| seat.device.to_string()).collect(),
         kinds: view.seats.iter().map(|seat| seat.kind).collect(),
         leader: label(view, &view.leader),

@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::chain::{Auditor, LinkFacts, Outcome};
 use super::papers::{LoggedPapers, Marks, title};
 use super::{LogEntry, LogLine, Speaker};
-use crate::names::{label_among, tag};
+use crate::names::{label_among, labels, tag};
 use crate::session::safety_code;
 
 /// One thing that happened.
@@ -223,8 +223,8 @@ impl Story {
         if known.is_some_and(|known| known != hash) {
             return self.reject(format!("there are two different views {number}"));
         }
-        for (device, name) in &seats {
-            let label = label_among(seats.iter().map(|(_, name)| name), name, device);
+        let labels = labels(seats.iter().map(|(device, name)| (device, name)));
+        for ((device, name), label) in seats.iter().zip(labels) {
             self.names.insert(device.to_string(), (name.clone(), label));
             self.seated.insert(device.to_string());
         }
@@ -310,9 +310,12 @@ impl Story {
 
     /// Names somebody who has no seat. What the seats say goes first.
     fn introduce(&mut self, device: &str, name: &Name) {
+        if self.names.contains_key(device) {
+            return;
+        }
         let known = self.names.values().map(|(name, _)| name);
         let label = label_among(known.chain([name]), name, device);
-        self.names.entry(device.to_owned()).or_insert((name.clone(), label));
+        self.names.insert(device.to_owned(), (name.clone(), label));
     }
 
     /// Nothing more is believed until the chain starts again.

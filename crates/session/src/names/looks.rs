@@ -41,6 +41,16 @@ impl Looks {
         }
     }
 
+    /// For each of `all`, whether it resembles another of them.
+    pub fn have_doubles(all: &[Self]) -> impl Iterator<Item = bool> {
+        let mut bearers = HashMap::<u64, usize>::new();
+        for Self { shapes: [one, other], .. } in all {
+            *bearers.entry(*one).or_default() += 1;
+            *bearers.entry(*other).or_default() += usize::from(one != other);
+        }
+        all.iter().map(move |it| it.shapes.iter().any(|shape| bearers[shape] > 1))
+    }
+
     pub fn resembles(self, other: Self) -> bool {
         self.shapes.iter().any(|shape| other.shapes.contains(shape))
     }
@@ -79,6 +89,14 @@ mod tests {
         for pair in [("Ana", "Anna"), ("TEAM-1", "TEAM-2"), ("कमल", "कोमल")] {
             assert!(!resembles(pair), "{pair:?}");
         }
+    }
+
+    #[test]
+    fn doubles_are_those_that_resemble_another() {
+        let all = ["Bill", "Ana", "BiII", "Anna", "III", "iii", "Ian", "ana"].map(Looks::of);
+        let by_pairs = all.map(|one| all.iter().filter(|other| one.resembles(**other)).count() > 1);
+        assert_eq!(Vec::from_iter(Looks::have_doubles(&all)), by_pairs);
+        assert_eq!(by_pairs, [true, true, true, false, true, true, false, true]);
     }
 
     #[test]
