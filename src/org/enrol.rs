@@ -11,7 +11,7 @@ use muster_node::{Card, Credential, Entry, Folder, PaperError, Register};
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
 
-use super::handed::Handed;
+use super::handed::{Drawn, Handed};
 use super::office::Office;
 use super::{draft, files, roster, sheet};
 
@@ -43,12 +43,23 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         given_to(card)
             .is_some_and(|all| !all.iter().any(|it| it.device == new.device && gives_all(it)))
     };
-    let cards = in_parallel(&people, |person| {
+    let drawn = Drawn::read(office.folder());
+    let place = out.canonicalize().map_err(|error| files::unwritable(out, error))?;
+    let found = in_parallel(&people, |person| {
         let card = register.card(person);
-        let earlier = earlier_card(out, &card)?;
-        check_image(out, &card, given_to(&card).is_some())?;
-        Ok((earlier, card))
+        let held =
+            fs::read_to_string(out.join(sheet::file_name(&card, "card"))).unwrap_or_default();
+        let is_same = held == sheet::card_file(&card);
+        let earlier = match is_same {
+            true => Some(card.credential().clone()),
+            false => earlier_card(out, &card, &held)?,
+        };
+        let image = check_image(out, &card, given_to(&card).is_some())?;
+        let finished =
+            Some(Drawn::mark(&place, &card, &image)).filter(|it| is_same && drawn.has(it));
+        Ok(((earlier, card), finished))
     })?;
+    let (cards, finished): (Vec<_>, Vec<_>) = found.into_iter().unzip();
 
     // The folder may know of cards that a restored register does not.
     let earlier = cards.iter().filter_map(|(earlier, _)| earlier.as_ref());
@@ -71,10 +82,15 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     cards.iter().for_each(|card| office.register.record(card.credential()));
     office.save()?;
 
-    in_parallel(&cards, |card| {
-        let file = |kind| out.join(sheet::file_name(card, kind));
+    let due = cards.iter().zip(&finished).filter(|(_, finished)| finished.is_none());
+    let due = Vec::from_iter(due.map(|(card, _)| card));
+    let finished = finished.iter().flatten();
+    Drawn::save(office.folder(), finished.clone()).map_err(|error| office.unusable(error))?;
+    let marks = in_parallel(&due, |card| {
+        let (file, image) = (|kind| out.join(sheet::file_name(card, kind)), sheet::qr_code(card)?);
         files::refresh(&file("card"), sheet::card_file(card).as_bytes())?;
-        files::refresh(&file("png"), &sheet::qr_code(card)?)
+        files::refresh(&file("png"), &image)?;
+        Ok(Drawn::mark(&place, card, &image))
     })?;
     files::refresh(&out.join(SHEET), sheet::page(&cards).as_bytes())?;
     let notices = office.register.notices();
@@ -84,10 +100,11 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         draft::replace(organisation, &out.join(NOTICES), notices.text().as_bytes())?;
     }
     // The folder may be a stick that is pulled out next. Syncs that follow all the writes share work.
-    let names = cards.iter().flat_map(|card| ["card", "png"].map(|it| sheet::file_name(card, it)));
+    let names = due.iter().flat_map(|card| ["card", "png"].map(|it| sheet::file_name(card, it)));
     let written = Vec::from_iter(names.map(|name| out.join(name)).chain([out.join(SHEET)]));
     in_parallel(&written, |path| files::sync_or_remove(path))?;
     files::sync(out)?;
+    Drawn::save(office.folder(), finished.chain(&marks)).map_err(|error| office.unusable(error))?;
     handed.give(&cards).map_err(|error| office.unusable(error))?;
     let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();
     Ok(OrgReport::Enrolled(EnrolReport {
@@ -106,13 +123,9 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     }))
 }
 
-/// What the file of that callsign holds now. Another organisation's card is never overwritten.
-fn earlier_card(out: &Path, card: &Card) -> Result<Option<Credential>, Failure> {
+/// The card in `text`, which is from the file of that callsign. Another organisation's card is never overwritten.
+fn earlier_card(out: &Path, card: &Card, text: &str) -> Result<Option<Credential>, Failure> {
     let path = out.join(sheet::file_name(card, "card"));
-    let text = fs::read_to_string(&path).unwrap_or_default();
-    if text == sheet::card_file(card) {
-        return Ok(Some(card.credential().clone()));
-    }
     match text.parse::<Card>() {
         Ok(earlier) if earlier.organisation() != card.organisation() => Err(Reason::NotPossible
             .because(format!("{path:?} is a card of another organisation: choose another --out"))),
@@ -122,13 +135,14 @@ fn earlier_card(out: &Path, card: &Card) -> Result<Option<Credential>, Failure> 
     }
 }
 
-/// Refuses a picture of the person's own. An earlier card's QR code need not be like today's.
-fn check_image(out: &Path, card: &Card, had_one: bool) -> Result<(), Failure> {
+/// Gives the QR code that is there, if any, and refuses a picture of the person's own. An earlier
+/// card's need not be like today's.
+fn check_image(out: &Path, card: &Card, had_one: bool) -> Result<Vec<u8>, Failure> {
     let [file, image] = ["card", "png"].map(|kind| out.join(sheet::file_name(card, kind)));
     match fs::read(&image) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        Ok(held) if sheet::is_qr_code(&held) && (had_one || file.exists()) => Ok(()),
-        _ => ours_to_replace(&image, &sheet::qr_code(card)?),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        Ok(held) if sheet::is_qr_code(&held) && (had_one || file.exists()) => Ok(held),
+        _ => ours_to_replace(&image, &sheet::qr_code(card)?).map(|()| Vec::new()),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which card each person was last given, so that `enrol` needs no old files to say who is owed a new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,8 @@ use muster_node::{Card, Digest, read_setting, save_setting};
 const HANDED: &str = "handed";
 /// In the place of a digest: a card is owed, and no run has lived to say so.
 const OWED: &str = "owed";
+/// Another setting. Each line is the digest of a picture that is on the disk, its card and its folder.
+const DRAWN: &str = "drawn";
 
 pub struct Handed {
     folder: PathBuf,
@@ -43,6 +45,29 @@ impl Handed {
     fn save(&self) -> io::Result<()> {
         let lines = self.digests.iter().map(|(callsign, digest)| format!("{digest} {callsign}\n"));
         save_setting(&self.folder, HANDED, &String::from_iter(lines))
+    }
+}
+
+/// The pictures that a run has finished, which the next need not draw or sync again.
+pub struct Drawn(HashSet<String>);
+
+impl Drawn {
+    /// A damaged list costs only time.
+    pub fn read(folder: &Path) -> Self {
+        let text = read_setting(folder, DRAWN).ok().flatten().unwrap_or_default();
+        Self(text.lines().map(str::to_owned).collect())
+    }
+
+    pub fn mark(out: &Path, card: &Card, image: &[u8]) -> String {
+        Digest::of("muster drawn card", &(out.to_str(), card.credential(), image)).to_string()
+    }
+
+    pub fn has(&self, mark: &str) -> bool {
+        self.0.contains(mark)
+    }
+
+    pub fn save<'a>(folder: &Path, marks: impl Iterator<Item = &'a String>) -> io::Result<()> {
+        save_setting(folder, DRAWN, &String::from_iter(marks.flat_map(|mark| [mark, "\n"])))
     }
 }
 
