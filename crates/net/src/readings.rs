@@ -69,7 +69,7 @@ pub struct Way {
     pub site: Option<Site>,
     /// Whether that is ours, so that what passes between us crosses no backhaul.
     pub near: bool,
-    /// Whether it shares that with other members, and not with us.
+    /// Whether a link that others share lies between us, and some member beyond it could serve it.
     pub abroad: bool,
     /// Whether what we multicast now is believed to reach it promptly, if it has our view's key.
     pub in_earshot: bool,

@@ -4,6 +4,7 @@
 //! voice can wait. Nobody sends over it often enough to measure it. So downloads cross at a pace
 //! that a thin one bears, which costs a wide one little: most are served within the site.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
@@ -77,7 +78,7 @@ impl Links {
         self.site_of(peer).is_some_and(|site| Some(site) == self.site())
     }
 
-    /// Whether `peer` shares a site with other members, and not with us.
+    /// See [`muster_net::Way::abroad`].
     pub fn is_abroad(&self, peer: &Incarnation) -> bool {
         self.table.find(peer).is_some_and(|slot| self.crosses(slot))
     }
@@ -85,25 +86,56 @@ impl Links {
     /// Our site, if there is another. Only its members then tell of our uplink: a backhaul's queue
     /// must not pass for a cap, which would slow all that we say within the site.
     pub(super) fn uplink_site(&self) -> Option<Site> {
-        let links = (0..self.table.bound()).filter_map(|slot| self.table.get(slot));
-        let sites = links.filter(|link| link.is_member()).filter_map(|link| link.reception.site);
-        let own = self.site().filter(|own| sites.clone().any(|site| site == *own))?;
-        let mut others: Vec<_> = sites.filter(|site| *site != own).collect();
+        let sites = || self.member_sites().filter_map(|it| it.1);
+        let own = self.site().filter(|_| self.has_site_mates())?;
+        let mut others: Vec<_> = sites().filter(|site| *site != own).collect();
         others.sort_unstable();
         others.windows(2).any(|two| two[0] == two[1]).then_some(own)
     }
 
+    /// Whether the way to `slot` takes a link that others share, where they could serve it instead.
     pub(super) fn crosses(&self, slot: Slot) -> bool {
-        self.site_abroad(slot).next().is_some()
+        let Some(link) = self.table.get(slot) else { return false };
+        let (own, theirs) = (self.site(), link.reception.site);
+        let others = || self.member_sites().filter(|it| it.0 != slot).map(|it| it.1);
+        match theirs {
+            _ if theirs == own => false,
+            Some(_) if others().any(|site| site == theirs) => true,
+            None if !link.is_member() => false,
+            _ => self.has_site_mates() && others().any(|site| site != own),
+        }
     }
 
-    /// The other members at the site of `slot`, unless that is ours.
-    pub(super) fn site_abroad(&self, slot: Slot) -> impl Iterator<Item = Slot> {
-        let site = self.table.get(slot).and_then(|link| link.reception.site);
-        let slots = if site.is_some() && site != self.site() { self.table.bound() } else { 0 };
-        let shares = move |other: &Slot| {
-            self.table.get(*other).is_some_and(|it| it.is_member() && it.reception.site == site)
-        };
-        (0..slots).filter(move |other| *other != slot).filter(shares)
+    /// Those of `slots` for whom one copy could cross, in sets: each other site's, and then the *loose*,
+    /// who share no site. Those count as one set if we have mates, since it is our own link that they fill.
+    pub(super) fn crossings(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
+        let (mut sites, own) = (BTreeMap::<_, Vec<_>>::new(), self.site());
+        let members = Vec::from_iter(self.member_sites());
+        for &slot in slots {
+            let site = self.table[slot].reception.site;
+            let is_shared = site.is_some() && members.iter().any(|it| it.0 != slot && it.1 == site);
+            if site != own && (is_shared || self.has_site_mates()) {
+                sites.entry(site.filter(|_| is_shared)).or_default().push(slot);
+            }
+        }
+        sites.into_values().rev().collect()
+    }
+
+    /// The other members who are beyond the same link as `slot`.
+    pub(super) fn beside(&self, slot: Slot) -> Vec<Slot> {
+        let others = self.member_sites().map(|it| it.0).filter(|it| *it != slot);
+        let sets = self.crossings(&Vec::from_iter(others.chain([slot])));
+        let mut set = sets.into_iter().find(|set| set.contains(&slot)).unwrap_or_default();
+        set.pop();
+        set
+    }
+
+    fn has_site_mates(&self) -> bool {
+        self.site().is_some_and(|own| self.member_sites().any(|it| it.1 == Some(own)))
+    }
+
+    fn member_sites(&self) -> impl Iterator<Item = (Slot, Option<Site>)> {
+        let links = (0..self.table.bound()).filter_map(|slot| Some((slot, self.table.get(slot)?)));
+        links.filter(|it| it.1.is_member()).map(|(slot, link)| (slot, link.reception.site))
     }
 }

@@ -7,6 +7,7 @@ use muster_net::Net;
 use super::Membership;
 use crate::View;
 use crate::message::Message;
+use crate::presence::Reach;
 use crate::tuning::GUEST_LIFE;
 
 /// So many members of each camp fetch from another camp at once.
@@ -39,14 +40,26 @@ impl Membership {
         {
             return false;
         }
-        let camp = net.way(now, &entrant.1).site;
-        let seats = self.presence.seats().iter().zip(&view.seats);
+        // Those who share no site count as one.
+        let seats = self.presence.seats();
+        let shared = |peer: &Incarnation| {
+            let is_at =
+                |it: &Reach, site| it.voice != *peer && net.way(now, &it.voice).site == Some(site);
+            let own = net.own().site;
+            net.way(now, peer)
+                .site
+                .filter(|site| Some(*site) == own || seats.iter().any(|it| is_at(it, *site)))
+        };
+        let site = shared(&entrant.1);
+        let seats = seats.iter().zip(&view.seats);
         // The senior half has the most history.
         let mut hosts: Vec<_> = seats
             .filter(|(it, seat)| {
                 seat.since < view.number && self.presence.is_prompt(it) && it.holds_key()
             })
-            .filter(|(it, _)| it.device != entrant.0 && net.way(now, &it.voice).site == camp)
+            .filter(|(it, _)| {
+                ![entrant.0, self.me.0].contains(&it.device) && shared(&it.voice) == site
+            })
             .filter_map(|(it, _)| self.address_of(net, &it.voice))
             .collect();
         hosts.truncate(hosts.len().div_ceil(2));

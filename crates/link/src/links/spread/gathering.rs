@@ -272,7 +272,7 @@ impl Links {
             return;
         }
         // What a backhaul has lost, the whole camp lacks. One who asks from there passes it on.
-        let mut camp = Vec::from_iter(self.site_abroad(slot));
+        let mut camp = self.beside(slot);
         let askers: Vec<_> = camp.iter().map(|&slot| self.table[slot].peer).chain([peer]).collect();
         camp.retain(|&other| self.table[other].present_since.is_some());
         let (gathering, waiting) = (&mut self.spreading.gathering, &self.outgoing.shards);

@@ -3,12 +3,11 @@
 //! | Receivers | Way |
 //! | --- | --- |
 //! | in earshot | Multicast |
-//! | in another camp | Each shard goes to one of them, who multicasts it |
-//! | too many for our uplink, or outside a camp that has met a queue | Each shard goes down a tree of its own, so every uplink carries about one copy |
+//! | beyond one shared link | Each shard crosses to one of them, who multicasts it or passes it on |
+//! | too many for our uplink | Each shard goes down a tree of its own, so every uplink carries about one copy |
 //! | a handful in all | A reliable message |
 //! | the rest | Shards, straight to each |
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +27,8 @@ const TREES_ABOVE: Duration = ms(150);
 /// A limit of more bits a second is likely a shared radio's, where a tree only adds packets.
 pub const WIDEST_FOR_TREES: u32 = 4_500_000;
 const MIN_CARRIERS: usize = 3;
+/// So many bytes of copies may cross a shared link, to save a hop. That is half of a thin one's queue.
+const MAX_COPIES: usize = 6_000;
 /// The share of shards that dead and slow carriers are assumed to cost.
 const CARRIER_LOSS: f32 = 0.03;
 /// Loss is taken to be at least this by unicast, and by multicast, which no radio retries.
@@ -121,27 +122,28 @@ impl Links {
         }
         // The radio tries four times over to reach the dead.
         rest.retain(|&slot| few || self.table[slot].present_since.is_some());
-        for camp in self.other_sites(&rest) {
-            let cut = cut(MAX_SHARD, camp.len()).expect("it fits with all the names");
-            if self.hand_out(now, cut, message, &camp, 1) {
-                rest.retain(|slot| !camp.contains(slot));
+        let mut is_dear = false;
+        for set in self.crossings(&rest) {
+            let copies = set.len() * if plain.count == 1 { 2 } else { 1 };
+            let is_camp = set.len() > MIN_LISTENERS && self.is_one_site(&set);
+            let is_much = (message.len() + 100) * copies > MAX_COPIES;
+            let cut = cut(MAX_SHARD, set.len()).expect("it fits with all the names");
+            let reminds = is_much && (1..3).contains(&repeats);
+            if (is_camp || is_much) && self.cross_once(now, cut, message, &set, reminds) {
+                rest.retain(|slot| !set.contains(slot));
             }
+            is_dear |= reminds;
         }
         let bytes = (message.len() + 100) * rest.len() * if plain.count == 1 { 2 } else { 1 };
-        // Copies for many outside our camp cost its air and its backhaul. Some of them can make those.
-        let are_outside = reliance.multicast
-            && rest.len() > FEW
-            && self.pressure(now).past > Past::Calm
-            && rest.iter().all(|&slot| !self.is_camp_mate(slot));
-        let short = cut(CARRIED_SHARD, rest.len())
-            .filter(|_| are_outside || self.needs_trees(now, bytes, rest.len()));
+        let short =
+            cut(CARRIED_SHARD, rest.len()).filter(|_| self.needs_trees(now, bytes, rest.len()));
         if short.is_some_and(|cut| {
             self.hand_out(now, cut, message, &rest, 1 + (rest.len() - 1).isqrt())
         }) {
             return reliance;
         }
         // Only a reliable message finds out why it fails, as on a narrow path.
-        if few
+        if (few && !is_dear)
             || (repeats > 2
                 && self.pressure(now).jam == Jam::Clear
                 && !reliance.multicast
@@ -207,23 +209,6 @@ impl Links {
             .is_some_and(|cap| 8.0 * bytes as f32 > cap.rate as f32 * limit.as_secs_f32())
     }
 
-    /// Those of `slots` who share a camp that is not ours, camp by camp.
-    pub(super) fn other_sites(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
-        let mut camps = BTreeMap::<_, Vec<_>>::new();
-        for &slot in slots {
-            if let Some(camp) =
-                self.table[slot].reception.site.filter(|it| Some(*it) != self.site())
-            {
-                camps.entry(camp).or_default().push(slot);
-            }
-        }
-        // A young camp has several labels for a while, so the small ones share their carriers.
-        let shared = camps.into_values().filter(|camp| self.crosses(camp[0]));
-        let (mut camps, small): (Vec<_>, Vec<_>) = shared.partition(|it| it.len() > MIN_LISTENERS);
-        camps.extend(Some(small.concat()).filter(|small| small.len() >= MIN_CARRIERS));
-        camps
-    }
-
     fn multicast_shards(&mut self, now: Time, cut: Cut, message: &[u8], listeners: usize) {
         let Some(body) = cut.body(message) else { return };
         let loss = self.group.as_ref().map_or(0.0, |group| group.loss.share()).max(LEAST_LOSS[1]);
@@ -253,6 +238,35 @@ impl Links {
         }
     }
 
+    /// Gives each shard to one of a `set` beyond a shared link, who brings it to the rest. If it only
+    /// `reminds`, the first copy may be behind a queue. One shard then lets those who lack it ask.
+    fn cross_once(
+        &mut self,
+        now: Time,
+        cut: Cut,
+        message: &[u8],
+        set: &[Slot],
+        reminds: bool,
+    ) -> bool {
+        let carriers = self.carriers(now, set);
+        let Some(body) = cut.body(message).filter(|_| carriers.len() > 1 && set.len() > 2) else {
+            return false;
+        };
+        // What is lost on the way there is lost once, and not by each listener.
+        let shards = match self.is_one_site(set) {
+            _ if reminds => 2,
+            true => enough(body.shape, LEAST_LOSS[1], set.len(), set.len()) + 1,
+            false => enough(body.shape, 2.0 * self.usual_loss(set), set.len(), set.len()) + 1,
+        };
+        let shards = shards.min(body.shape.total);
+        for (index, &carrier) in (0..shards).zip(carriers.iter().cycle()) {
+            let share = Vec::from_iter(set.iter().copied().filter(|slot| *slot != carrier));
+            // They come in any order.
+            self.queue_shard(now, carrier, cut.shard(&body, index, shards), &share);
+        }
+        true
+    }
+
     /// Gives each shard to a `crew` of carriers, who bring it to the rest of `to`. Carriers take
     /// turns, so that none has two shards to pass on at once, and a dead one costs only its own.
     /// False if there are too few.
@@ -261,11 +275,8 @@ impl Links {
         let Some(body) = cut.body(message).filter(|_| carriers.len() >= MIN_CARRIERS) else {
             return false;
         };
-        let shards = match crew {
-            // What is lost on the way to a camp is lost once, and not by each listener.
-            1 => enough(body.shape, LEAST_LOSS[1], to.len(), to.len()) + 1,
-            _ => enough(body.shape, 3.0 * self.usual_loss(to) + CARRIER_LOSS, to.len(), to.len()),
-        };
+        let shards =
+            enough(body.shape, 3.0 * self.usual_loss(to) + CARRIER_LOSS, to.len(), to.len());
         let shards = shards.min(body.shape.total);
         let mut turns = carriers.iter().copied().cycle();
         for index in 0..shards {

@@ -4,6 +4,7 @@
 
 use muster_base::{Time, wire};
 
+use super::MIN_LISTENERS;
 use crate::frame::LinkFrame;
 use crate::table::Slot;
 use crate::{Cargo, Links};
@@ -21,12 +22,13 @@ impl Links {
         let seats =
             |slot: &Slot| self.group.as_ref().is_some_and(|it| it.seats(&self.table[*slot].peer));
         keyed.retain(|slot| payload.len() <= LONGEST && seats(slot));
-        let camps = self.other_sites(&keyed);
+        let mut camps = self.crossings(&keyed);
+        // An envoy reaches only those who bear its label.
+        camps.retain(|set| set.len() > MIN_LISTENERS && self.is_one_site(set));
         if (is_heard || !camps.is_empty())
             && let Some(datagram) = self.seal_multicast(now, Cargo::Frames, &payload)
         {
-            // An envoy reaches only those who bear its label.
-            for camp in camps.iter().filter(|it| self.is_one_camp(it)).collect::<Vec<_>>() {
+            for camp in &camps {
                 if let Some(envoys) = self.carriers(now, camp).get(..ENVOYS) {
                     let frame = LinkFrame::Abroad { onward: true, datagram: &datagram };
                     envoys.iter().for_each(|&envoy| self.send_frame(now, envoy, frame));
@@ -40,10 +42,11 @@ impl Links {
         slots.into_iter().for_each(|slot| self.send_frame(now, slot, post));
     }
 
-    fn is_one_camp(&self, slots: &[Slot]) -> bool {
+    pub(super) fn is_one_site(&self, slots: &[Slot]) -> bool {
         slots
             .windows(2)
-            .all(|two| self.table[two[0]].reception.site == self.table[two[1]].reception.site)
+            .map(|two| [0, 1].map(|at| self.table[two[at]].reception.site))
+            .all(|[one, other]| one.is_some() && one == other)
     }
 
     /// Takes what the member in `from` has brought. An envoy passes it on even if it lacks the key.
