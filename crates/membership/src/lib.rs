@@ -22,6 +22,7 @@ mod polls;
 mod presence;
 mod record;
 mod round;
+mod telling;
 #[cfg(test)]
 mod tests;
 mod ticket;

@@ -205,6 +205,12 @@ pub enum Refusal {
         "the call no longer lists this device, or any ticket that it gave: ask a member for a new one"
     )]
     Unlisted,
+    /// We have been outside for 2.5 s, and know of no better reason. Or the call has a quorum, and has
+    /// decided nothing for so long while somebody waits for a seat.
+    #[error(
+        "getting in takes longer than it should: the members may be voting, or the network or a disk is slow"
+    )]
+    Stalled,
 }
 
 /// Why a call ended for this peer.

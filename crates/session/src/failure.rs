@@ -56,6 +56,8 @@ pub enum Reason {
     /// The home has no card, or no organisation's key, and the command needs one.
     NoOrganisation = 44,
     BadLog = 50,
+    /// Only ever a reason to wait.
+    Stalled = 60,
 }
 
 impl Reason {
@@ -72,6 +74,7 @@ impl From<Refusal> for Failure {
             }
             Refusal::NoCall => Reason::NoCall,
             Refusal::CutOff => Reason::CutOff,
+            Refusal::Stalled => Reason::Stalled,
             Refusal::Full | Refusal::TooManyBars => Reason::Full,
             Refusal::Cancelled | Refusal::Unlisted | Refusal::Apart | Refusal::Unproven => {
                 Reason::Cancelled

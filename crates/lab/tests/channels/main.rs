@@ -12,6 +12,7 @@ mod scenarios;
 mod shut_out;
 mod slow_links;
 mod sweep;
+mod told;
 
 use std::ops::Range;
 use std::panic::catch_unwind;

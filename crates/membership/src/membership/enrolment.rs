@@ -20,7 +20,7 @@ use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers};
 use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_EVERY};
-use crate::{Ending, Motion, Output, Refusal, Standing, View};
+use crate::{Motion, Output, Refusal, Standing, View};
 
 /// A paper is often the first word on its link, and with the proof of that counts as so many tries.
 const PAPER_TRIES: u8 = 4;
@@ -300,8 +300,7 @@ impl Membership {
     }
 
     pub(super) fn put_out(&mut self) {
-        self.refuse(Refusal::Revoked);
-        self.end(Ending::Refused(Refusal::Revoked));
+        self.end_refused(Refusal::Revoked);
     }
 
     fn learn(&mut self, notices: impl IntoIterator<Item = Notice>) {

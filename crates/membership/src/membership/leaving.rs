@@ -12,7 +12,7 @@ use crate::presence::Reach;
 use crate::tuning::{
     BEAT, FEW, GUEST_LIFE, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE,
 };
-use crate::{Ending, Event, Passage, Refusal, View};
+use crate::{Ending, Event, Passage, View};
 
 /// How long somebody who asks again has to be led to a successor, before their leave is taken back.
 const TAKE_BACK_AFTER: std::time::Duration = ms(900);
@@ -86,7 +86,8 @@ impl Membership {
     }
 
     pub(super) fn set_intent(&mut self, intent: Intent) {
-        (self.intent, self.refusal, self.stirred) = (intent, None, true);
+        (self.intent, self.stirred) = (intent, true);
+        self.telling.heed(None);
         self.notes.leaving = !intent.wants_in();
         if let Some(post) = self.post.as_mut().filter(|_| !intent.wants_in()) {
             post.opening = None;
@@ -161,9 +162,6 @@ impl Membership {
                 if !self.notices.iter().any(|notice| notice.act == act) {
                     self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
                 }
-                if !self.presence.is_quorate() {
-                    self.refuse(Refusal::CutOff);
-                }
             }
             (Intent::Rejoining, None) => {
                 self.scout.asks_anew = true;
@@ -183,19 +181,15 @@ impl Membership {
         }
     }
 
-    /// Tells the person for as long as a full disk holds up our leave, or an expulsion.
-    pub(super) fn tell_of_full_disk(&mut self, view: &View) {
+    /// Whether a full disk holds up our leave, or an expulsion.
+    pub(super) fn is_held_up_by_a_full_disk(&self) -> bool {
+        let Some(view) = self.view() else { return false };
         let is_due_to_go = |member: &DeviceId| match *member == self.me.0 {
             true => !self.intent.wants_in(),
             false => self.polls.condemns(view, member),
         };
         let mut members = view.seats.iter().map(|seat| &seat.device);
-        if members.any(|member| is_due_to_go(member) && self.is_indispensable(member)) {
-            self.refuse(Refusal::FullDisk);
-        } else if !view.dropped(&self.me.0) {
-            // A returner is told so at the door.
-            self.refusal.take_if(|it| *it == Refusal::FullDisk);
-        }
+        members.any(|member| is_due_to_go(member) && self.is_indispensable(member))
     }
 
     /// Whether a full disk would leave the rest without a majority, so that `member` must stay.

@@ -1,4 +1,4 @@
-//! Telling people that a frozen call keeps them from talking with somebody in reach.
+//! Why somebody is kept out: the one reason that a person is shown, from the state and the time.
 //!
 //! Without a quorum nobody can be given a seat or a key, and the peer starts no other call unasked.
 //! So both are told: whoever has no voice, and the members, since it may take one of them to regroup.
@@ -11,16 +11,12 @@ use muster_net::Net;
 use super::Membership;
 use crate::message::{Answer, Flag};
 use crate::presence::Reach;
-use crate::tuning::{FEW, GUEST_LIFE, REPEAT_EVERY};
-use crate::{Refusal, ViewNumber};
+use crate::telling::TELL_BY;
+use crate::tuning::{FEW, GUEST_LIFE, REPEAT_EVERY, UNREACHABLE_AFTER};
+use crate::{Event, Refusal, Standing, ViewNumber};
 
 /// A quorum that is missing for less than this is nothing to tell a person.
 const TELL_AFTER: Duration = ms(1_000);
-/// By then somebody with no voice is told, even if it was promised a seat in between. Members take
-/// up to two seconds to miss their quorum, and promise seats meanwhile.
-const TELL_BY: Duration = ms(2_400);
-/// For how long the members must say that there is no quorum, to outweigh a promise of a seat.
-const GAINSAID_FOR: Duration = ms(1_800);
 /// How long a closing gets, once everybody that it needs is in touch.
 const CLOSING_TAKES: Duration = ms(3_000);
 /// How long the next to restart may take to come in touch, for each seat. A knock and a bulletin
@@ -41,12 +37,6 @@ pub(super) struct LeftOut {
     whole: Option<Whole>,
     /// The view whose closing we have signed.
     signed: Option<ViewNumber>,
-    /// Since when the person has wanted a voice and had none. A quorum that gives none changes nothing.
-    voiceless_since: Option<Time>,
-    /// At which view the members have said all along that there is no quorum, and since when.
-    gainsaid: Option<(ViewNumber, Time)>,
-    /// That has lasted long enough to void any promise of a seat that stood then.
-    has_doubted: bool,
 }
 
 /// All the members of a view have lately been in touch, with us or with a founder.
@@ -85,11 +75,50 @@ impl Membership {
         }
     }
 
+    /// Whether we ourselves know of somebody who is kept out. The members in touch are told so.
+    pub(super) fn knows_of_outsider(&self, now: Time, net: &dyn Net) -> bool {
+        if !self.presence.is_quorate() {
+            return self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE);
+        }
+        let Some(view) = self.view().filter(|_| now - self.round.began_at >= TELL_BY) else {
+            return false;
+        };
+        // Its sender may give up, but the vote that it has caused stays open.
+        if self.is_stalled() && self.round.is_unsettled() {
+            return true;
+        }
+        let mut requests = self.agenda.applications().map(|it| &it.request);
+        requests.any(|request| {
+            let came_at = self.agenda.applied_at(request.claim.device);
+            // A knock can come from somebody who hears nothing, and that is not the call's fault.
+            let hears_us = || net.health(&request.claim.incarnation)?.in_touch_at;
+            came_at.is_some_and(|at| now - at >= TELL_BY)
+                && self.presence.quorate_for(now) >= TELL_BY
+                && hears_us().is_some()
+                && self.is_admitted(view, request)
+        })
+    }
+
+    /// Whether the call has a quorum, and has for a while decided nothing that it should have.
+    pub fn is_stalled(&self) -> bool {
+        self.presence.is_quorate() && self.refusal() == Some(Refusal::Stalled)
+    }
+
+    fn is_said_to_keep_out(&self) -> bool {
+        let is_quorate = self.presence.is_quorate();
+        self.others_in_touch().any(|seat| {
+            seat.status.is(Flag::KeepsOut)
+                && seat.status.is(Flag::NoQuorum) != is_quorate
+                && seat.status.view == self.number()
+        })
+    }
+
     /// Whether somebody is in reach with whom we cannot talk.
     pub(super) fn is_kept_apart(&self, now: Time) -> bool {
         // One who is at a later view has news for us, and may have found the quorum.
         let is_cut_off = |seat: &Reach| !self.is_voiced(seat) && seat.status.view <= self.number();
         self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
+            || self.is_said_to_keep_out()
             || self.offer.is_some() && !self.has_voice()
             || self.others_in_touch().any(|seat| !self.has_voice() || is_cut_off(seat))
     }
@@ -105,64 +134,103 @@ impl Membership {
             && !self.presence.is_quorate()
     }
 
-    /// Stops believing in a seat that the members gainsay, and of which no view has come. Any former
-    /// member can promise one, and would keep the person from being told and from regrouping.
-    fn weigh_promise(&mut self, now: Time, net: &dyn Net) {
-        let number = self.number();
-        let since =
-            self.left_out.gainsaid.filter(|(view, _)| *view == number).map_or(now, |it| it.1);
-        let since = since.max(self.downloading_at(net).unwrap_or_default());
-        // On a full radio quorums come and go, and a seat takes long.
-        let is_gainsaid =
-            !self.has_voice() && self.is_said_to_be_frozen() && !net.pressure(now).filled;
-        self.left_out.gainsaid = is_gainsaid.then_some((number, since));
-        self.left_out.has_doubted &= is_gainsaid;
-        // Only once, since a later promise may be the first word of a heal.
-        let is_due = is_gainsaid && now - since > GAINSAID_FOR + 2 * self.trip();
-        if is_due && !std::mem::replace(&mut self.left_out.has_doubted, true) {
-            self.seeker.void_promise(now);
+    /// Whether a member says on its link that it has a quorum. No former member can speak for that one.
+    pub(super) fn is_said_to_be_live(&self) -> bool {
+        let is_live = |it: &Reach| it.standing == Standing::Sure && !it.status.is(Flag::NoQuorum);
+        !self.has_voice() && self.others_in_touch().any(is_live) && !self.is_said_to_be_frozen()
+    }
+
+    /// Whether the members gainsay any promise of a seat. On a full radio quorums come and go.
+    pub(super) fn is_gainsaid(&self, now: Time, net: &dyn Net) -> bool {
+        self.telling.is_overdue(now) && self.is_said_to_be_frozen() && !net.pressure(now).filled
+    }
+
+    /// What a person is shown, if anything.
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.telling.shown()
+    }
+
+    /// Tells the person why they, or somebody in reach, must wait.
+    pub(super) fn tell_left_out(&mut self, now: Time, net: &dyn Net) {
+        let has_voice = self.intent.is_in() && self.has_voice();
+        if let Some(due) = self.telling.watch(now, self.intent.wants_in() && !has_voice) {
+            self.wake_by(due);
+        }
+        if self.presence.is_quorate() || !self.intent.is_in() {
+            self.left_out = LeftOut::default();
+        }
+        if has_voice && !self.seeker.is_knocking() {
+            self.telling.heed(None);
+        }
+        let reason = self.reason(now, net);
+        if let Some(news) = self.telling.show(now, reason) {
+            self.emit(Event::Refused(news));
         }
     }
 
-    /// Whether it is time to say that nobody can give us a seat, if we `must_wait` for so long.
-    pub(super) fn has_waited_in_vain(&self, now: Time, net: &dyn Net, must_wait: Duration) -> bool {
-        let waited = self.seeker.unhelped_for(now);
-        // A regroup would fill a full radio further.
-        let is_soon_enough = waited > REPEAT_EVERY && !net.pressure(now).filled;
-        waited > must_wait
-            || self.is_overdue(now) && (is_soon_enough || self.seeker.has_void_promise())
-    }
-
-    fn is_overdue(&self, now: Time) -> bool {
-        self.left_out.voiceless_since.is_some_and(|since| now - since >= TELL_BY)
-            && self.is_said_to_be_frozen()
-    }
-
-    pub(super) fn tell_left_out(&mut self, now: Time, net: &dyn Net) {
-        let since = self.left_out.voiceless_since.or(Some(now));
-        let voiceless_since = since.filter(|_| self.intent.is_in() && !self.has_voice());
-        self.left_out.voiceless_since = voiceless_since;
-        self.weigh_promise(now, net);
-        if self.presence.is_quorate() || !self.intent.is_in() {
-            self.left_out = LeftOut { voiceless_since, ..LeftOut::default() };
-        } else if !self.is_kept_apart(now) {
-            let has_voice = self.has_voice();
-            self.refusal.take_if(|refusal| has_voice && *refusal == Refusal::CutOff);
+    fn reason(&mut self, now: Time, net: &dyn Net) -> Option<Refusal> {
+        let is_quorate = self.presence.is_quorate();
+        if self.is_held_up_by_a_full_disk() {
+            return Some(Refusal::FullDisk);
+        } else if !self.intent.is_in() {
+            return (self.is_counted_on() && !is_quorate).then_some(Refusal::CutOff);
+        }
+        let (is_unheard, is_apart) = (self.is_unheard(now, net), self.is_kept_apart(now));
+        let verdict = self.telling.verdict().filter(|_| !is_unheard || is_apart);
+        if self.seeker.is_knocking() && !is_unheard && self.is_unproven(now, net) {
+            return Some(Refusal::Unproven);
+        }
+        // A call that has just seated its second member has no quorum until it hears from them, and
+        // whoever waits on its channel must not be advised to open another.
+        let may_settle = self.post.is_some() && self.record.is_none();
+        match verdict {
+            Some(Refusal::CutOff) if may_settle || is_quorate => {}
+            Some(verdict) => return Some(verdict),
+            None => {}
+        }
+        if is_quorate {
+            let is_stalled = self.knows_of_outsider(now, net) || self.is_said_to_keep_out();
+            return is_stalled.then_some(Refusal::Stalled);
+        }
+        let is_seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
+        let is_answered = self.seeker.ticket().is_some() && self.seeker.answerers().count() > 0;
+        if is_apart
+            || verdict.is_some()
+            || !self.has_voice() && (is_seated || is_answered && !is_unheard)
+        {
+            self.wake_by(now + LOOK_EVERY);
+            self.is_left_out(now, net).then_some(Refusal::CutOff)
         } else {
-            let closes_by = self.may_close_by(now, net);
-            let untold =
-                matches!(self.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall));
-            if now < closes_by {
-                self.wake_by(closes_by);
-            } else if untold
-                && self.is_stranded(now)
-                && self.has_waited_in_vain(now, net, TELL_AFTER)
-            {
-                self.refuse(Refusal::CutOff);
-            } else if untold {
-                self.wake_by(now + LOOK_EVERY);
+            let silence = if self.post.is_some() { Refusal::NoCall } else { Refusal::Unreachable };
+            (is_unheard && !is_seated && !self.sights_a_call(now)).then_some(silence)
+        }
+    }
+
+    /// Whether we have knocked for long enough to say that nobody answers.
+    fn is_unheard(&self, now: Time, net: &dyn Net) -> bool {
+        match self.is_stand_in() {
+            true => self.has_swept(now) || self.telling.is_overdue(now),
+            false => {
+                self.seeker.unanswered_for(now)
+                    > UNREACHABLE_AFTER + 8 * net.pressure(now).wait.likely
             }
         }
+    }
+
+    /// Whether it is time to say that nobody in reach can give a seat.
+    fn is_left_out(&mut self, now: Time, net: &dyn Net) -> bool {
+        if self.is_stand_in() {
+            return self.is_unheard(now, net);
+        }
+        let unhelped_for = self.seeker.unhelped_for(now);
+        let is_told =
+            self.telling.shown_for(now, Refusal::CutOff).is_some_and(|it| it <= unhelped_for);
+        let may_close = now < self.may_close_by(now, net);
+        if may_close && !(is_told && (self.left_out.whole.is_none() || self.offer.is_some())) {
+            return false;
+        }
+        let is_in_vain = self.is_stranded(now) && unhelped_for > TELL_AFTER;
+        is_told || self.is_gainsaid(now, net) || is_in_vain && !self.is_said_to_be_live()
     }
 
     /// Until when those who are coming back may yet close the call. A regroup would take the air that
@@ -178,17 +246,13 @@ impl Membership {
         let trip = self.trip();
         let (grew_at, gathering) = (self.left_out.gathered.1, GATHERS_ONE * all as u32 + 2 * trip);
         // A closing cannot do without one who stays away, but on a full radio some are always late.
-        let hurries = self.is_overdue(now) && !net.pressure(now).filled;
+        let hurries = self.is_gainsaid(now, net);
         let slack = if hurries { trip } else { 2 * gathering };
         let (view, lapse) = (self.number(), REPEAT_EVERY + slack);
         let has_lapsed = |it: &Whole| here < all && now - it.last_at >= lapse;
         self.left_out.whole.take_if(|it| it.view != view || has_lapsed(it));
         let signs = self.has_closed() && self.left_out.signed.replace(view) != Some(view);
         if here == all || signs {
-            // Whoever was told while some were missing has no more cause to regroup.
-            let begins =
-                self.left_out.whole.is_none() && self.may_close(net) && self.offer.is_none();
-            self.refusal.take_if(|refusal| begins && *refusal == Refusal::CutOff);
             self.left_out.whole.get_or_insert(Whole { view, since: now, last_at: now }).last_at =
                 now;
         }

@@ -69,7 +69,7 @@ impl Membership {
             Some(view) => admits(view, voucher),
             // A newcomer cannot tell who has been barred since, so its ticket's issuer goes first.
             None => {
-                (self.seeker.is_unanswered(now) || self.refusal == Some(Refusal::CutOff))
+                (self.seeker.is_unanswered(now) || self.refusal() == Some(Refusal::CutOff))
                     && (answer.call == self.call || self.seeker.ticket().is_none_or(|it| !it.asks))
                     && self.notes.vouchers.of(&voucher.ticket).is_some()
             }

@@ -268,12 +268,17 @@ fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {
         "Somebody in reach cannot talk with you in this call. Regroup to talk in a new one.";
     let follow = "Others have gone on in a new call. Regroup to follow them.";
     let is_left_out = call.refusal.as_ref().is_some_and(|why| why.reason == Reason::CutOff);
+    let stalled =
+        "The call lets nobody in at present. If that lasts, regroup to talk in a new one.";
+    let is_stalled = call.refusal.as_ref().is_some_and(|why| why.reason == Reason::Stalled);
     match (&call.regroup_offer, call.phase) {
         (Some(to), _) if *to == call.view.call => Some(wording::UNPROVEN_OFFER),
         (Some(_), _) => Some(follow),
         (None, PhaseReport::CutOff | PhaseReport::Returning) if is_left_out => Some(left_out),
         // A guest has nothing to regroup from.
         (None, PhaseReport::Joining) if is_left_out && on_channel => Some(left_out),
+        (None, PhaseReport::Live | PhaseReport::Returning) if is_stalled => Some(stalled),
+        (None, PhaseReport::Joining) if is_stalled && on_channel => Some(stalled),
         (None, PhaseReport::CutOff) => Some(afresh),
         (None, PhaseReport::Returning) => call.refusal.as_ref().map(|_| afresh),
         (None, _) => None,

@@ -27,8 +27,6 @@ pub struct ShownCall {
     /// The channel that it is a call of, or stands in for.
     pub channel: Option<Channel>,
     pub rung: bool,
-    /// Since when a channel that the peer waits on has seemed cut off, until the person is told.
-    pub doubted_since: Option<Time>,
     /// The channel's call that the peer moved here from.
     pub came_from: Option<CallId>,
     /// The last view that seated this peer.
@@ -89,7 +87,6 @@ impl ShownCall {
             stage,
             channel: None,
             rung: false,
-            doubted_since: None,
             came_from: None,
             view: None,
             hearing: SpeakerCounts::default(),
@@ -166,6 +163,7 @@ impl ShownCall {
         let CallStage::Joining(since) = self.stage else { return None };
         let patience = match status.refusal? {
             refusal if status.phase != Phase::Joining || self.waits_out(refusal) => return None,
+            Refusal::Stalled => return None,
             Refusal::Unreachable => UNANSWERED,
             Refusal::CutOff => CUT_OFF,
             _ => Duration::ZERO,

@@ -71,12 +71,11 @@ impl Session {
                 return;
             }
             Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
-            Event::Refused(Refusal::CutOff) if entry.is_waiting() => {
-                entry.doubted_since.get_or_insert(cx.now);
-                return;
-            }
             Event::Refused(
-                refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff),
+                refusal @ (Refusal::Unreachable
+                | Refusal::NoCall
+                | Refusal::CutOff
+                | Refusal::Stalled),
             ) => Report::Refused { why: entry.explain(refusal), call },
             // The others end the attempt, and are reported as its failure.
             Event::Refused(_) if matches!(entry.stage, CallStage::Joining(_)) => return,

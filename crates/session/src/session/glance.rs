@@ -52,8 +52,8 @@ impl Session {
     /// Whether there is nothing to say yet of a call that the person asks to be in.
     pub(super) fn is_hidden(&self, status: &CallStatus) -> bool {
         let is_quiet = |call: &ShownCall| {
-            let is_untold = call.doubted_since.is_some()
-                || matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
+            let is_untold =
+                matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
             call.is_waiting() && is_untold && status.regroup_offer.is_none()
         };
         self.calls.get(&status.call).is_some_and(is_quiet) || self.rings.is_connecting(status.call)

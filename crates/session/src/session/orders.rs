@@ -181,7 +181,7 @@ fn is_awaited(status: &CallStatus, order: &CallRequest) -> bool {
         CallRequest::Regroup => {
             status.regroup_offer.is_some()
                 || matches!(status.phase, Phase::CutOff | Phase::Returning)
-                || status.refusal == Some(Refusal::CutOff)
+                || matches!(status.refusal, Some(Refusal::CutOff | Refusal::Stalled))
         }
         _ => false,
     }

@@ -13,9 +13,6 @@ use crate::report::{HowEnded, Report};
 
 /// How often deadlines are looked at while there are any.
 const BRISK: Duration = Duration::from_millis(50);
-/// A call that has just seated its second member has no majority until it hears from them. Those who
-/// wait on its channel must not be advised to open another.
-const SETTLING: Duration = Duration::from_secs(1);
 const REFUSED: &str = "its disk refuses the call's record";
 
 impl Session {
@@ -68,7 +65,7 @@ impl Session {
         }
         self.audience.release(cx.now);
         let pending = |call: &ShownCall| {
-            (call.owes_ticket || call.doubted_since.is_some()) && call.is_shown()
+            call.owes_ticket && call.is_shown()
                 || matches!(call.stage, CallStage::Joining(_)) && call.channel.is_none()
                 || matches!(call.stage, CallStage::Leaving(_))
         };
@@ -123,13 +120,6 @@ impl Session {
             call.owes_ticket = false;
             self.audience.tell(id, report);
         }
-        if call.doubted_since.take_if(|since| cx.now - *since >= SETTLING).is_some()
-            && status.refusal == Some(Refusal::CutOff)
-            && call.is_shown()
-        {
-            let why = call.explain(Refusal::CutOff);
-            self.audience.tell(id, Report::Refused { why, call: id.to_string() });
-        }
         let revoked = cx.peer.revoked_listeners(id);
         let revoked = revoked.iter().filter(|_| call.is_shown());
         for notice in revoked.clone().filter(|it| !call.overheard_by.contains(&it.device)) {
@@ -160,7 +150,10 @@ impl Session {
                 || status.in_touch.len() > 1
                 || status.regroup_offer.is_some()
                 || {
-                    !matches!(status.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall))
+                    !matches!(
+                        status.refusal,
+                        None | Some(Refusal::Unreachable | Refusal::NoCall | Refusal::Stalled)
+                    )
                 }
         };
         if saved.iter().any(answered) {
@@ -197,29 +190,5 @@ impl Session {
             let speakers = call.hearing.speakers();
             self.audience.announce(Report::Hearing { speakers, call: id.to_string() });
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use muster_lab::sim::Incident;
-    use muster_node::Opening::WithCompany;
-
-    use super::*;
-
-    /// The simulator has the peer alone, whose word a session then holds back.
-    #[test]
-    fn whoever_comes_onto_a_channel_as_its_call_freezes_is_told_within_3_s() {
-        let waits = [1, 2, 3, 4].map(|seed| {
-            let settings = format!("seed = {seed}\nnetwork.delay_ms = 60");
-            let mut site = Incident::by_hand_with(5, &settings);
-            site.issue_cards("0-4", &["OPS"]).show_lan("0-4", 0);
-            site.join_channel("0-3", "OPS", WithCompany).becomes_call_of("0-3", 8_000);
-            site.advance(2_000).make("0,1", "kill").join_channel("4", "OPS", WithCompany);
-            site.within(3_000, |site| site.is_told(4)) + SETTLING
-        });
-        muster_known::issue("Somebody who is left out can be told late", "is told after", || {
-            assert!(waits.iter().all(|wait| *wait <= 3 * SECOND), "it is told after {waits:?}");
-        });
     }
 }

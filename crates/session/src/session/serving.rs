@@ -137,11 +137,17 @@ impl Session {
                 ControlReply::Now(self.status(cx, None)?)
             }
             Some(CallStatus {
-                refusal: Some(refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff)),
+                refusal:
+                    Some(
+                        refusal @ (Refusal::Unreachable
+                        | Refusal::NoCall
+                        | Refusal::CutOff
+                        | Refusal::Stalled),
+                    ),
                 ..
             }) => {
                 let shown = &self.calls[&call];
-                if let Some(sink) = sink.filter(|_| shown.doubted_since.is_none()) {
+                if let Some(sink) = sink {
                     sink.send(Report::Refused {
                         why: shown.explain(refusal),
                         call: call.to_string(),
@@ -181,7 +187,6 @@ impl Session {
             // A refusal that is being waited out comes only once, and has yet to be told.
             _ => {
                 *call = ShownCall {
-                    doubted_since: call.doubted_since,
                     ..ShownCall::new(CallStage::Joining(cx.now))
                 }
             }

@@ -1,0 +1,91 @@
+//! The clock of somebody who is outside a call, and what they have been told.
+//!
+//! Only a voice stops it, which takes a certified view and its key. Anybody can answer a knock, so an
+//! answer can change the reason that is given, and never the time.
+
+use std::time::Duration;
+
+use muster_base::{Time, ms};
+
+use crate::Refusal;
+
+/// Whoever has been outside for so long is told, and a call that has kept a request so long is stalled.
+pub(crate) const TELL_BY: Duration = ms(2_500);
+
+#[derive(Default)]
+pub(crate) struct Telling {
+    /// Since when the person has wanted a voice and had none.
+    outside_since: Option<Time>,
+    /// What we were last refused with at a door.
+    verdict: Option<Refusal>,
+    /// What the person is shown, and since when.
+    shown: Option<(Refusal, Time)>,
+}
+
+impl Telling {
+    /// Starts or stops the clock. Gives when it runs out, if that is still to come.
+    pub fn watch(&mut self, now: Time, is_outside: bool) -> Option<Time> {
+        self.outside_since = is_outside.then(|| self.outside_since.unwrap_or(now));
+        self.outside_since.map(|since| since + TELL_BY).filter(|due| now < *due)
+    }
+
+    pub fn outside_since(&self) -> Option<Time> {
+        self.outside_since
+    }
+
+    /// Goes on with the clock of the branch at which the person asked before.
+    pub fn carry_on(&mut self, since: Option<Time>) {
+        self.outside_since = since.or(self.outside_since);
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.outside_since.is_some_and(|since| now - since >= TELL_BY)
+    }
+
+    pub fn verdict(&self) -> Option<Refusal> {
+        self.verdict
+    }
+
+    /// Takes somebody's word. `None` is that of a member who will see to our seat.
+    pub fn heed(&mut self, verdict: Option<Refusal>) {
+        self.verdict = verdict;
+    }
+
+    pub fn shown(&self) -> Option<Refusal> {
+        self.shown.map(|(reason, _)| reason)
+    }
+
+    /// For how long the person has been shown `reason`, if they are.
+    pub fn shown_for(&self, now: Time, reason: Refusal) -> Option<Duration> {
+        self.shown.filter(|(shown, _)| *shown == reason).map(|(_, since)| now - since)
+    }
+
+    /// Shows the best `reason` known, or that there is none. Gives what is news to the person.
+    pub fn show(&mut self, now: Time, reason: Option<Refusal>) -> Option<Refusal> {
+        let reason = reason.or(self.is_overdue(now).then_some(Refusal::Stalled));
+        if reason == self.shown() {
+            return None;
+        }
+        self.shown = reason.map(|reason| (reason, now));
+        reason
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_word_puts_the_telling_off_or_takes_it_back() {
+        let (mut telling, at) = (Telling::default(), |millis| Time::default() + ms(millis));
+        for millis in (0..10_000).step_by(100) {
+            telling.watch(at(millis), true);
+            telling.heed(None);
+            telling.show(at(millis), None);
+            assert_eq!(telling.shown(), (millis >= 2_500).then_some(Refusal::Stalled));
+        }
+        telling.watch(at(10_000), false);
+        telling.show(at(10_000), None);
+        assert_eq!(telling.shown(), None);
+    }
+}
