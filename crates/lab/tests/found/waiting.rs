@@ -9,8 +9,7 @@ found! {
     queue_that_has_gone: may_show("Calls stay stuck or apart", [NoSeat, Unheard], 2.2..=4.5);
     returner_deaf_to_the_leader: may_show("Calls stay stuck or apart", [Unheard], 32.5..=33.0);
     only_the_barred_is_found: may_show("Calls stay stuck or apart", [Deaf], 9.5..=22.5);
-    nobody_but_the_dropped_answers:
-        may_show("Somebody who is left out can be told late", [Untold], 24.5..=25.0);
+    nobody_but_the_dropped_answers;
     co_movers_lose_their_third: shows("Two who move together lose each other", [Gap], 7.5..=10.7);
 }
 

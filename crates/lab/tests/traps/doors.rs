@@ -68,7 +68,8 @@ fn a_call_that_asks_admits_on_a_majoritys_yes_and_not_before() {
     let mut call = call_that_asks();
     call.vote("1", true).vote("0", false).advance(30_000);
     assert!(call.is_call_of("0-2") && call.are_apart("0-2", "3"));
-    assert_eq!(call.status(3).unwrap().refusal, None);
+    assert_eq!(call.status(3).unwrap().refusal, Some(Refusal::Stalled));
+    assert!((0..3).all(|member| call.status(member).unwrap().refusal.is_none()));
     call.vote("2", true).becomes_call_of("0-3", 500);
 
     // Coming back needs nobody's yes.

@@ -276,9 +276,10 @@ fn two_who_restart_beside_a_disk_that_hangs_are_told_and_can_regroup() {
 fn they_are_told_within_3_s_though_it_has_only_just_begun_to_hang() {
     let mut call = beside_a_disk_that_hangs(5);
     call.restart("3,4", "intact").advance(3_000);
-    muster_known::issue("Somebody who is left out can be told late", "nobody is told", || {
-        assert!(call.is_told(3) && call.is_told(4), "nobody is told");
-    });
+    let refusals = [0, 1, 3, 4].map(|person| call.status(person).unwrap().refusal);
+    assert_eq!(refusals, [Some(muster_node::Refusal::Stalled); 4]);
+    call.command(3, Peer::regroup).unwrap();
+    call.talk_by_regrouping("0,1,3,4", 5_000);
 }
 
 /// Peers 0 and 2 say yes to expelling peer 1, once that disk has hung for so long. Then peer 3 asks to join.
