@@ -4,9 +4,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
 
+use muster_node::System;
 use muster_session::failure::Reason;
+use muster_session::host::Host;
 use muster_session::report::{Condition, SoundPart, SoundState};
-use muster_voice::device::{Capture, Playback};
 use muster_voice::{BLOCK, RATE};
 
 use super::Check;
@@ -40,9 +41,9 @@ pub fn check(in_use: &[SoundState]) -> [Check; 2] {
 }
 
 fn microphone() -> io::Result<Check> {
-    let (mut device, mut peak) = (Capture::open()?, 0f32);
+    let (mut device, mut peak) = (System.microphone()?, 0f32);
     for _ in 0..BLOCKS {
-        peak = device.read()?.iter().fold(peak, |peak, sample| peak.max(sample.abs()));
+        peak = device.read()?.1.iter().fold(peak, |peak, sample| peak.max(sample.abs()));
     }
     Ok(match peak > 0.0 {
         true => Check::ok(
@@ -55,6 +56,6 @@ fn microphone() -> io::Result<Check> {
 }
 
 fn speaker() -> io::Result<Check> {
-    Playback::open()?.write(&[0.0; BLOCK])?;
+    System.loudspeaker()?.write(&[0.0; BLOCK])?;
     Ok(Check::ok("speaker", "It takes sound."))
 }

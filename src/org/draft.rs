@@ -2,15 +2,16 @@
 //! key, so it must not be left lying there, and no name but a draft's is touched.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use data_encoding::HEXLOWER;
+use muster_node::files::{create_new, open_to_sync};
 use muster_node::{Digest, OrgId, fresh_random};
 use muster_session::failure::Failure;
-use nix::sys::signal::{SigSet, SigmaskHow};
 
-use super::files::{create, unwritable};
+use super::files::unwritable;
+use crate::signals::uninterrupted;
 
 const PREFIX: &str = "muster-";
 /// The hexadecimal digits in each half of a draft's name.
@@ -27,14 +28,14 @@ pub fn replace(organisation: OrgId, path: &Path, bytes: &[u8]) -> Result<(), Fai
         let nonce = HEXLOWER.encode(&fresh_random().bytes::<{ DIGITS / 2 }>());
         let draft = folder.join(name(organisation, &nonce));
         uninterrupted(|| {
-            let mut file = create(&draft)?;
+            let mut file = create_new(&draft)?;
             // It waits only for a sweep's look. Where there are no locks, nothing is swept.
             let _ = file.lock();
             let written = file.write_all(bytes).and_then(|()| file.sync_all());
             written
                 .and_then(|()| fs::rename(&draft, &path))
                 .inspect_err(|_| _ = fs::remove_file(&draft))?;
-            File::open(folder)?.sync_all()
+            open_to_sync(folder)?.sync_all()
         })
     };
     write().map_err(|error| unwritable(path, error))
@@ -63,12 +64,4 @@ fn sweep(organisation: OrgId, folder: &Path, spared: &Path) {
             let _ = fs::remove_file(entry.path());
         }
     }
-}
-
-/// Ctrl-C and the like take effect after `work`. These commands have no other thread to take them.
-fn uninterrupted(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
-    let result = work();
-    before.thread_set_mask()?;
-    result
 }

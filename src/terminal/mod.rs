@@ -3,15 +3,18 @@
 
 mod answer;
 mod layout;
+#[cfg_attr(unix, path = "unix.rs")]
+#[cfg_attr(windows, path = "windows.rs")]
+mod system;
 mod view;
 
 use std::collections::BTreeSet;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Mutex, Once};
 use std::time::{Duration, Instant};
-use std::{env, panic, thread};
+use std::{panic, thread};
 
 use crossterm::event::{
     self, DisableBracketedPaste, DisableFocusChange, EnableBracketedPaste, EnableFocusChange,
@@ -21,12 +24,9 @@ use crossterm::terminal::{self, EnterAlternateScreen, LeaveAlternateScreen};
 use crossterm::{SynchronizedUpdate, cursor, execute};
 use muster_session::screen::{REFRESH, Screens};
 use muster_session::sound::lock;
-use nix::sys::signal::{SigSet, Signal};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::getpgrp;
-use rustix::termios::tcgetpgrp;
-use signal_hook::consts::SIGINT;
 
+use self::system::{give_up_input, is_hung_up};
+pub use self::system::{is_attended, watch_size};
 use self::view::TerminalView;
 
 /// In raw mode it is only a key.
@@ -43,26 +43,6 @@ static SHOWN: AtomicBool = AtomicBool::new(false);
 static RESIZED: AtomicBool = AtomicBool::new(false);
 /// Held while writing, so that nothing is drawn after [`close`].
 static PEN: Mutex<()> = Mutex::new(());
-
-/// Whether a person is at this terminal. A background job that took it over would be stopped.
-pub fn is_attended() -> bool {
-    io::stdout().is_terminal()
-        && env::var_os("TERM").is_some_and(|term| term != "dumb")
-        && tcgetpgrp(io::stdin()).is_ok_and(|group| group == getpgrp())
-}
-
-/// Keeps resizes from crossterm, which leaves a key unread that comes together with one. Call it
-/// before any other thread starts.
-pub fn watch_size() {
-    let resizes = SigSet::from(Signal::SIGWINCH);
-    if resizes.thread_block().is_ok() {
-        let _ = thread::Builder::new().spawn(move || {
-            while resizes.wait().is_ok() {
-                RESIZED.store(true, Ordering::SeqCst);
-            }
-        });
-    }
-}
 
 /// Takes over the terminal until [`close`]. If that fails, plain lines go on.
 pub fn show(screens: Arc<Screens>) {
@@ -152,7 +132,7 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
         let is_text = is_text(&burst);
         for event in burst {
             match event {
-                Event::Key(key) if key == CTRL_C => signal_hook::low_level::raise(SIGINT)?,
+                Event::Key(key) if key == CTRL_C => crate::signals::interrupt()?,
                 Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {}
                 Event::Key(_) if is_text && !view.takes_text() => view.paste(""),
                 Event::Key(key) => {
@@ -163,6 +143,7 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
                     }
                 }
                 Event::Paste(text) => view.paste(&text),
+                Event::Resize(..) => RESIZED.store(true, Ordering::SeqCst),
                 Event::FocusLost => view.let_go(),
                 _ => {}
             }
@@ -178,27 +159,14 @@ fn read(bursts: &SyncSender<Vec<Event>>) -> io::Result<()> {
         while burst.len() < MAX_BURST
             && event::poll(if burst.is_empty() { REFRESH } else { BURST })?
         {
-            burst.push(event::read()?);
+            // Windows tells of keys that are let go, too.
+            burst.extend(Some(event::read()?).filter(|event| !event.is_key_release()));
         }
         if !burst.is_empty() && bursts.send(burst).is_err() {
             break;
         }
     }
     Ok(())
-}
-
-fn is_hung_up() -> io::Result<bool> {
-    let stdin = io::stdin();
-    let mut input = [PollFd::new(&stdin, PollFlags::IN)];
-    rustix::io::retry_on_intr(|| poll(&mut input, Some(&Timespec::default())))?;
-    Ok(input[0].revents().contains(PollFlags::HUP))
-}
-
-/// crossterm reads the end of a closed window over and over. On a silent pipe it rests.
-fn give_up_input() -> io::Result<()> {
-    let (silent, kept_open) = io::pipe()?;
-    std::mem::forget(kept_open);
-    Ok(rustix::stdio::dup2_stdin(silent)?)
 }
 
 /// Some terminals do not mark a paste. But no command is more than a letter and its `y`, and an

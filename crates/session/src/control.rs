@@ -3,19 +3,19 @@
 //! A client sends one request as a line of JSON. The peer answers with an empty line, so that the
 //! client knows it is awake, then one report a line, and another empty line when it has finished.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use muster_node::{Folder, Handle, Home, Stopped, short_path};
+use muster_node::{Folder, Handle, Home, Stopped, System, files};
+use socket2::Socket;
 
 use crate::failure::{Failure, Reason};
+use crate::host::{Door, Host, is_readable, is_timeout};
 use crate::report::Report;
 use crate::screen::Screens;
 use crate::session::{ControlRequest, Session, Subscriber};
@@ -46,14 +46,14 @@ pub fn converse(
             ErrorKind::NotFound | ErrorKind::ConnectionRefused => {
                 format!("no peer is running on {home}: `muster up`, `call` or `join` starts one")
             }
-            ErrorKind::WouldBlock => format!("the peer on {home} does not answer"),
+            _ if is_timeout(&error) => format!("the peer on {home} does not answer"),
             _ => format!("cannot reach the peer on {home}: {error}"),
         })
     };
     let mut lines = send(home, request).map_err(trouble)?.lines();
     loop {
         let line = match lines.next() {
-            Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => return Err(stalled()),
+            Some(Err(error)) if is_timeout(&error) => return Err(stalled()),
             line => line.and_then(Result::ok).ok_or(Stopped)?,
         };
         if line.is_empty() {
@@ -69,10 +69,9 @@ pub fn converse(
     }
 }
 
-fn send(home: &Path, request: &ControlRequest) -> io::Result<BufReader<UnixStream>> {
-    let mut stream = at_socket(home, UnixStream::connect)?;
+fn send(home: &Path, request: &ControlRequest) -> io::Result<BufReader<Socket>> {
+    let mut stream = System.enter(&home.join(FOLDER).join(SOCKET), PATIENCE)?;
     stream.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
-    stream.set_read_timeout(Some(PATIENCE))?;
     let mut replies = BufReader::new(stream);
     replies.skip_until(b'\n')?;
     replies.get_ref().set_read_timeout(request.waits_for_disk().then_some(DISK_PATIENCE))?;
@@ -80,34 +79,40 @@ fn send(home: &Path, request: &ControlRequest) -> io::Result<BufReader<UnixStrea
 }
 
 /// Opens the socket. Holding the home shows that any socket already there is a dead peer's.
-pub fn listen(home: &Home) -> io::Result<UnixListener> {
-    Folder::open(home.path().join(FOLDER))?;
+pub fn listen(host: &dyn Host, home: &Home) -> io::Result<Arc<dyn Door>> {
+    Folder::open(home.location().join(FOLDER))?;
     for name in [SOCKET, ROOM] {
         let _ = fs::remove_file(home.path().join(FOLDER).join(name));
     }
-    at_socket(home.path(), UnixListener::bind)
+    Ok(host.open_door(&home.path().join(FOLDER).join(SOCKET))?.into())
 }
 
 /// Removes the socket, if there is one.
 pub fn close(home: &Home) {
     let _ = fs::remove_file(home.path().join(FOLDER).join(SOCKET));
     // Without it, only a start on a disk with no free inode fails.
-    let mut room = File::options();
-    let _ = room.write(true).create_new(true).mode(0o600).open(home.path().join(FOLDER).join(ROOM));
+    let _ = files::create_new(&home.path().join(FOLDER).join(ROOM));
 }
 
 /// Serves each client on a thread of its own, which holds `busy` until it has finished.
 pub fn accept<T: Send + Sync + 'static>(
-    listener: UnixListener,
+    door: Arc<dyn Door>,
     session: Handle<Session>,
     screens: Arc<Screens>,
     busy: Weak<T>,
 ) {
-    for stream in connections(listener.incoming()) {
+    for stream in connections(std::iter::repeat_with(|| door.accept())) {
         let (session, screens, busy) = (session.clone(), screens.clone(), busy.upgrade());
+        let door = door.clone();
+        let serve = move || (answer(&*door, stream, &session, &screens), busy).0;
         // Without a thread the stream closes, and the client says so.
-        let _ = thread::Builder::new().spawn(move || (answer(stream, &session, &screens), busy).0);
+        let _ = thread::Builder::new().spawn(serve);
     }
+}
+
+/// Whether a client has gone, however it went. It sends nothing after its request.
+pub fn has_gone(client: &Socket) -> bool {
+    is_readable(client, Duration::ZERO)
 }
 
 /// The connections that could be accepted.
@@ -117,13 +122,22 @@ pub fn connections<S>(incoming: impl Iterator<Item = io::Result<S>>) -> impl Ite
     incoming.filter_map(move |stream| stream.inspect_err(pause).ok())
 }
 
-fn answer(client: UnixStream, session: &Handle<Session>, screens: &Arc<Screens>) -> io::Result<()> {
+fn answer(
+    door: &dyn Door,
+    client: Socket,
+    session: &Handle<Session>,
+    screens: &Arc<Screens>,
+) -> io::Result<()> {
     let client = Arc::new(client);
     let mut stream = &*client;
     stream.set_read_timeout(Some(PATIENCE))?;
+    door.admit(stream)?;
     let mut line = String::new();
     BufReader::new(stream.take(MAX_REQUEST)).read_line(&mut line)?;
-    // This fails if the client has given up, and its command must then not be carried out.
+    // The command of a client that has given up must not be carried out.
+    if has_gone(stream) {
+        return Ok(());
+    }
     stream.write_all(b"\n")?;
     let (sink, reports) = Subscriber::new();
     let mut sink = sink.for_client(&client);
@@ -146,18 +160,20 @@ fn answer(client: UnixStream, session: &Handle<Session>, screens: &Arc<Screens>)
 }
 
 /// Passes on every report. Fails as soon as the client has gone, however it went.
-fn relay(reports: &Receiver<Arc<Report>>, mut stream: &UnixStream) -> io::Result<()> {
+fn relay(reports: &Receiver<Arc<Report>>, stream: &Socket) -> io::Result<()> {
     loop {
         match reports.recv_timeout(WATCH) {
             Ok(report) => write(stream, &report)?,
-            // Writing nothing fails too, once the other end is closed.
-            Err(RecvTimeoutError::Timeout) => _ = stream.write(&[])?,
+            Err(RecvTimeoutError::Timeout) if has_gone(stream) => {
+                return Err(ErrorKind::BrokenPipe.into());
+            }
+            Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
     }
 }
 
-fn write(mut stream: &UnixStream, report: &Report) -> io::Result<()> {
+fn write(mut stream: &Socket, report: &Report) -> io::Result<()> {
     stream.write_all((serde_json::to_string(report)? + "\n").as_bytes())
 }
 
@@ -170,14 +186,4 @@ fn stalled() -> Failure {
 
 fn other_version() -> Failure {
     Reason::Other.because("the running peer is another version of Muster")
-}
-
-/// A socket's path holds 107 bytes at most, so a deep folder is named through its descriptor.
-fn at_socket<T>(home: &Path, open: impl Fn(PathBuf) -> io::Result<T>) -> io::Result<T> {
-    let folder = home.join(FOLDER);
-    if SocketAddr::from_pathname(folder.join(SOCKET)).is_ok() {
-        return open(folder.join(SOCKET));
-    }
-    let folder = File::open(folder)?;
-    open(short_path(&folder).join(SOCKET))
 }

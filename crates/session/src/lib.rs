@@ -5,6 +5,7 @@
 pub mod check;
 pub mod control;
 pub mod failure;
+pub mod host;
 pub mod log;
 pub mod names;
 pub mod network;

@@ -6,7 +6,8 @@ use std::net::{IpAddr, SocketAddr};
 use muster_net::is_link_local;
 
 /// Interfaces that lead only to this host's own containers and virtual machines.
-const HOST_ONLY: [&str; 4] = ["docker", "virbr", "veth", "lxdbr"];
+const HOST_ONLY: [&str; 6] =
+    ["docker", "virbr", "veth", "lxdbr", "vEthernet (WSL", "vEthernet (Default"];
 
 /// One address of a network interface that is up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +40,20 @@ impl Interface {
         HOST_ONLY.iter().any(|start| self.name.starts_with(start))
             || self.name.strip_prefix("br-").is_some_and(digits)
     }
+}
+
+/// Those of `all` through which a socket bound to `bound` can be reached, best first.
+pub(super) fn usable(bound: IpAddr, all: impl IntoIterator<Item = Interface>) -> Vec<Interface> {
+    let mut found: Vec<_> = (all.into_iter())
+        // Each container adds one of these, and it leads nowhere else.
+        .filter(|Interface { name, ip, .. }| !(name.starts_with("veth") && is_link_local(*ip)))
+        .filter(|Interface { ip, .. }| {
+            let any = bound.is_unspecified() && (bound.is_ipv6() || ip.is_ipv4());
+            !ip.is_loopback() && (any || *ip == bound)
+        })
+        .collect();
+    found.sort_by_key(|one| (one.is_host_only(), is_link_local(one.ip), one.ip.is_ipv6()));
+    found
 }
 
 /// Where others can reach a socket bound to `bound`, best first.

@@ -1,37 +1,29 @@
-//! The machine that is Linux. Nothing else in this crate calls the system by name.
+//! The machine that is Linux. It moves datagrams in batches, and lets voice wait for a
+//! wake that is due anyway.
 
 mod batch;
-mod files;
 mod gateway;
 mod group;
 mod interfaces;
 mod multicast;
 mod place;
-mod scopes;
 mod sleep;
-mod sounding;
 mod sources;
 mod udp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
-pub(super) use std::os::fd::BorrowedFd;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use nix::sys::socket::SockaddrStorage;
-use nix::time::{ClockId, clock_gettime};
 
-pub(crate) use self::files::is_bad_sector;
-pub use self::interfaces::{addresses, interfaces};
+pub(super) use self::place::hardware;
 use self::sleep::Poller;
-pub use self::sounding::{Sounding, look_around, sound_out};
 pub use self::udp::{Port, Udp, bind};
+use super::files::SystemFiles;
 use crate::{
-    App, BoundPort, Disk, Driver, Files, Interface, InterfaceWatch, Location, Machine, Peer,
-    Sleeper, Socket, Store, Time,
+    App, BoundPort, Disk, Driver, Files, Interface, InterfaceWatch, Machine, Peer, Sleeper, Socket,
+    Store, Time, now,
 };
 
 /// The system that this process runs on.
@@ -59,7 +51,7 @@ impl Machine for Linux {
     }
 
     fn files(&self) -> &dyn Files {
-        self
+        &SystemFiles
     }
 }
 
@@ -73,12 +65,6 @@ impl BoundPort for Port {
     }
 }
 
-impl<P: AsRef<Path>> From<P> for Location {
-    fn from(path: P) -> Self {
-        Self::new(Arc::new(Linux), path.as_ref())
-    }
-}
-
 impl<A: App> Driver<A> {
     /// Like [`Self::on`], for a socket that has [`Socket::sources`].
     pub fn new<D: Disk + Send + 'static>(
@@ -89,17 +75,6 @@ impl<A: App> Driver<A> {
     ) -> io::Result<Self> {
         Self::on(Arc::new(Linux), peer, (Box::new(socket), Box::new(Poller::new()?)), store, app)
     }
-}
-
-/// The time since boot, suspension included. It is the same in every process of a host.
-pub fn now() -> Time {
-    let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has a boot-time clock");
-    Time::from_micros(Duration::from(time).as_micros() as u64)
-}
-
-/// A path of a few bytes to an open folder, however deep that is. It lasts while `folder` is open.
-pub fn short_path(folder: &std::fs::File) -> PathBuf {
-    format!("/proc/self/fd/{}", folder.as_raw_fd()).into()
 }
 
 /// An IPv4 peer has one address, whichever kind of socket heard it.

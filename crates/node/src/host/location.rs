@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::{FileKind, Files, Machine, OpenFile};
 
-/// Where a file or a folder is. With the feature `linux`, a plain path converts to one.
+/// Where a file or a folder is. A plain path converts to one on this system.
 #[derive(Clone)]
 pub struct Location {
     machine: Arc<dyn Machine>,

@@ -3,18 +3,17 @@
 //! A note is written after the sync that it tells of, and is not synced itself. So it may be old or
 //! missing, but never claims too much.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+
+use muster_node::files::{open_or_create, write_at};
 
 /// The extension of a note, which stands beside its file.
 pub const KIND: &str = "end";
 
 pub fn note(file: &Path, length: u64) -> io::Result<()> {
-    let mut options = File::options();
-    let note = options.write(true).create(true).mode(0o600).open(file.with_extension(KIND))?;
-    note.write_all_at(text(length).as_bytes(), 0)
+    write_at(&open_or_create(&file.with_extension(KIND))?, 0, text(length).as_bytes())
 }
 
 /// Zero if it is not known.

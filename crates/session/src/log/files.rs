@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use muster_node::files::{create_new, id_at, id_of, write_at};
 use muster_node::{Disk, Folder};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -64,7 +64,7 @@ impl OpenLog {
         // One that cannot be deleted is no reason to stop logging. The next file tries again.
         let _ = turn_over(&mut folder, &files);
         let path = path_of(folder.path(), last.unwrap_or(0) + 1);
-        let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        let file = create_new(&path)?;
         folder.sync_folder()?;
         Ok(Self::new(file, path, 0))
     }
@@ -93,7 +93,7 @@ impl OpenLog {
     /// Adds all of these [`stored`] lines, or none.
     pub fn add(&mut self, lines: &str) -> io::Result<()> {
         let text = if self.length == 0 { header(VERSION) } else { String::new() } + lines;
-        if let Err(error) = self.file.write_all_at(text.as_bytes(), self.length) {
+        if let Err(error) = write_at(&self.file, self.length, text.as_bytes()) {
             return self.file.set_len(self.length).and(Err(error));
         }
         self.length += text.len() as u64;
@@ -113,8 +113,8 @@ impl OpenLog {
 
     /// A file manager deletes by renaming, so it is the name that counts.
     fn is_deleted(&self) -> bool {
-        match (self.path.metadata(), self.file.metadata()) {
-            (Ok(named), Ok(open)) => (named.dev(), named.ino()) != (open.dev(), open.ino()),
+        match (id_at(&self.path), id_of(&self.file)) {
+            (Ok(named), Ok(open)) => named != open,
             (Err(error), _) => error.kind() == io::ErrorKind::NotFound,
             _ => false,
         }
@@ -124,7 +124,7 @@ impl OpenLog {
         if std::mem::replace(&mut self.is_in_doubt, true) {
             let synced = self.length - self.unsynced.len() as u64;
             self.file.set_len(synced)?;
-            self.file.write_all_at(self.unsynced.as_bytes(), synced)?;
+            write_at(&self.file, synced, self.unsynced.as_bytes())?;
         }
         self.file.sync_data()?;
         (self.unsynced, self.is_in_doubt) = (String::new(), false);

@@ -1,15 +1,15 @@
 //! Those who read the reports. None of them can hold up audio.
 
 use std::collections::VecDeque;
-use std::io::Write;
 use std::ops::Deref;
-use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use muster_node::{CallId, DeviceId, Time};
+use socket2::Socket;
 
+use crate::control::has_gone;
 use crate::failure::{Failure, Reason};
 use crate::report::{HowEnded, Report};
 
@@ -62,7 +62,7 @@ pub struct Subscriber {
     /// A channel tells that its reader has gone only by refusing a report, and there may be none.
     reader: Weak<()>,
     /// The way on to the command that reads, if one does.
-    client: Option<Weak<UnixStream>>,
+    client: Option<Weak<Socket>>,
 }
 
 /// The reader's end.
@@ -228,14 +228,13 @@ impl Subscriber {
         (sink, Subscription { reports: receiver, _alive: alive })
     }
 
-    pub fn for_client(self, client: &Arc<UnixStream>) -> Self {
+    pub fn for_client(self, client: &Arc<Socket>) -> Self {
         Self { client: Some(Arc::downgrade(client)), ..self }
     }
 
-    /// Whether it is a command's, and that has ended. Writing nothing never waits, and fails then.
+    /// Whether it is a command's, and that has ended.
     fn is_abandoned(&self) -> bool {
-        let is_closed = |stream: Arc<UnixStream>| (&*stream).write(&[]).is_err();
-        self.client.as_ref().is_some_and(|client| client.upgrade().is_none_or(is_closed))
+        self.client.as_ref().is_some_and(|client| client.upgrade().is_none_or(|it| has_gone(&it)))
     }
 
     fn is_read(&self) -> bool {

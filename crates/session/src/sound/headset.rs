@@ -101,7 +101,7 @@ mod tests {
             speaker: None,
             rate: 48_000,
         };
-        let sound = Sound::new(options);
+        let sound = Sound::new(Arc::new(muster_node::System), options);
         let pages = [sound.headset(), sound.headset()];
         sound.talk().set_calls(&[CallId([1; 16])]);
         sound.talk().press(now());

@@ -8,13 +8,12 @@ use std::{io, thread};
 
 use muster_node::now;
 use muster_voice::BLOCK_TIME;
-use muster_voice::device::Playback;
 use muster_voice::file::MAX_WAV_SAMPLES;
 
 use super::options::is_pipe;
 use super::pace::{self, Ticker};
 use super::recording::{Recording, Taken};
-use super::{RETRY, Sound, lock, pipes};
+use super::{LEASE, RETRY, Sound, lock, pipes};
 use crate::report::{Condition, Report, SoundPart};
 
 pub const GOES_ON: &str = ". The call goes on.";
@@ -23,6 +22,8 @@ pub const STALLED: &str = "The disk has stalled for over a minute, so some sound
 const CATCH_UP: Duration = Duration::from_millis(500);
 /// A disk works again once it has kept up for so many blocks. One that is only slow takes some now and then.
 const RECOVERED: u64 = 1_000;
+/// After this much silence the ears remember nobody.
+const FORGOTTEN: Duration = Duration::from_secs(30);
 
 pub fn run(sound: &Arc<Sound>) {
     let fail = |name: &str, error: io::Error| {
@@ -38,13 +39,14 @@ pub fn run(sound: &Arc<Sound>) {
     }
     loop {
         sound.need.wait();
-        let wants_device = sound.options.speaker.is_none() && !sound.is_lent();
-        match wants_device.then(|| play_device(sound)) {
-            Some(Ok(())) => continue,
-            Some(Err(error)) => fail("use the loudspeaker", error),
-            None => {}
+        if sound.lends(SoundPart::Speaker) {
+            thread::sleep(LEASE / 2);
+        } else if sound.options.speaker.is_some() {
+            idle(sound);
+        } else if let Err(error) = play_device(sound) {
+            fail("use the loudspeaker", error);
+            idle(sound);
         }
-        idle(sound);
     }
 }
 
@@ -91,17 +93,25 @@ fn record(sound: &Arc<Sound>, path: &Path) -> io::Result<()> {
     }
 }
 
+/// Keeps the loudspeaker ready, and runs it only while there is something to play.
 fn play_device(sound: &Sound) -> io::Result<()> {
-    let mut loudspeaker = sound.watched(Playback::open)?;
-    sound.report(SoundPart::Speaker, Condition::Working, "The loudspeaker works.");
-    let mut pace = Ticker::new(pace::DEVICE);
     while sound.wants_devices() {
-        let block = sound.play();
-        if let Some(echo) = &mut *lock(&sound.echo) {
-            echo.handle_played(&block);
+        let mut loudspeaker = sound.watched(|| sound.host.loudspeaker())?;
+        sound.report(SoundPart::Speaker, Condition::Working, "The loudspeaker works.");
+        rest(sound, || sound.rest_until(&sound.inbox.need));
+        let (began, mut pace) = (now(), Ticker::new(pace::DEVICE));
+        while sound.wants_devices() && sound.inbox.need.holds() {
+            let block = sound.play();
+            if let Some(echo) = &mut *lock(&sound.echo) {
+                echo.handle_played(&block);
+            }
+            match sound.watched(|| loudspeaker.write(&block)) {
+                // Another may have been plugged in, or be the default now.
+                Err(_) if now() - began > RETRY => break,
+                written => written?,
+            }
+            pace.wait();
         }
-        sound.watched(|| loudspeaker.write(&block))?;
-        pace.wait();
     }
     Ok(())
 }
@@ -109,11 +119,23 @@ fn play_device(sound: &Sound) -> io::Result<()> {
 /// With no output, plays to nobody for a while: the screens still show who speaks, and nothing
 /// stale is waiting when an output comes.
 fn idle(sound: &Sound) {
+    let until = now() + RETRY;
+    rest(sound, || sound.inbox.need.wait_for(RETRY));
     let mut pace = Ticker::new(BLOCK_TIME);
-    for _ in 0..RETRY.as_millis() / BLOCK_TIME.as_millis() {
+    while now() < until && !sound.lends(SoundPart::Speaker) {
+        sound.play();
         pace.wait();
-        if sound.options.speaker.is_some() || !sound.is_lent() {
-            sound.play();
-        }
+    }
+}
+
+/// The ears count time in blocks, and know each speaker's timing by it. So after a `sleep` they are
+/// given the silence that they have missed.
+fn rest(sound: &Sound, sleep: impl FnOnce() -> bool) {
+    let since = now();
+    sleep();
+    if !sound.lends(SoundPart::Speaker) {
+        let missed = (now() - since).min(FORGOTTEN).as_millis() / BLOCK_TIME.as_millis();
+        let (ears, _) = &mut *lock(&sound.ears);
+        (0..missed).for_each(|_| _ = ears.play());
     }
 }

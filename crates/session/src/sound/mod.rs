@@ -12,20 +12,22 @@ mod recording;
 mod speaking;
 
 use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
 use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Kind, Phase, Time};
-use muster_voice::{Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
+use muster_voice::{BLOCK, Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
 
 pub use self::headset::Headset;
 pub use self::message::{Message, Turn};
 use self::need::Need;
 pub use self::options::{SoundOptions, rates};
 use self::recording::Recording;
+use crate::host::Host;
 use crate::report::{Condition, PhaseReport, Report, SoundPart, SoundState};
 use crate::session::Session;
 
@@ -42,6 +44,7 @@ const RETRY: Duration = Duration::from_secs(2);
 
 /// The sound of one peer, shared by its threads and screens.
 pub struct Sound {
+    host: Arc<dyn Host>,
     options: SoundOptions,
     talk: Mutex<Talk>,
     mouth: Mutex<Mouth>,
@@ -54,8 +57,8 @@ pub struct Sound {
     /// Since when the output has been waited for.
     blocked_since: Mutex<Option<Time>>,
     ears: Mutex<(Ears, Receiver<ToPlay>)>,
-    inbox: SyncSender<ToPlay>,
-    /// Only while the system's microphone is open.
+    inbox: Inbox,
+    /// Only while the system's microphone is in use.
     echo: Mutex<Option<EchoCanceller>>,
     recording: Mutex<Option<Recording>>,
     /// Whether the recording lacks sound that its disk was too slow for.
@@ -69,7 +72,10 @@ pub struct Sound {
     headsets: AtomicU64,
     /// Whether somebody is there to hear the call that is talked on.
     company: AtomicBool,
+    /// For the devices to be open, and ready to start.
     need: Need,
+    /// For the microphone to run.
+    to_say: Need,
     states: Mutex<Vec<SoundState>>,
     session: OnceLock<Handle<Session>>,
 }
@@ -79,10 +85,52 @@ enum ToPlay {
     Tone(Tone),
 }
 
+/// The way to the ears.
+struct Inbox {
+    queue: SyncSender<ToPlay>,
+    /// For the loudspeaker to run.
+    need: Need,
+}
+
+impl Inbox {
+    fn try_send(&self, sound: ToPlay) -> Result<(), TrySendError<ToPlay>> {
+        self.need.renew();
+        self.queue.try_send(sound)
+    }
+}
+
+/// The talk state. If it is left live, the devices run.
+pub struct TalkGuard<'a>(&'a Sound, MutexGuard<'a, Talk>);
+
+impl Deref for TalkGuard<'_> {
+    type Target = Talk;
+
+    fn deref(&self) -> &Talk {
+        &self.1
+    }
+}
+
+impl DerefMut for TalkGuard<'_> {
+    fn deref_mut(&mut self) -> &mut Talk {
+        &mut self.1
+    }
+}
+
+impl Drop for TalkGuard<'_> {
+    fn drop(&mut self) {
+        if self.target().is_some() {
+            self.0.to_say.renew();
+            // The echo canceller has to find its delay again whenever either device starts.
+            self.0.inbox.need.renew();
+        }
+    }
+}
+
 impl Sound {
-    pub fn new(options: SoundOptions) -> Arc<Self> {
-        let (inbox, heard) = mpsc::sync_channel(BACKLOG);
+    pub fn new(host: Arc<dyn Host>, options: SoundOptions) -> Arc<Self> {
+        let (queue, heard) = mpsc::sync_channel(BACKLOG);
         Arc::new(Self {
+            host,
             talk: Mutex::new(if options.mic.is_some() {
                 Talk::unattended()
             } else {
@@ -95,7 +143,7 @@ impl Sound {
             blocked_since: Mutex::default(),
             captured_at: AtomicU64::new(0),
             ears: Mutex::new((Ears::default(), heard)),
-            inbox,
+            inbox: Inbox { queue, need: Need::default() },
             echo: Mutex::default(),
             recording: Mutex::default(),
             has_dropped: AtomicBool::new(false),
@@ -105,6 +153,7 @@ impl Sound {
             headsets: AtomicU64::new(0),
             company: AtomicBool::new(false),
             need: Need::default(),
+            to_say: Need::default(),
             states: Mutex::default(),
             session: OnceLock::new(),
         })
@@ -132,12 +181,12 @@ impl Sound {
     }
 
     /// The talk state. The peer's thread uses it too: let go at once.
-    pub fn talk(&self) -> MutexGuard<'_, Talk> {
+    pub fn talk(&self) -> TalkGuard<'_> {
         let mut talk = lock(&self.talk);
         if talk.tick(muster_node::now()) {
             self.sound(Tone::Unheard);
         }
-        talk
+        TalkGuard(self, talk)
     }
 
     /// Plays a tone, unless the sound goes to a file.
@@ -259,6 +308,12 @@ impl Sound {
         self.is_needed() && !self.is_lent()
     }
 
+    /// Sleeps until `need` holds, and returns true, or until the devices are not wanted.
+    fn rest_until(&self, need: &Need) -> bool {
+        while self.wants_devices() && !need.wait_for(need::LASTS) {}
+        self.wants_devices()
+    }
+
     fn lends(&self, part: SoundPart) -> bool {
         let file =
             if part == SoundPart::Microphone { &self.options.mic } else { &self.options.speaker };
@@ -318,7 +373,11 @@ impl Sound {
                 ToPlay::Tone(tone) => ears.sound(tone),
             }
         }
-        ears.play()
+        let block = ears.play();
+        if block != [0.0; BLOCK] {
+            self.inbox.need.renew();
+        }
+        block
     }
 
     /// Tells the readers, if it is news. A device that works from the start is none.

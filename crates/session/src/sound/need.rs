@@ -1,4 +1,4 @@
-//! Whether sound is needed at all. While it is not, the devices are closed and their threads sleep.
+//! Whether something is needed: it is for a while after each renewal. Threads sleep until it is.
 
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use super::lock;
 
 /// Longer than the time between renewals, and long enough for a last tone.
-const LASTS: Duration = Duration::from_secs(3);
+pub const LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Need {
@@ -29,6 +29,13 @@ impl Need {
     pub fn wait(&self) {
         let waited = self.renewal.wait_while(lock(&self.renewed_at), |at| !is_fresh(at));
         drop(waited.unwrap_or_else(PoisonError::into_inner));
+    }
+
+    /// Returns true once it holds, or false after `limit`.
+    pub fn wait_for(&self, limit: Duration) -> bool {
+        let stale = |at: &mut _| !is_fresh(at);
+        let waited = self.renewal.wait_timeout_while(lock(&self.renewed_at), limit, stale);
+        is_fresh(&waited.unwrap_or_else(PoisonError::into_inner).0)
     }
 }
 

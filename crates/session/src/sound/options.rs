@@ -1,13 +1,13 @@
 //! What a person types about sound.
 
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use clap::builder::RangedI64ValueParser;
 use clap::{Args, value_parser};
-use muster_node::Kind;
+use muster_node::{Kind, files};
 use muster_voice::file::RATES;
 
+use super::pipes;
 use crate::failure::{Failure, Reason};
 use crate::session::Audio;
 
@@ -55,8 +55,7 @@ impl SoundOptions {
     /// Refuses what would be ignored, or is surely a slip.
     pub fn check(&self, audio: Audio) -> Result<(), Failure> {
         let file = |path: &Option<PathBuf>| {
-            let found = path.as_deref().filter(|path| !is_pipe(path))?.metadata().ok()?;
-            found.is_file().then(|| (found.dev(), found.ino()))
+            files::id_at(path.as_deref().filter(|path| !is_pipe(path) && path.is_file())?).ok()
         };
         let problem = if audio != Audio::Voice && self.kind() != Kind::Person {
             "--mic and --speaker are for real sound: leave out --audio"
@@ -64,7 +63,7 @@ impl SoundOptions {
             "--speaker cannot overwrite the file that --mic reads"
         } else if self.mic.as_deref().is_some_and(is_fifo) {
             "--mic FILE says a recording, and that is a pipe, whose sound may be live: use --mic - <FILE"
-        } else if self.takes_stdin() && Path::new("/dev/stdin").is_file() {
+        } else if self.takes_stdin() && pipes::is_input_a_file() {
             "--mic - is for live sound, and standard input is a file: use --mic FILE or `muster say`"
         } else if self.speaker.as_deref().is_some_and(is_fifo) {
             "--speaker FILE writes a WAV, which a pipe cannot take: use --speaker - >FILE"
@@ -81,7 +80,7 @@ pub fn rates() -> RangedI64ValueParser<u32> {
 }
 
 fn is_fifo(path: &Path) -> bool {
-    !is_pipe(path) && path.metadata().is_ok_and(|it| it.file_type().is_fifo())
+    !is_pipe(path) && pipes::is_fifo(path)
 }
 
 pub fn is_pipe(path: &Path) -> bool {

@@ -1,20 +1,21 @@
 //! Standard input and output as a microphone and a loudspeaker. Neither end's stall or drift is
 //! allowed to become a lasting delay.
 
-use std::fs::File;
+#[cfg_attr(unix, path = "pipes/unix.rs")]
+#[cfg_attr(windows, path = "pipes/windows.rs")]
+mod system;
+
 use std::io::Read;
-use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
-use std::time::Duration;
 use std::{io, thread};
 
 use muster_node::{Time, now};
 use muster_voice::file::{Reader, Writer};
 use muster_voice::{BLOCK_TIME, Backlog, Block, Intake, earlier};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use self::system::{Output, leftovers};
+pub use self::system::{is_fifo, is_input_a_file};
 use super::pace::Ticker;
 use super::{Sound, lock};
 use crate::report::{Condition, SoundPart};
@@ -38,8 +39,17 @@ struct CountedInput {
     left: Arc<AtomicUsize>,
 }
 
+/// How the reader of standard output is doing.
+pub struct OutputState {
+    /// In bytes.
+    unread: usize,
+    is_full: bool,
+    is_gone: bool,
+}
+
 /// Sends standard input until it ends.
 pub fn send(sound: &Sound) -> io::Result<()> {
+    // A pipe can outlive its readers, so what waits in it may be from before a listener's seat.
     let (left, age) = leftovers()?;
     let intake = Intake::new(earlier(now(), age.unwrap_or_default()));
     let inlet = StandardInput { intake: Mutex::new((intake, None)), stirred: Condvar::new() };
@@ -100,19 +110,6 @@ impl StandardInput {
     }
 }
 
-/// The bytes that already wait in a pipe, and how old they may be, if that is known. A pipe can
-/// outlive its readers, so they may be from before a listener's seat.
-fn leftovers() -> io::Result<(usize, Option<Duration>)> {
-    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?).metadata()?;
-    if !input.file_type().is_fifo() {
-        return Ok((0, None));
-    }
-    // An unnamed pipe's time of access is when it was made or last read. A file system may keep any.
-    let is_named = std::fs::canonicalize("/proc/self/fd/0").is_ok();
-    let age = input.accessed()?.elapsed().ok().filter(|_| !is_named);
-    Ok((rustix::io::ioctl_fionread(io::stdin())? as usize, age))
-}
-
 impl Read for CountedInput {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = io::stdin().read(buffer)?;
@@ -123,24 +120,17 @@ impl Read for CountedInput {
 
 /// Plays to standard output until that fails. It never waits for the reader.
 pub fn play(sound: &Sound) -> io::Result<()> {
-    // Not through `Stdout`, which would split each block at a byte that looks like a line's end.
-    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    let mut writer = Writer::pipe(stdout.try_clone()?, sound.options.rate)?;
+    let (output, inlet) = Output::open()?;
+    let mut writer = Writer::pipe(inlet, sound.options.rate)?;
     let block_bytes = (2.0 * f64::from(sound.options.rate) * BLOCK_TIME.as_secs_f64()) as usize;
-    // On anything else the same question counts something else, such as a file's length.
-    let pipe = stdout.metadata()?.file_type().is_fifo().then_some(&stdout);
     let (mut pace, mut backlog) = (Ticker::new(BLOCK_TIME), Backlog::default());
     let mut refused = 0;
     loop {
         pace.wait();
         let block = sound.play();
-        let unread = pipe.map_or(Ok(0), rustix::io::ioctl_fionread)? as usize / block_bytes;
-        backlog.look(now(), unread);
-        let mut output = [PollFd::new(&stdout, PollFlags::OUT)];
-        let full = poll(&mut output, Some(&Timespec::default())) == Ok(0);
-        // A reader that has gone is found out by writing.
-        let gone = output[0].revents().contains(PollFlags::ERR);
-        let is_blocked = full || unread >= MAX_UNREAD;
+        let OutputState { unread, is_full, is_gone } = output.look()?;
+        backlog.look(now(), unread / block_bytes);
+        let is_blocked = is_full || unread / block_bytes >= MAX_UNREAD;
         if is_blocked && refused == HUNG {
             let message = "Standard output is not being read. The call goes on.";
             sound.report(SoundPart::Speaker, Condition::Failed, message);
@@ -148,7 +138,8 @@ pub fn play(sound: &Sound) -> io::Result<()> {
             sound.report(SoundPart::Speaker, Condition::Working, "Standard output is read again.");
         }
         refused = if is_blocked { refused + 1 } else { 0 };
-        if gone || !(backlog.drops(&block) || is_blocked) {
+        // A reader that has gone is found out by writing.
+        if is_gone || !(backlog.drops(&block) || is_blocked) {
             writer.write(&block)?;
         }
     }

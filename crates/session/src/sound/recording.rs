@@ -1,14 +1,14 @@
 //! The files of `--speaker FILE`. They are the call in the clear, and there is no other copy of it.
 
-use std::fs::{self, File, Permissions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::ops::RangeFrom;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender, TrySendError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use muster_node::files::{make_private, open_or_create, open_to_sync};
 use muster_voice::file::Writer;
 use muster_voice::{BLOCK, Block};
 
@@ -50,7 +50,7 @@ impl Recording {
         let mut next_file = move || {
             let (file, path) = claim(&wanted, &mut numbers)?;
             // A drop box cannot be opened, and that must not cost the recording.
-            let folder = path.canonicalize().and_then(|it| File::open(it.with_file_name(".")));
+            let folder = path.canonicalize().and_then(|it| open_to_sync(&it.with_file_name(".")));
             folder.into_iter().chain([file.try_clone()?]).for_each(|it| drop(opened.send(it)));
             announce(&path);
             io::Result::Ok(file)
@@ -137,8 +137,7 @@ fn claim(wanted: &Path, numbers: &mut RangeFrom<u32>) -> io::Result<(File, PathB
         if holds_something(&path) {
             continue;
         }
-        let file =
-            File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        let file = open_or_create(&path)?;
         if !file.metadata()?.is_file() {
             // A device is never full, and no file belongs beside it.
             numbers.start -= 1;
@@ -146,7 +145,7 @@ fn claim(wanted: &Path, numbers: &mut RangeFrom<u32>) -> io::Result<(File, PathB
         }
         if !matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && !holds_something(&path) {
             // It may have been there already. A stick may have no modes.
-            let _ = file.set_permissions(Permissions::from_mode(0o600));
+            let _ = make_private(&file, &path);
             return Ok((file, path));
         }
     }
@@ -228,7 +227,11 @@ mod tests {
     }
 
     #[test]
+    #[cfg(unix)]
     fn a_file_that_a_failed_start_left_is_used_and_made_private() {
+        use std::fs::Permissions;
+        use std::os::unix::fs::PermissionsExt;
+
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("call.wav");
         Writer::create(&path, 48_000).unwrap();

@@ -6,7 +6,6 @@ use std::time::Duration;
 use std::{io, thread};
 
 use muster_node::{Time, now};
-use muster_voice::device::Capture;
 use muster_voice::file::Reader;
 use muster_voice::{BLOCK, BLOCK_TIME, EchoCanceller, earlier};
 
@@ -17,6 +16,8 @@ use crate::report::{Condition, SoundPart};
 
 /// A microphone that has given nothing for this long is pausing, or has failed.
 const PAUSE: Duration = Duration::from_millis(200);
+/// A microphone that gives its first block this soon has started before anybody who pressed can speak.
+const QUICK: Duration = Duration::from_millis(60);
 
 pub fn run(sound: &Sound) {
     let Some(path) = &sound.options.mic else { return watch_device(sound) };
@@ -71,9 +72,7 @@ fn watch_device(sound: &Sound) {
             thread::sleep(super::LEASE);
             continue;
         }
-        let result = send_device(sound);
-        *lock(&sound.echo) = None;
-        if let Err(error) = result {
+        if let Err(error) = send_device(sound) {
             let message = format!("Cannot use the microphone: {error}. The call goes on.");
             sound.report(SoundPart::Microphone, Condition::Failed, message);
             thread::sleep(RETRY);
@@ -81,21 +80,58 @@ fn watch_device(sound: &Sound) {
     }
 }
 
+/// Keeps the microphone ready, and runs it only around a press. One that is slow to start would lose
+/// the first word, so that one runs on. The first run shows which kind it is, and whether it works.
 fn send_device(sound: &Sound) -> io::Result<()> {
-    let mut microphone = Capture::open()?;
-    *lock(&sound.echo) = Some(EchoCanceller::default());
-    let mut pace = Ticker::new(pace::DEVICE);
-    let mut read = || io::Result::Ok((earlier(now(), microphone.delay()), microphone.read()?));
-    let (mut captured, mut block) = read()?;
-    // The echo canceller gives out the end of the block before.
-    let mut before = captured;
-    sound.report(SoundPart::Microphone, Condition::Working, "The microphone works.");
+    let (mut resting_echo, mut is_tried) = (Some(EchoCanceller::default()), false);
     while sound.wants_devices() {
-        sound.end_press_of_hung_page(now());
-        let clean = lock(&sound.echo).as_mut().map_or(block, |echo| echo.cancel(&block));
-        sound.capture(std::mem::replace(&mut before, captured), &clean);
-        pace.wait();
-        (captured, block) = read()?;
+        let mut microphone = sound.host.microphone()?;
+        let was_resting = std::mem::replace(&mut is_tried, true);
+        if was_resting && !sound.rest_until(&sound.to_say) {
+            break;
+        }
+        let (started, mut pace) = (now(), Ticker::new(pace::DEVICE));
+        let mut read = || {
+            pace.wait();
+            microphone.read().map(|(age, block)| (earlier(now(), age), block))
+        };
+        let (mut next, mut before) = (read(), None);
+        let is_slow = now() - started > QUICK;
+        if next.is_ok() {
+            sound.report(SoundPart::Microphone, Condition::Working, "The microphone works.");
+        }
+        while let Ok((captured, block)) = next {
+            if sound.to_say.holds() {
+                sound.end_press_of_hung_page(now());
+                let mut echo = lock(&sound.echo);
+                let clean = echo.get_or_insert_with(|| resting_echo.take().unwrap_or_default());
+                let clean = clean.cancel(&block);
+                drop(echo);
+                // The echo canceller gives out the end of the block before.
+                sound.capture(before.replace(captured).unwrap_or(captured), &clean);
+            } else {
+                rest_echo(sound, &mut resting_echo);
+                before = None;
+            }
+            if !sound.wants_devices() || !(is_slow || sound.to_say.holds()) {
+                break;
+            }
+            next = read();
+        }
+        rest_echo(sound, &mut resting_echo);
+        match next {
+            // Another may have been plugged in meanwhile, or be the default now.
+            Err(_) if was_resting || now() - started > RETRY => is_tried = false,
+            next => drop(next?),
+        }
     }
     Ok(())
+}
+
+/// Keeps what the canceller has learned of the room, and none of the sound that is still in it.
+fn rest_echo(sound: &Sound, resting: &mut Option<EchoCanceller>) {
+    if let Some(mut echo) = lock(&sound.echo).take() {
+        (0..3).for_each(|_| _ = echo.cancel(&[0.0; BLOCK]));
+        *resting = Some(echo);
+    }
 }

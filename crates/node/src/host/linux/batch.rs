@@ -3,6 +3,7 @@
 //! The headers lie together, serve both directions, and are filled in only as far as they are
 //! needed, so that a wake with three datagrams does not pay for thirty.
 
+use std::mem::offset_of;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr::{from_mut, null_mut};
@@ -10,13 +11,14 @@ use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::libc::{
-    self, MSG_DONTWAIT, c_long, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, timespec,
+    self, MSG_DONTWAIT, c_int, c_long, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, timespec,
 };
 use nix::sys::socket::{SockaddrLike, SockaddrStorage};
 use nix::sys::time::TimeSpec;
 
 use super::from_kernel;
 use crate::Transmit;
+use crate::host::groups::{SendFrom, traffic_class};
 
 /// The most datagrams in one system call.
 pub const BATCH: usize = 32;
@@ -40,13 +42,6 @@ pub struct Received<'a> {
     pub bytes: &'a mut [u8],
 }
 
-/// Where a datagram leaves from. Interface 0 is whichever its route takes.
-#[derive(Clone, Copy)]
-pub struct SendFrom {
-    pub ip: IpAddr,
-    pub interface: u32,
-}
-
 /// A datagram to send, with its source unless the kernel is to choose that.
 pub type Letter = (Transmit, Option<SendFrom>);
 
@@ -57,12 +52,18 @@ struct HeaderData {
     control: Control,
 }
 
-/// The control messages that the sockets ask for, in the kernel's order. Only the second is sent.
+/// Control messages. The first two are what the sockets ask for, in the kernel's order. Either or both
+/// of the last two are sent.
 #[repr(C)]
 struct Control {
     stamp: KernelStamp,
     place: OwnEnd,
+    class: TrafficClass,
+    source: OwnEnd,
 }
+
+#[repr(C)]
+struct TrafficClass(cmsghdr, c_int);
 
 #[repr(C)]
 struct KernelStamp(cmsghdr, timespec);
@@ -101,7 +102,7 @@ impl DatagramBatch {
         let filled = self.headers[..count].iter().zip(&self.envelopes);
         for ((header, HeaderData { address, control, .. }), slot) in filled.zip(slots) {
             let Some(from) = from_kernel(address) else { continue };
-            let Control { stamp, place } = control;
+            let Control { stamp, place, .. } = control;
             let dated = stamp.0.cmsg_type == libc::SCM_TIMESTAMPNS;
             let stamp = dated.then(|| TimeSpec::from(stamp.1).into());
             each(Received {
@@ -118,9 +119,10 @@ impl DatagramBatch {
     /// it refused the first.
     pub fn send(&mut self, fd: BorrowedFd, all: &[Letter]) -> nix::Result<usize> {
         // Linux takes an IPv4 destination on an IPv6 socket as it is.
-        let wrap = |(Transmit { to, bytes }, source): &Letter| {
+        let wrap = |(one @ Transmit { to, bytes }, source): &Letter| {
             let mut envelope = HeaderData::new(*to, bytes.as_ptr().cast_mut(), bytes.len());
-            source.inspect(|source| envelope.control.place.set(source));
+            source.inspect(|source| envelope.control.source.set(source));
+            envelope.control.class.set(to.ip(), traffic_class(one));
             envelope
         };
         self.envelopes.clear();
@@ -135,6 +137,18 @@ impl HeaderData {
         let bytes = iovec { iov_base: start.cast(), iov_len: length };
         // SAFETY: control messages hold only numbers.
         Self { address: address.into(), bytes, control: unsafe { std::mem::zeroed() } }
+    }
+}
+
+impl TrafficClass {
+    /// The usual class needs no message.
+    fn set(&mut self, to: IpAddr, class: u8) {
+        (self.0.cmsg_level, self.0.cmsg_type) = match to.to_canonical() {
+            IpAddr::V4(_) => (libc::SOL_IP, libc::IP_TOS),
+            IpAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_TCLASS),
+        };
+        let length = if class == 0 { 0 } else { size_of::<cmsghdr>() + size_of::<c_int>() };
+        (self.0.cmsg_len, self.1) = (length as _, class.into());
     }
 }
 
@@ -189,10 +203,14 @@ fn exchange(
         (message.msg_iov, message.msg_iovlen) = (&mut envelope.bytes, 1);
         if incoming {
             message.msg_control = from_mut(&mut envelope.control).cast();
-            message.msg_controllen = size_of::<Control>() as _;
+            message.msg_controllen = offset_of!(Control, class) as _;
+        } else if envelope.control.class.0.cmsg_len == 0 {
+            message.msg_controllen = envelope.control.source.0.cmsg_len;
+            message.msg_control = from_mut(&mut envelope.control.source).cast();
         } else {
-            message.msg_controllen = envelope.control.place.0.cmsg_len;
-            message.msg_control = from_mut(&mut envelope.control.place).cast();
+            message.msg_controllen = size_of::<TrafficClass>() as _;
+            message.msg_controllen += envelope.control.source.0.cmsg_len;
+            message.msg_control = from_mut(&mut envelope.control.class).cast();
         }
         header
     }));

@@ -1,18 +1,12 @@
-//! What shows that a home is still where it was: the same folder, on the same hardware.
-//!
-//! No copy of the files has the folder's inode and birth time. An image of the disk does, so each mark
-//! also holds something that is not on the disk. Any user can read all of it.
+//! What marks this hardware, and is not on its disk. Any user can read all of it.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use nix::libc;
 use socket2::{Domain, Socket, Type};
-
-use crate::Place;
 
 /// Where boards without a PC's firmware give their serial number. A PC shows its own only to root.
 const SERIALS: [&str; 2] =
@@ -20,19 +14,12 @@ const SERIALS: [&str; 2] =
 /// Drawn at each boot. Where nothing else is to be had, it serves until the next.
 const BOOT: &str = "proc/sys/kernel/random/boot_id";
 
-/// The place of the `folder` that this process has locked.
-pub(super) fn place_of(folder: &File) -> Place {
-    place_on(folder, hardware(Path::new("/"), factory_address))
-}
-
-fn place_on(folder: &File, hardware: Vec<Vec<u8>>) -> Place {
-    // An inode's number is used again, so without a birth time there is no telling.
-    let folder = folder.metadata().and_then(|it| Ok((it.ino(), it.created()?)));
-    Place::new(folder.iter().flat_map(|folder| hardware.iter().map(move |part| (folder, part))))
+pub fn hardware() -> Vec<Vec<u8>> {
+    hardware_under(Path::new("/"), factory_address)
 }
 
 /// This boot, and the board's serial number, or else the factory address of each built-in adapter.
-fn hardware(root: &Path, address_of: impl Fn(&Path) -> Option<Vec<u8>>) -> Vec<Vec<u8>> {
+fn hardware_under(root: &Path, address_of: impl Fn(&Path) -> Option<Vec<u8>>) -> Vec<Vec<u8>> {
     let is_set = |id: &Vec<u8>| id.iter().any(|byte| !b"0\0\n".contains(byte));
     let read = |file: &str| fs::read(root.join(file)).ok().filter(is_set);
     let mut parts = Vec::from_iter(SERIALS.into_iter().filter_map(read));
@@ -80,9 +67,12 @@ fn factory_address(adapter: &Path) -> Option<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
     use std::os::unix::fs::symlink;
 
     use super::*;
+    use crate::Place;
+    use crate::host::files::place_on;
 
     /// The place of one and the same folder, as an image would keep it, on a host with this boot, serial
     /// number, and adapters, each a bus and a factory address.
@@ -105,7 +95,7 @@ mod tests {
                 link(&format!("{port}/chip"), &format!("{adapter}/device")).unwrap();
             }
         }
-        let parts = hardware(root.path(), |it| fs::read(it.join("factory")).ok());
+        let parts = hardware_under(root.path(), |it| fs::read(it.join("factory")).ok());
         place_on(&File::open(env!("CARGO_MANIFEST_DIR")).unwrap(), parts)
     }
 

@@ -10,17 +10,16 @@ use nix::libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, sock_filter, 
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, SockaddrStorage, sockopt};
 use socket2::SockRef;
 
-use super::batch::{BATCH, DatagramBatch, Letter, Received, SendFrom};
+use super::batch::{BATCH, DatagramBatch, Letter, Received};
 use super::multicast::Multicast;
-use super::scopes::Scopes;
 use super::sources::Sources;
+use crate::host::groups::{SOCKET_BUFFER, SendFrom};
+use crate::host::scopes::Scopes;
 use crate::{Faults, HostAddresses, Inlet, Socket, Time, Transmit, UNHURRIED, Urgencies};
 
 /// Batches read in one wake. A backlog is read before the timers judge anybody silent, but a flood
 /// cannot keep them from running.
 const MAX_BATCHES: usize = 20;
-/// Asked for in each direction; the kernel may grant less. Memory is used only while data waits.
-pub(super) const SOCKET_BUFFER: usize = 4 << 20;
 /// The least time between two new outlets. Traffic that fills one sooner is too much for any link.
 const RENEW_EVERY: Duration = Duration::from_millis(15);
 
@@ -69,7 +68,7 @@ impl Udp {
         for one in batch.drain(..) {
             if one.to.ip().to_canonical().is_multicast() {
                 let copy = |(to, source)| (Transmit { to, bytes: one.bytes.clone() }, Some(source));
-                self.letters.extend(self.multicast.copies(one.to).map(copy));
+                self.letters.extend(self.multicast.groups.copies(one.to).map(copy));
             } else {
                 let source = self.reader.sources.toward(one.to);
                 self.letters.push((one, source.map(|ip| SendFrom { ip, interface: 0 })));
@@ -139,7 +138,7 @@ impl Socket for Udp {
             for group in multicast.readable() {
                 // The kernel gives a copy to all on this host, since others may be in the group.
                 reader.read(now, group, false, &mut |now, from, datagram| {
-                    if from.port() != port.address.port() || !multicast.is_own(from.ip()) {
+                    if from.port() != port.address.port() || !multicast.groups.is_own(from.ip()) {
                         each(now, from, datagram);
                     }
                 });
@@ -170,13 +169,13 @@ impl Socket for Udp {
     }
 
     fn set_groups(&mut self, now: Time, groups: &[SocketAddr]) {
-        self.multicast.set_groups(groups);
+        self.multicast.groups.set_groups(groups);
         self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
     }
 
     fn set_network(&mut self, now: Time, HostAddresses { interfaces, multicast }: &HostAddresses) {
         self.reader.sources.keep_to(interfaces);
-        self.multicast.set_interfaces(if *multicast { interfaces } else { &[] });
+        self.multicast.groups.set_interfaces(if *multicast { interfaces } else { &[] });
         self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
     }
 }

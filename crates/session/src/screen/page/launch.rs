@@ -1,15 +1,15 @@
 //! Opening the page in a browser, and seeing that it learns how the session ended.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{env, thread};
+
+use muster_node::files;
 
 use super::Page;
 use crate::control;
@@ -31,7 +31,11 @@ pub struct Launch {
 /// The program that opens pages. With no desktop, `xdg-open` would take over the terminal.
 pub fn browser() -> Option<OsString> {
     let set = |name| env::var_os(name).filter(|value| !value.is_empty());
-    set("BROWSER").or_else(|| set("WAYLAND_DISPLAY").or(set("DISPLAY")).map(|_| "xdg-open".into()))
+    set("BROWSER").or_else(|| match env::consts::OS {
+        "windows" => Some("explorer".into()),
+        "macos" => Some("open".into()),
+        _ => set("WAYLAND_DISPLAY").or(set("DISPLAY")).map(|_| "xdg-open".into()),
+    })
 }
 
 /// Every user can read a program's arguments, so the browser gets a private file that leads on.
@@ -40,13 +44,15 @@ pub fn start_browser(browser: &OsStr, home: &Path, address: &str) -> io::Result<
     let lead = format!(
         "<!doctype html><title>Muster</title><meta http-equiv=refresh content=\"0;url={address}\">"
     );
-    let mut options = File::options();
-    options.write(true).create(true).truncate(true).mode(0o600);
-    options.open(&file)?.write_all(lead.as_bytes())?;
+    let mut written = files::open_or_create(&file)?;
+    written.set_len(0).and_then(|()| written.write_all(lead.as_bytes()))?;
+    drop(written);
     let mut command = Command::new(browser);
     command.arg(&file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
     // Ctrl-C is for the call, and must not close the person's browser.
-    Ok((command.process_group(0).spawn()?, file))
+    #[cfg(unix)]
+    std::os::unix::process::CommandExt::process_group(&mut command, 0);
+    Ok((command.spawn()?, file))
 }
 
 impl Page {

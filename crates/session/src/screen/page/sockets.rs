@@ -1,7 +1,7 @@
 //! What passes on a page's two sockets: scenes and acts on one, and sound on the other.
 
 use std::io;
-use std::io::ErrorKind::{Interrupted, WouldBlock};
+use std::io::ErrorKind::Interrupted;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,6 +13,7 @@ use tungstenite::{Error, Message, Result, WebSocket};
 
 use super::Page;
 use super::carrier::Carrier;
+use crate::host::is_timeout;
 use crate::screen::scene::Scene;
 use crate::screen::{Gesture, Invitation, REFRESH, Screens};
 use crate::session::{CallRequest, Dial, Session};
@@ -128,7 +129,7 @@ fn tell(socket: &mut PageSocket, word: &ToPage) -> Result<()> {
 /// None if nothing came in time.
 fn read(socket: &mut PageSocket) -> Result<Option<Message>> {
     match socket.read() {
-        Err(Error::Io(error)) if matches!(error.kind(), WouldBlock | Interrupted) => Ok(None),
+        Err(Error::Io(error)) if is_timeout(&error) || error.kind() == Interrupted => Ok(None),
         other => other.map(Some),
     }
 }

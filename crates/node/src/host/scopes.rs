@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use muster_net::is_link_local;
 
-use super::interfaces;
-use crate::{Time, Transmit};
+use crate::{Time, Transmit, interfaces};
 
 /// Past this many, all are forgotten and learned again.
 const MAX_HEARD: usize = 2_048;

@@ -1,23 +1,36 @@
-//! Files that only their owner can open.
+//! The system's files: private to their owner, and durable, by the same calls everywhere.
 
-use std::fs::{self, DirBuilder, File};
+#[cfg_attr(unix, path = "files/unix.rs")]
+#[cfg_attr(windows, path = "files/windows.rs")]
+mod system;
+
+use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
-use nix::errno::Errno;
-
-use super::Linux;
-use super::place::place_of;
+pub(crate) use self::system::is_bad_sector;
+pub use self::system::{
+    create_new, id_at, id_of, make_private, open_or_create, open_to_lock, open_to_sync, write_at,
+};
 use crate::{FileKind, Files, FolderLock, OpenFile, Place};
 
-impl Files for Linux {
+/// Tells a file from every other that exists at the same time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileId {
+    volume: u64,
+    number: u64,
+}
+
+/// The disk of the system that this process runs on.
+pub(super) struct SystemFiles;
+
+impl Files for SystemFiles {
     fn make_folder(&self, path: &Path) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)
+        system::make_folder(path)
     }
 
     fn sync_folder(&self, path: &Path) -> io::Result<()> {
-        File::open(path)?.sync_all()
+        open_to_sync(path)?.sync_all()
     }
 
     fn list(&self, path: &Path) -> io::Result<Vec<String>> {
@@ -38,9 +51,7 @@ impl Files for Linux {
     }
 
     fn writer(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
-        let file =
-            File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        Ok(Box::new(Writable(file)))
+        Ok(Box::new(Writable(open_or_create(path)?)))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -51,9 +62,8 @@ impl Files for Linux {
         fs::remove_file(path)
     }
 
-    /// Locking the folder itself leaves no lock file that somebody could tidy away.
     fn lock(&self, path: &Path) -> io::Result<Box<dyn FolderLock>> {
-        let folder = File::open(path)?;
+        let folder = open_to_lock(path)?;
         folder.try_lock()?;
         Ok(Box::new(Locked(folder)))
     }
@@ -63,7 +73,7 @@ struct Writable(File);
 
 impl OpenFile for Writable {
     fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        write_at(&self.0, offset, bytes)
     }
 
     fn set_len(&mut self, length: u64) -> io::Result<()> {
@@ -75,8 +85,7 @@ impl OpenFile for Writable {
     }
 
     fn is_at(&self, path: &Path) -> io::Result<bool> {
-        let (named, open) = (path.metadata()?, self.0.metadata()?);
-        Ok((named.dev(), named.ino()) == (open.dev(), open.ino()))
+        Ok(id_at(path)? == id_of(&self.0)?)
     }
 }
 
@@ -84,7 +93,7 @@ struct Locked(File);
 
 impl FolderLock for Locked {
     fn place(&self) -> Place {
-        place_of(&self.0)
+        place_on(&self.0, super::system::hardware())
     }
 }
 
@@ -95,7 +104,12 @@ impl Drop for Locked {
     }
 }
 
-pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
-    let errno = error.raw_os_error().map(Errno::from_raw);
-    matches!(errno, Some(Errno::EIO | Errno::EBADMSG | Errno::EUCLEAN))
+/// What shows that a home is still where it was: the same folder, on the same hardware.
+///
+/// No copy of the files has the folder's number and birth time. An image of the disk does, so each mark
+/// also holds a part of the `hardware`, which is not on the disk.
+pub(super) fn place_on(folder: &File, hardware: Vec<Vec<u8>>) -> Place {
+    // A file's number is used again, so without a birth time there is no telling.
+    let folder = id_of(folder).and_then(|id| Ok((id.number, folder.metadata()?.created()?)));
+    Place::new(folder.iter().flat_map(|folder| hardware.iter().map(move |part| (folder, part))))
 }

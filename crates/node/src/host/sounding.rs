@@ -10,10 +10,9 @@ use muster_link::{Hail, Links, Mismatches};
 use muster_membership::Membership;
 use muster_net::LinkEvent;
 
-use super::sleep::Bell;
-use crate::host::lan::Lan;
-use crate::host::node::open_anywhere;
-use crate::{CallId, Linux, Socket, Udp, bind, fresh_random, interfaces, now};
+use super::lan::Lan;
+use super::node::open_anywhere;
+use crate::{Action, CallId, Context, Machine, System, fresh_random, interfaces, now};
 
 /// Long enough for a second query, which a peer that has just answered another waits for.
 const LOOK_FOR: Duration = ms(1_500);
@@ -48,7 +47,7 @@ impl Sounding {
 pub fn look_around(bound: IpAddr) -> io::Result<Vec<SocketAddr>> {
     let (sender, found) = mpsc::channel();
     let _lan =
-        Lan::open(Arc::new(Linux), &interfaces(bound), None, move |all| drop(sender.send(all)))?;
+        Lan::open(Arc::new(System), &interfaces(bound), None, move |all| drop(sender.send(all)))?;
     std::thread::sleep(LOOK_FOR);
     Ok(found.try_iter().last().unwrap_or_default())
 }
@@ -59,9 +58,9 @@ pub fn sound_out(
     from: Option<IpAddr>,
     targets: &[(SocketAddr, Option<CallId>)],
 ) -> io::Result<Vec<Sounding>> {
-    let open = |ip| bind((ip, 0).into());
-    let mut socket = Udp::new(from.map_or_else(|| open_anywhere(open), open)?);
-    let (bell, mut links, began) = (Bell::new()?, Links::new(fresh_random()), now());
+    let open = |ip| System.bind((ip, 0).into());
+    let (mut socket, mut sleeper) = from.map_or_else(|| open_anywhere(open), open)?.start()?;
+    let (mut links, began) = (Links::new(fresh_random()), now());
     // A reply may come from another of its host's addresses, so the hail says what it is for.
     let salt: [u8; 5] = fresh_random().bytes();
     let hail = |target: usize, turn: u8| {
@@ -91,7 +90,9 @@ pub fn sound_out(
         batch.extend(std::iter::from_fn(|| links.poll_transmit(now())));
         socket.send(now(), &mut batch);
         while now() < sent_at(turn + 1) && (0..found.len()).any(|at| is_open(&found, at)) {
-            let ready = bell.sleep(socket.sources(), None, Some(sent_at(turn + 1) - now()))?;
+            let (no_app, left) =
+                (|_: &mut Context, _: Action| {}, || Some(sent_at(turn + 1) - now()));
+            let ready = sleeper.sleep(&*socket, &no_app, false, &left)?;
             socket.receive(now(), ready.socket, &mut |now, from, datagram| {
                 if let Some((Hail([start @ .., f, g, turn]), seen_at)) = Hail::replied(datagram)
                     && start == salt

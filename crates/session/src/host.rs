@@ -1,0 +1,60 @@
+//! All that a running peer asks of the system: a [`Machine`], sound devices, and a door for commands.
+
+#[cfg_attr(all(unix, not(feature = "portable")), path = "host/unix_door.rs")]
+#[cfg_attr(any(not(unix), feature = "portable"), path = "host/tcp_door.rs")]
+mod door;
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use muster_node::{Machine, System};
+use muster_voice::device::{self, Capture, Playback};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fd::AsFd;
+use socket2::Socket;
+
+pub trait Host: Machine {
+    fn microphone(&self) -> io::Result<Box<dyn Capture>>;
+    fn loudspeaker(&self) -> io::Result<Box<dyn Playback>>;
+    /// Opens a door for whoever can use `path`, which is free and in a private folder.
+    fn open_door(&self, path: &Path) -> io::Result<Box<dyn Door>>;
+    /// Goes through that door, waiting no longer than `patience` at a time.
+    fn enter(&self, path: &Path, patience: Duration) -> io::Result<Socket>;
+}
+
+/// Where commands reach a peer.
+pub trait Door: Send + Sync {
+    fn accept(&self) -> io::Result<Socket>;
+    /// Fails unless `caller` has a right to come in. It may wait for the caller.
+    fn admit(&self, caller: &Socket) -> io::Result<()>;
+}
+
+impl Host for System {
+    fn microphone(&self) -> io::Result<Box<dyn Capture>> {
+        device::microphone()
+    }
+
+    fn loudspeaker(&self) -> io::Result<Box<dyn Playback>> {
+        device::loudspeaker()
+    }
+
+    fn open_door(&self, path: &Path) -> io::Result<Box<dyn Door>> {
+        Ok(Box::new(door::open(path)?))
+    }
+
+    fn enter(&self, path: &Path, patience: Duration) -> io::Result<Socket> {
+        door::enter(path, patience)
+    }
+}
+
+/// Whether a read would find bytes or the end, after waiting up to `limit` for that.
+pub fn is_readable(socket: &impl AsFd, limit: Duration) -> bool {
+    let limit = Timespec::try_from(limit).ok();
+    poll(&mut [PollFd::new(socket, PollFlags::IN)], limit.as_ref()).is_ok_and(|ready| ready > 0)
+}
+
+/// Whether a read has run out of time, which each system says in its own way.
+pub fn is_timeout(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut)
+}
