@@ -17,10 +17,9 @@ from office import Office
 from peer import Peer
 from record import Json
 from scene import Scene
+from sound import RATE, played_blocks, start_listening
 from teams import bring_up, card_holders, form, need, open_channel, people, press, seats
 from world import World
-
-from sound import RATE, played_blocks, start_listening
 
 NO_GAP = "no gap is over 500 ms"
 

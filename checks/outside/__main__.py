@@ -4,22 +4,25 @@ import sys
 from multiprocessing import Pool
 
 import channels
+import copies
 import crashes
 import decisions
 import earshot
 import figures
 import floods
+import guests
 import inputs
 import large
 import paperwork
 import rings
 import rounds
+import sound
 import splits
 import tablets
+import unattended
+import upgrade
 from running import Story, parse, play
 from verdict import EVERYWHERE, judge
-
-import sound
 
 # Longest first. Four at a time make about 40 processes.
 SHARING: list[Story] = [
@@ -37,11 +40,21 @@ SHARING: list[Story] = [
     splits.uneven_split,
     decisions.regrouping,
     inputs.bad_input,
+    crashes.many_closings,
+    unattended.messages,
+    copies.twins_after_blackouts,
+    copies.copies_in_a_split,
+    unattended.unattended_in_a_regroup,
+    guests.revoked_among_guests,
     splits.even_split,
     tablets.lost_tablet,
     sound.real_sound,
     channels.morning,
     channels.halves,
+    copies.every_home_copied,
+    guests.revoked_and_restarted,
+    unattended.gateway_after_a_crash,
+    unattended.recording_through_a_stall,
     channels.two_calls,
     rings.staying_up,
     rings.staying_muted,
@@ -62,6 +75,7 @@ SHARING: list[Story] = [
 ]
 ALONE: list[Story] = [
     crashes.storms,
+    crashes.crowds_die,
     splits.wide_relay,
     floods.floods,
     paperwork.enrolment,
@@ -73,8 +87,9 @@ LARGE: list[Story] = [
     large.split_33_27,
     large.split_33_27_on_a_channel,
 ]
+ON_REQUEST: list[Story] = [upgrade.upgrade]
 GROUPS = {"small": SHARING + ALONE, "large": LARGE}
-NAMES = GROUPS | {story.__name__: [story] for story in SHARING + ALONE + LARGE}
+NAMES = GROUPS | {story.__name__: [story] for story in SHARING + ALONE + LARGE + ON_REQUEST}
 
 
 def main() -> int:
@@ -84,7 +99,7 @@ def main() -> int:
     out = options.out
     print(f"Seed {options.seed}. Records go to {out}", flush=True)
     wanted = {story for name in options.stories or GROUPS for story in NAMES[name]}
-    for stories, at_once in ((SHARING, 4), (ALONE + LARGE, 1)):
+    for stories, at_once in ((SHARING, 4), (ALONE + LARGE + ON_REQUEST, 1)):
         jobs = [(story, options.muster, out, options.seed) for story in stories if story in wanted]
         with Pool(at_once, maxtasksperchild=1) as pool:
             pool.starmap(play, jobs, chunksize=1)

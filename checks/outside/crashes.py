@@ -3,7 +3,9 @@
 import shutil
 import threading
 import time
+from functools import partial
 
+from air import Air
 from peer import Peer
 from scene import Scene, Skipped, wait
 
@@ -181,6 +183,42 @@ def blackouts(scene: Scene) -> None:
     lost.kill()
     members.append(scene.peer("emptied").start("join", members[0].ticket(), name=lost.name))
     scene.whole("progress", "an empty home joins under its old name", members)
+
+
+def many_closings(scene: Scene) -> None:
+    """A call of two goes through ten blackouts. Then somebody comes with its first ticket."""
+    pair = scene.call(2)
+    ticket = pair[0].ticket()
+    for _ in range(10):
+        for member in pair:
+            member.kill()
+        for member in pair:
+            member.start("join")
+        scene.whole("disk", "a call comes back after a blackout (join)", pair)
+    guest = scene.peer("guest").start("join", ticket)
+    scene.whole("progress", "the first ticket outlives every closing", [*pair, guest])
+
+
+def crowds_die(scene: Scene) -> None:
+    """Three times, eight join a call of three and die as the first of them reports its seat."""
+    members = [scene.peer(f"member{n}") for n in range(3)]
+    crowds = [[scene.peer(f"guest{turn}-{n}") for n in range(8)] for turn in range(3)]
+    with Air(scene, scene.peers, 0.03):
+        scene.form(members)
+        for crowd in crowds:
+            ticket = members[0].ticket()
+            for guest in crowd:
+                guest.start("join", ticket)
+            scene.soon("progress", "a newcomer is seated", partial(is_any_seated, crowd))
+            for guest in crowd:
+                guest.stop()
+            for guest in crowd:
+                guest.kill()
+            scene.whole("progress", "a crowd that dies freezes no call", members)
+
+
+def is_any_seated(peers: list[Peer]) -> bool:
+    return any(peer.seated for peer in peers)
 
 
 def slow_disk(scene: Scene) -> None:

@@ -57,6 +57,11 @@ class History:
         self._seated: dict[tuple[str, float], set[str]] = {}
         self._seatings: dict[tuple[str | None, str], dict[str, list[Span]]] = {}
 
+    @property
+    def has_twins(self) -> bool:
+        """Whether a copy of a home has run, so that a device does not name one home."""
+        return any(start.data["disk"] == "copied" for start in self.all("start"))
+
     def all(self, what: str, who: str | None = None) -> list[Entry]:
         return self._index[who, what]
 

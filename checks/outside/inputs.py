@@ -93,11 +93,11 @@ def saved_calls(scene: Scene) -> None:
     scene.whole("commands", "`call --new` leaves the saved call", members)
     guest = scene.peer("guest").start("join", user.ticket())
     scene.whole("commands", "the new call works", [user, guest])
-    second = call_of(user)
     user.start("join")
     scene.whole("commands", "a call of two survives a restart", [user, guest])
     calls = [call["call"] for call in user.command("status").last["calls"]]
-    scene.claim("commands", "a call left by `--new` is not resumed", calls == [second], calls)
+    only_the_second = calls == [call_of(guest)] and first not in calls
+    scene.claim("commands", "a call left by `--new` is not resumed", only_the_second, calls)
 
     status = user.command("join", members[0].ticket(), "--add").status
     scene.claim("commands", "`join --add` returns once it is in", status == 0, status)

@@ -31,7 +31,9 @@ def same_list(history: History) -> Iterator[Finding]:
     """Every peer that reports a view reports the same one, and is seated in it."""
     for view in history.all("view"):
         first = history.first_reports[view.data["call"], view.data["number"]]
-        held = view.data == first.data and view.who in history.seated(view)
+        started = history.last(view.who, "started", view.at)
+        is_seated = started is not None and started.data["device"] in view.data["devices"]
+        held = view.data == first.data and is_seated
         yield Finding(held, view, f"view {view.data['number']}, against {first.who}'s")
 
 
@@ -71,6 +73,11 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
             spoken = sum(50 * history.seconds_seating(speaker, hearing.who, *s) for s in spans)
             listed = any(history.seconds_seating(hearing.who, speaker, *s) for s in spans)
             listed = listed or history.is_saving(hearing, speaker)
+            # One who wakes plays what waited for it under the views by which it catches up.
+            lately = (v for v in history.all("view", hearing.who) if began < v.at < hearing.at)
+            listed = listed or any(
+                history.is_stale(v) and speaker in history.seated(v) for v in lately
+            )
             # It also has its seat in the next call, and hears that, before it says that it moves.
             for move in history.all("moved", hearing.who):
                 if move.data["call"] == hearing.data["call"] and 0 < move.at - hearing.at < REKEY_S:
@@ -240,7 +247,8 @@ def minority_starts_nothing(history: History) -> Iterator[Finding]:
     """Beside a frozen call nobody gets a seat in a new one, unless a person has asked for that.
 
     A member that has its key must ask for itself. One that has restarted may also press. A
-    newcomer may enter a call that anybody on its side asked for.
+    newcomer may enter a call that anybody on its side asked for, and a recorder or gateway one
+    that a fellow member asked for.
     """
     everybody = set(history.homes.values())
     for began, ended, far in history.splits():
@@ -287,10 +295,17 @@ def remembers(history: History, who: str, since: float, until: float) -> bool:
 def asked(history: History, seat: Entry, since: float, side: set[str], frozen: set[str]) -> bool:
     if seat.who not in frozen or not remembers(history, seat.who, since, seat.at):
         return any(history.latest(who, ACTS, seat.at) > since for who in side)
+    if not is_a_person(history, seat):
+        return any(history.latest(who, ACTS, seat.at) > since for who in frozen)
     restarted = history.latest(seat.who, {"start"}, seat.at) > since
     if restarted and history.latest(seat.who, {"pressing"}, seat.at) > since:
         return any(history.latest(who, ACTS, seat.at) > since for who in side)
     return history.latest(seat.who, ACTS, seat.at) > since
+
+
+def is_a_person(history: History, seat: Entry) -> bool:
+    start = history.last(seat.who, "start", seat.at)
+    return not start or not {"--mic", "--speaker"} & set(start.data["line"])
 
 
 def rekey_in_time(history: History) -> Iterator[Finding]:
@@ -395,9 +410,9 @@ def no_long_gap(history: History) -> Iterator[Finding]:
 
 
 def no_false_alarm(history: History) -> Iterator[Finding]:
-    """No story copies a key, or runs one identity twice, so nobody reports a fork or a twin."""
-    for who in set(history.homes.values()):
-        alarms = history.all("forked", who) + history.all("twin", who)
+    """No story copies a voting key, so nobody reports a fork. Nor a twin, unless there is one."""
+    for who in {started.who for started in history.all("started")}:
+        alarms = history.all("forked", who) + history.all("twin", who) * (not history.has_twins)
         where = (alarms or history.all("started", who))[0]
         yield Finding(not alarms, where, f"it reports `{where.what}`")
 
@@ -405,6 +420,7 @@ def no_false_alarm(history: History) -> Iterator[Finding]:
 def no_crash(history: History) -> Iterator[Finding]:
     """Every line is an event, and every exit has a documented status or was a kill."""
     documented = {0, 1, 2, 3, *range(10, 17), 18, *range(20, 26), *range(30, 36), 40, 130, 143}
+    documented |= {19} if history.has_twins else set()
     for entry in history.all("exit"):
         born = history.latest(entry.who, {"start"}, entry.at)
         # Until its port is open, Ctrl-C is a kill too.

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from record import Entry, Json, Record
@@ -66,7 +67,7 @@ class Peer:
         if "--open" in words:
             self.record.add(self.name, "opening")
         # With `--speaker -` sound takes standard output, and events standard error.
-        plays = "--speaker" in line
+        plays = ("--speaker", "-") in pairwise(line)
         with self.home.with_suffix(".stderr").open("ab") as errors:
             self.process = subprocess.Popen(
                 [*self.prefix, str(self.muster), *line],

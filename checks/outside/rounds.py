@@ -3,6 +3,7 @@
 Each round must end with everybody in one view. The judges do the rest.
 """
 
+import shutil
 import threading
 import time
 from collections.abc import Callable
@@ -159,6 +160,21 @@ def newcomers_vanish(team: Team) -> None:
     time.sleep(1)
 
 
+def moved_homes(team: Team) -> None:
+    """Two come back on copies of their homes, as on other tablets, while a third is stopped."""
+    sleeper, *movers = team.dice.sample(team.members, 3)
+    sleeper.stop()
+    for mover in movers:
+        mover.kill()
+        old = mover.home.rename(mover.home.with_suffix(".moved"))
+        shutil.copytree(old, mover.home, ignore=shutil.ignore_patterns("run"))
+        shutil.rmtree(old)
+        team.pause(1)
+        team.restart(mover)
+    team.pause(2)
+    sleeper.cont()
+
+
 def most_restart(team: Team) -> None:
     """A majority restarts, so that the call closes. Soon after, one of them restarts again."""
     restarted, _ = team.sides(team.dice.choice([0, 3]))
@@ -207,6 +223,7 @@ ROUNDS: list[Callable[[Team], None]] = [
     restarts_on_the_small_side,
     regroup_apart,
     newcomers_vanish,
+    moved_homes,
     most_restart,
     expulsion_unseen,
     pair_parted,

@@ -8,12 +8,14 @@ from pathlib import Path
 
 from forgeries import FORGERIES, Forgery, is_caught
 from history import History
-from judges import JUDGES, Judge, gaps
-from logbook import LOG_JUDGES
+from judges import JUDGES, Judge, gaps, never_back, no_crash, no_false_alarm, same_list
+from logbook import LOG_JUDGES, a_majority_signed
 from record import Entry, load
 from stalls import near
 
 EVERYWHERE = JUDGES | LOG_JUDGES
+AMONG_TWINS = {same_list, no_false_alarm, never_back, no_crash, a_majority_signed}
+"""The rules that need not know which home a device is. A story with twins claims the rest itself."""
 SHOWN = 4
 """How many failures of one rule in one story are printed."""
 
@@ -86,7 +88,7 @@ def hold(
             broken.setdefault((topic, rule), []).append(text)
 
     for rule, topic in rules.items():
-        for finding in rule(history):
+        for finding in rule(history) if rule in AMONG_TWINS or not history.has_twins else ():
             count(topic, rule.__name__, *finding)
     for entry in history.all("claim"):
         claim = entry.data
