@@ -658,3 +658,70 @@ Model-reviewed, by a model that wrote none of the product. It read the diff of e
 
 **No existing test, check or limit is looser.** The only edit gives `the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit` a window of four rows in place of six, with the same assertion: **stricter**.
 The rest are additions: a roster to accept, two tests, and a third that is marked for "Calls stay stuck or apart". That has a line in the README, and names the message of its own assertion.
+
+## The changes for 0.4.0
+
+Model-reviewed, by a model that wrote none of the product.
+
+### From `783b1573` to `ddb55104`
+
+It read every change to an existing test, mark, scenario, `.ci/run` and `checks/`, and to the lab's checker, director and search.
+
+**Looser, and to be restored**
+
+| Change | What it can hide |
+| --- | --- |
+| The mark on `camp_returns` also excuses `NoSeat`, `Unheard` and `Deaf` from 9 to 35 s | A break of `progress`, which failed the test before. It does play nine seeds now, where a large call stopped at its first failure |
+| The mark on `quiet_81_no_multicast` spans the whole run | Any gap. It is no looser than it was, but it is the one mark that was not narrowed |
+| `standing` takes a seat with the default key for a stranger's | The product says who is a stranger, so a closing that wrongly empties an owner's seat would excuse its own freeze. The lab knows the disks, and should ask them |
+| `whoever_has_moved_to_a_call_with_a_bar…` lets the mover talk on in the old call under a drawn key | That is the new design, but the test no longer shows by itself that the barred device hears nothing |
+
+**Looser, and justified**
+
+| Change | Why |
+| --- | --- |
+| `progress` is owed only by a majority of seat keys, and a closing only if most are owners | That is the new rule. The same change makes certificates stricter: no restarted voter counts |
+| Four tests of a closing with a stranger now end in `takes_one_regroup` | The closing that they demanded is what let copies fork a call. The helper demands that both are told within 3 s, that nobody is seated for 5 s, and that one act is enough |
+| A signer of a closing may talk to a barred device that the successor's vote admits, if no other device knows of the bar (`bcfa947f`) | No design could know. Dead devices count as knowing, so it is narrow |
+| A member whose person has gone ahead counts toward the seconds for a move there (`bcfa947f`) | Only for that very call, and only where a split or a full disk already hid the quorum |
+| A second record is dropped when the first call closes at once (`19e7c77f`), and the closing of a call that was hung up is no move (`79beaa53`) | Both correct a rule that is new in this range. To be live in the successor still takes consent |
+| Seven tests of piped messages, one of `withhold`, and the model's `NoNaming` and `InheritsTwice` are gone | Their mechanisms are. `messages.rs`, `shut_out.rs` and the twins in both models stand for them |
+| Homes of formats 2 to 4 must log a return, where they had to log a third start | They now go on by a regroup and a merge. The view of two and the audit are still demanded |
+
+**Stricter**
+
+| Change | Why |
+| --- | --- |
+| `unasked.rs` takes consent to be to one call, and judges moves too | Any unspent ticket or Regroup covered any call |
+| A microphone may no longer follow a closing to somebody whom the closed view only lists as dropped. A bar that is learnt in mid-talk counts | The first restores the rule that was loosened for seed 193004643 |
+| Only the barred listener's gap is excused, and the voted-out's only for the limit of `progress` | Every listener's was, and for ever |
+| Each mark names its symptom and its seconds, and every seed of a large call is played | The two tests in `radios.rs` that demanded `progress` beside a mark are covered by that |
+| Seven marks are gone with their assertions kept, and seven scenarios have tighter bounds | |
+| From seed 400,000,000 the search also restarts peers on copied homes | Earlier seeds are unchanged. It still never runs a copy beside its original, which only directed tests do |
+
+**As strict:** `.ci/run` has every step that it had, and a lane that fails fails the run. The new first bytes, numbered answers, the renamed refusal
+and the moves between crates change no assertion.
+
+### Four older commits that had no second judge
+
+| Commit | What it did | Verdict now |
+| --- | --- | --- |
+| `882ac80f` | A member that has just woken counts as in reach of itself | **Justified,** and it stays. It adds one member, who is the mover |
+| `d5f8878c` | An act from before a hang-up that was taken back covered any later seat | **Restored.** A hang-up spends every act, and only a quorum's second outlives it |
+| `224fe939` | A speaker's audience began at anybody's first report of a view, and views of a catch-up were ignored | **Restored by `0ccda0c5`:** 250 ms before its own report at most, and a catch-up's removals count. Each has a forgery. The 100 ms around a kill stay, and are justified |
+| `51e82784` | Any two on one side of a split were companions, whose gaps and unlisted frames were excused | **Restored by `0ccda0c5`:** both must have lost their seats. The rest of that commit was stricter |
+
+### Changed by the reviewer, in the check from outside
+
+| Change | Verdict |
+| --- | --- |
+| A listener who wakes may play a speaker whom only the views of its catch-up list | **Looser, for a false alarm.** In `churn` a stopped member played 50 frames of a visitor who had come and gone meanwhile, all under views that seated both. The count is still held to the speaker's own views |
+| A recorder or gateway may follow a fellow member's act | **Looser, by the new design.** `unattended_in_a_regroup` holds a gateway to the narrower rule |
+| `saved_calls` lets a call of two have a new id after a restart | **As strict:** it must still be the only call, and not the one that was left |
+| A story with twins is held to five of the rules | The others find a home by its device. No older story has twins |
+
+### Later changes
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `b2063303` | A test compares the lost tablet's tallies, where it wanted an empty list; another opens its channel before the second person starts | **As strict.** No count may move, and the second lost only a race that it did not assert |

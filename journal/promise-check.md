@@ -6,7 +6,37 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
-## The latest runs
+## The check at `ddb55104`
+
+This is 0.3.0 with the fixes of lost data and wrong answers, before the redesigns of 0.4.0. **One view, the disk and the minority held. Time broke once, in a call of 60 on eight cores.
+Secrecy held as the brief states it, but a revoked tablet heard a guest (M74).** A message was lost (M81).
+
+The checker was a model that wrote none of the product. Every peer was its own process, on four cores of a shared 32-core virtual machine, or eight for the calls of 50 and 60. Its load was 30 to 47.
+
+| Part | What ran | Result |
+| --- | --- | --- |
+| The 45 older stories | Seed 580000001, once, in three parts | 7 checks failed, of about 528,000. Two were the check's own fault |
+| 12 new stories | Seed 580000002, on shared cores. Five ran again once their own faults were mended | M74 broke. M81 broke in the first run, and held in the second |
+| The same on 0.3.0 | 11 of them, once | Nine fail for the fault that they were written for, and one more for a leak. `twins_after_blackouts` passes |
+| The testers' scripts | The 13 for these fixes, and two scenarios | One failed once: of 8 crowds that died on a full machine, one froze its call. On free cores none of 16 did |
+| Variations | 19 scripts of copies, overlays, revoked tablets, crowds, gateways, messages, rosters and upgrades | The finds below |
+| The search | The 2,160 seeds of up to 12 peers from 580000000 to 580002999 | 25 failed, one of them on secrecy |
+
+| Row | What broke |
+| --- | --- |
+| B11 | As a channel of 60 healed, one of the 27 missed up to 787 ms of five others of its side. They had their seats about 370 ms before it was live. 6.4 of the 8 cores were busy |
+| M74 | Only card holders warn. A guest who joins after the last has left is heard by a revoked tablet for good, though three other guests know |
+| M81 | After a cut in mid-message, `say` waits for ever, and so does every later one, in 3 of 4 tries. The listener counts as not following until it gets frames, and no frame goes until it follows |
+| M10 | If the call's own members came within the last half second, they count as part of the crowd, and nobody is on probation. Four calls of four froze |
+| M79 | At its upgrade a gateway founds a successor by itself, as the changelog says of every saved call |
+
+Seed 580002970 raised the alarm of secrecy. A speaker wakes, seals four frames, and in the same instant installs the view that bars a listener. The frames come first, so the alarm was read as false.
+[Two rules of the check](changed-tests.md#changed-by-the-reviewer-in-the-check-from-outside) were wrong: one alarm of secrecy in `churn`, and one claim in `saved_calls`.
+
+**Why the check had passed 0.3.0.** No story ran a copy of a home, put a guest beside a revoked card, crashed a gateway, or killed a crowd after its first seat.
+Its rules were sound: given a copy in a split, `same_list` finds the fork at once. Rows M72 to M89 now list each such kind.
+
+## The checks of 0.3.0
 
 **Commits checked: `b51cc7ad`, and then `b465eb31`. At the first the five promises held in every story. At the second the promise of time broke twice, with gaps of 507 and 514 ms, and the other four held.
 At the first, one storm found a new bug, against M70. Three of 24 replays fail there, and one of those breaks M6. The second has a new fault in how a roster is read.**
