@@ -79,10 +79,10 @@ fn leak(
 
     // The record rounds the times of frames up. The last frames before a bar of this very call are
     // for the rules of a removal to judge.
-    let last = lane.used.end - DELAY_UNIT_US as Micros;
+    let [first, last] = [lane.used.start, lane.used.end].map(|at| at - DELAY_UNIT_US as Micros);
     let is_removed = chain.last(lane.call, last).is_some_and(|it| it.view.barred.contains(device));
     let knew = known_bars(case, speaker, lane.life).get(device).copied().unwrap_or(NEVER);
-    if knew < lane.used.start || (knew < last && !is_removed) {
+    if knew <= first || (knew < last && !is_removed) {
         return Some("whom it knew to be barred");
     }
 

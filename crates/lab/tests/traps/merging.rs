@@ -104,6 +104,7 @@ fn whoever_has_moved_to_a_call_with_a_bar_seals_nothing_under_a_key_of_the_barre
     let own = call.advance(200).status(5).unwrap().call;
     for _ in 0..40 {
         assert_eq!(call.advance(50).speaks_under_view_keys(5), [own]);
+        assert!(!call.hears(8, 5));
     }
 }
 

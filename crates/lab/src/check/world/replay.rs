@@ -447,11 +447,21 @@ fn standing(witness: &Witness, view: &Commit, who: CastIndex, life: usize) -> St
     // A closing lists a stranger under a key that nobody has.
     let is_empty = view.view.seat(&witness.device).is_some_and(|it| it.key == Default::default());
     match since_seated.is_empty() {
-        _ if is_empty => Standing::Blank,
+        _ if is_empty && may_be_a_stranger(witness, view.at) => Standing::Blank,
         true => Standing::Sure,
         false if since_seated.any(lost_record) => Standing::Blank,
         false => Standing::Restarted,
     }
+}
+
+/// Whether anything had been done by `then` after which a home may not know a life of its own.
+fn may_be_a_stranger(witness: &Witness, then: Micros) -> bool {
+    witness.part.deeds.iter().take_while(|(at, _)| *at <= then).any(|(_, deed)| match deed {
+        Deed::Restart(_, disk) => *disk != DiskState::Intact,
+        Deed::Disk { sync_ms, full, .. } => *full || *sync_ms > 0.0,
+        Deed::Leave(..) => true,
+        _ => false,
+    })
 }
 
 /// Whether that `life` of the peer has named its incarnations in `call`, and `listed` is none of them.
