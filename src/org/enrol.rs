@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
-use std::num::NonZero;
 use std::path::Path;
-use std::thread;
 
 use muster_node::{Card, Credential, Entry, Folder, PaperError, Register};
 use muster_session::failure::{Failure, Reason};
@@ -13,6 +11,7 @@ use muster_session::org::news::{CardHolder, EnrolReport, Leftover, OrgReport, Or
 
 use super::handed::{Drawn, Handed};
 use super::office::Office;
+use super::parallel::{in_parallel, try_in_parallel};
 use super::{draft, files, roster, sheet};
 
 const SHEET: &str = "cards.html";
@@ -45,7 +44,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     };
     let drawn = Drawn::read(office.folder());
     let place = out.canonicalize().map_err(|error| files::unwritable(out, error))?;
-    let found = in_parallel(&people, |person| {
+    let found = try_in_parallel(&people, |person| {
         let card = register.card(person);
         let held =
             fs::read_to_string(out.join(sheet::file_name(&card, "card"))).unwrap_or_default();
@@ -66,15 +65,16 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     earlier.for_each(|credential| office.register.record(credential));
     let still_valid = leftovers(&office.register, cards.iter().map(|(_, card)| card));
     // A card's file may be gone, as the folder should be once the cards are given out.
-    let is_changed = |(earlier, card): &&(Option<Credential>, Card)| {
+    let is_changed = |(earlier, card): &(Option<Credential>, Card)| {
         let was_other = handed.differs(card);
         match earlier {
             Some(earlier) => earlier != card.credential() || was_other == Some(true),
             None => was_other.unwrap_or_else(|| lacks_a_channel(card)),
         }
     };
-    let new = cards.iter().filter(|it| it.0.is_none() && !is_changed(it)).count();
-    let owed = Vec::from_iter(cards.iter().filter(is_changed).map(|(_, card)| card));
+    let have_changed = cards.iter().zip(in_parallel(&cards, is_changed));
+    let new = have_changed.clone().filter(|(it, has)| it.0.is_none() && !has).count();
+    let owed = Vec::from_iter(have_changed.filter(|(_, has)| *has).map(|((_, card), _)| card));
     let changed = Vec::from_iter(owed.iter().map(|card| CardHolder::of(card.credential())));
     handed.owe(owed.into_iter()).map_err(|error| office.unusable(error))?;
     let cards: Vec<_> = cards.into_iter().map(|(_, card)| card).collect();
@@ -86,7 +86,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     let due = Vec::from_iter(due.map(|(card, _)| card));
     let finished = finished.iter().flatten();
     Drawn::save(office.folder(), finished.clone()).map_err(|error| office.unusable(error))?;
-    let marks = in_parallel(&due, |card| {
+    let marks = try_in_parallel(&due, |card| {
         let (file, image) = (|kind| out.join(sheet::file_name(card, kind)), sheet::qr_code(card)?);
         files::refresh(&file("card"), sheet::card_file(card).as_bytes())?;
         files::refresh(&file("png"), &image)?;
@@ -102,7 +102,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     // The folder may be a stick that is pulled out next. Syncs that follow all the writes share work.
     let names = due.iter().flat_map(|card| ["card", "png"].map(|it| sheet::file_name(card, it)));
     let written = Vec::from_iter(names.map(|name| out.join(name)).chain([out.join(SHEET)]));
-    in_parallel(&written, |path| files::sync_or_remove(path))?;
+    try_in_parallel(&written, |path| files::sync_or_remove(path))?;
     files::sync(out)?;
     Drawn::save(office.folder(), finished.chain(&marks)).map_err(|error| office.unusable(error))?;
     handed.give(&cards).map_err(|error| office.unusable(error))?;
@@ -186,18 +186,4 @@ fn leftovers<'a>(register: &Register, cards: impl Iterator<Item = &'a Card>) -> 
     let mut leftovers: Vec<_> = valid.filter_map(leftover).collect();
     leftovers.sort_by(|a, b| (a.why, &a.holder.callsign).cmp(&(b.why, &b.holder.callsign)));
     leftovers
-}
-
-/// `work` on every item, in order, on all cores.
-fn in_parallel<'a, T: Sync, R: Send>(
-    items: &'a [T],
-    work: impl Fn(&T) -> Result<R, Failure> + Sync,
-) -> Result<Vec<R>, Failure> {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get).min(8);
-    thread::scope(|scope| {
-        let shares = items.chunks(items.len().div_ceil(cores).max(1));
-        let start = |share: &'a [T]| scope.spawn(|| share.iter().map(&work).collect::<Vec<_>>());
-        let workers: Vec<_> = shares.map(start).collect();
-        workers.into_iter().flat_map(|worker| worker.join().expect("no panic")).collect()
-    })
 }

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use muster_node::{Card, Digest, read_setting, save_setting};
 
+use super::parallel::in_parallel;
+
 /// A setting in the organisation's folder. Each line has a card's digest, organisation and callsign.
 const HANDED: &str = "handed";
 /// In the place of a digest: a card is owed, and no run has lived to say so.
@@ -33,12 +35,16 @@ impl Handed {
     }
 
     pub fn owe<'a>(&mut self, cards: impl Iterator<Item = &'a Card>) -> io::Result<()> {
-        self.digests.extend(cards.map(|card| (callsign(card), OWED.to_owned())));
+        let owed = Vec::from_iter(cards.map(|card| (callsign(card), OWED.to_owned())));
+        if owed.is_empty() {
+            return Ok(());
+        }
+        self.digests.extend(owed);
         self.save()
     }
 
     pub fn give(&mut self, cards: &[Card]) -> io::Result<()> {
-        self.digests.extend(cards.iter().map(|card| (callsign(card), digest(card))));
+        self.digests.extend(in_parallel(cards, |card| (callsign(card), digest(card))));
         self.save()
     }
 

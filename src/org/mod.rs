@@ -7,6 +7,7 @@ mod files;
 mod handed;
 mod lookup;
 mod office;
+mod parallel;
 mod roster;
 mod sheet;
 

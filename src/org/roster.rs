@@ -18,6 +18,7 @@ use self::columns::Columns;
 pub use self::plan::{declared, plan};
 pub use self::strays::strays;
 use self::swaps::Order;
+use super::parallel::in_parallel;
 
 /// What people write for nothing, in letters alone.
 const PLACEHOLDERS: [&str; 9] =
@@ -70,9 +71,11 @@ pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Vec<Person>, St
         let problem = "it stands above the header, where nobody gets a card".to_owned();
         problems.entry(problem).or_default().push(row.number);
     }
-    let order = Order::of(&header, &rows, &known);
-    for (row, cells) in rows.iter().map(|row| (row.number, row)) {
-        let person = header.person(cells, &known).and_then(|person| {
+    let read = in_parallel(&rows, |row| (row, header.person(row, &known)));
+    let order = Order::of(&header, &read, &known);
+    for (cells, person) in read {
+        let row = cells.number;
+        let person = person.and_then(|person| {
             order.check(cells, &person)?;
             let seen = Vec::from_iter(person.callsign.folded().split(' ').map(as_seen));
             match *first_use.entry(seen).or_insert(row) {

@@ -83,6 +83,9 @@ impl Register {
 
     /// Notes that a card was given out. The device's earlier cards still open their channels.
     pub fn record(&mut self, entry: &Entry) {
+        if self.issued.get(&entry.device) == Some(entry) {
+            return;
+        }
         let mut entry = entry.clone();
         entry
             .channels

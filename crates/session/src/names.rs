@@ -73,7 +73,10 @@ pub fn tidy(text: &str) -> String {
         '\u{2010}'..='\u{2014}' | '\u{2212}' => '-',
         c => c,
     };
-    let composed: String = text.chars().filter(|c| !unseen(c)).map(plain).nfc().collect();
+    let composed: String = match text.is_ascii() {
+        true => text.to_owned(),
+        false => text.chars().filter(|c| !unseen(c)).map(plain).nfc().collect(),
+    };
     composed.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 

@@ -23,26 +23,32 @@ pub struct Order<'a> {
 }
 
 impl<'a> Order<'a> {
-    pub fn of(header: &'a Columns, rows: &[Row], known: &'a Known) -> Self {
+    pub fn of(
+        header: &'a Columns,
+        rows: &[(&Row, Result<Person, String>)],
+        known: &'a Known,
+    ) -> Self {
         let (sure, usual, alike, shapes) = Default::default();
         let mut order = Self { header, known, sure, usual, alike, shapes };
         let (mut numbered, mut first_on) = (Vec::new(), BTreeMap::new());
-        for row in rows {
-            let Ok(person) = header.person(row, known) else { continue };
+        for (row, person) in rows {
+            let Ok(person) = person else { continue };
             order.shapes.entry(shape(person.callsign.as_str())).or_default().0 += 1;
             for part in parts(header.channels(row)) {
                 order.shapes.entry(shape(&part)).or_default().1 += 1;
             }
-            let is_plain = order.channel_out_of_place(&person).is_none();
+            let is_plain = order.channel_out_of_place(person).is_none();
             if is_plain && person.callsign.as_str().contains(char::is_numeric) {
                 order.usual.insert(shape(person.callsign.as_str()));
                 numbered.push(row);
             }
-            for channel in person.channels {
+            for channel in
+                person.channels.iter().filter(|it| !order.sure.contains(*it)).collect::<Vec<_>>()
+            {
                 // Two people cannot have one callsign.
                 let first = first_on.entry(channel.clone()).or_insert(person.name.clone());
                 if is_plain || are_different_people(first, &person.name) {
-                    order.sure.insert(channel);
+                    order.sure.insert(channel.clone());
                 }
             }
         }

@@ -58,6 +58,9 @@ impl Looks {
 
 /// Without what shows nothing, and with wide letters and the like made plain.
 pub fn as_seen(name: &str) -> String {
+    if name.is_ascii() {
+        return name.replace(char::is_whitespace, "");
+    }
     const BLANK_BRAILLE: char = '\u{2800}';
     let is_unseen = |c: &char| {
         c.identifier_type() == Some(IdentifierType::Default_Ignorable)
