@@ -29,8 +29,12 @@ pub fn distil(lines: &[LogLine], doomed: usize) -> Vec<LogLine> {
     let mut rows = Vec::from_iter(stories.values().flat_map(|story| &story.rows));
     rows.sort_by_key(|row| Reverse(row.line));
     let of = |event| rows.iter().filter(move |row| row.event == event);
-    let going_on = log.links.iter().filter(|(_, links)| links.last() >= Some(&doomed));
-    let absentees = going_on.filter_map(|(call, _)| {
+    // A saved call may not have reached a later file yet, if its peer has only just started.
+    let has_ended = |call: &str| of(Happening::Ended).any(|row| row.call == call);
+    let goes_on = |(call, links): &(&&str, &Vec<usize>)| links.last() >= Some(&doomed) || !has_ended(call);
+    let mut going_on = Vec::from_iter(log.links.iter().filter(goes_on));
+    going_on.sort_by_key(|(_, links)| Reverse(links.last()));
+    let absentees = going_on.into_iter().filter_map(|(call, _)| {
         Some(log.papers(call, stories.get(*call)?.unbarred.iter().map(ToString::to_string)))
     });
 
