@@ -17,6 +17,7 @@ impl Links {
     /// Brings a shard to those whom it names. Only members may put us to work.
     pub(super) fn carry(&mut self, now: Time, from: Slot, shard: Shard) {
         self.carry_in_circle(now, from, shard);
+        self.port(now, from, shard);
         if shard.share.len() < 2 || !self.table[from].is_member() || self.outgoing.shards.is_full()
         {
             return;

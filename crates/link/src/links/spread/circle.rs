@@ -56,6 +56,15 @@ impl Links {
         key
     }
 
+    /// Ends the circle that we have convened, if any.
+    pub fn adjourn(&mut self) {
+        self.spreading.circle.take_if(|circle| circle.convener.is_none());
+    }
+
+    pub(super) fn is_convener(&self, slot: Slot) -> bool {
+        self.spreading.circle.as_ref().is_some_and(|it| it.convener == Some(self.table[slot].peer))
+    }
+
     /// Takes the multicasts that `convener` seals under `key`, in the place of any other circle's.
     pub(crate) fn join_circle(&mut self, convener: Incarnation, key: [u8; 16]) {
         if self.spreading.circle.as_ref().is_none_or(|circle| *circle.key != key) {
@@ -78,11 +87,16 @@ impl Links {
 
     /// Like [`Self::broadcast`], to those whom we have convened. All of them may get it.
     pub(crate) fn broadcast_in_circle(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
+        self.keep_for_circle(super::id_of(message));
+        self.broadcast(now, to, message);
+    }
+
+    /// Has the shards of our own message `id` multicast under the circle's key.
+    pub(super) fn keep_for_circle(&mut self, id: [u8; 8]) {
         if let Some(circle) = self.spreading.circle.as_mut().filter(|it| it.convener.is_none()) {
-            circle.ids.insert(0, super::id_of(message));
+            circle.ids.insert(0, id);
             circle.ids.truncate(4);
         }
-        self.broadcast(now, to, message);
     }
 
     pub(super) fn is_for_circle(&self, id: [u8; 8]) -> bool {

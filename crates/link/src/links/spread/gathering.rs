@@ -272,7 +272,8 @@ impl Links {
             return;
         }
         // What a backhaul has lost, the whole camp lacks. One who asks from there passes it on.
-        let mut camp = self.beside(slot);
+        let fellows = self.fellow_travellers(slot, cut);
+        let mut camp = if fellows.is_empty() { self.beside(slot) } else { fellows.clone() };
         let askers: Vec<_> = camp.iter().map(|&slot| self.table[slot].peer).chain([peer]).collect();
         camp.retain(|&other| self.table[other].present_since.is_some());
         let (gathering, waiting) = (&mut self.spreading.gathering, &self.outgoing.shards);
@@ -292,7 +293,9 @@ impl Links {
         let lacking = (0..body.shape.total).filter(|index| held >> index & 1 == 0);
         for index in lacking.take(wanted) {
             let shard = cut.shard(&body, index, 0);
-            if !self.mend_branch(now, peer, shard) {
+            if !fellows.is_empty() {
+                self.queue_for_porter(now, slot, shard);
+            } else if !self.mend_branch(now, peer, shard) {
                 self.queue_shard(now, slot, shard, &camp);
             }
         }
