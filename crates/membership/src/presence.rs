@@ -11,6 +11,7 @@
 mod bulletin;
 mod chasing;
 mod hub;
+mod sites;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use self::bulletin::{Publisher, Word};
 use self::chasing::Chase;
 use self::hub::Hub;
 pub(crate) use self::hub::Pace;
+use self::sites::Sites;
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
 use crate::tuning::{
@@ -43,6 +45,7 @@ pub(crate) struct Presence {
     /// The last survey: one for each seat of the newest view.
     seats: Vec<Reach>,
     hub: Hub,
+    sites: Sites,
     publisher: Publisher,
     /// Until when the probes of the late have used up their pace.
     chased_until: Time,
@@ -110,7 +113,9 @@ pub(crate) struct Reach {
     pub heard_at: Option<Time>,
     /// How long neither our link to it nor the hub's has worked both ways.
     pub silence: Duration,
-    /// The same for our own link alone.
+    /// How much of that counts against it. A site is lost and found as one.
+    absence: Duration,
+    /// The silence of our own link alone.
     own_silence: Duration,
     pub in_touch: bool,
     /// It has shown that it knows of its seat. An entrant is heard long before that.
@@ -224,7 +229,10 @@ impl Presence {
                 });
                 net.open(now, seat.incarnation, Role::Member, hint);
                 if net.way(now, &seat.incarnation).site.is_none() {
-                    net.note(now, Fact::Site(seat.incarnation, camp));
+                    net.note(
+                        now,
+                        Fact::Site(seat.incarnation, self.site_of(&seat.device).or(camp)),
+                    );
                 }
             }
         }
@@ -364,7 +372,7 @@ impl Presence {
     /// For how long `seat` has been silent while a quorum was not.
     pub fn silent_for(&self, now: Time, seat: &Reach) -> Duration {
         let since = self.quorate_since.filter(|_| !seat.stirring);
-        seat.silence.min(now - since.unwrap_or(now))
+        seat.absence.min(now - since.unwrap_or(now))
     }
 
     /// Whether `seat` has restarted, and has long had a quorum to ask for a new one. That it is heard

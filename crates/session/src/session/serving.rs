@@ -185,11 +185,7 @@ impl Session {
         match call.stage {
             CallStage::Wanted | CallStage::Spare => call.stage = CallStage::Wanted,
             // A refusal that is being waited out comes only once, and has yet to be told.
-            _ => {
-                *call = ShownCall {
-                    ..ShownCall::new(CallStage::Joining(cx.now))
-                }
-            }
+            _ => *call = ShownCall { ..ShownCall::new(CallStage::Joining(cx.now)) },
         }
         call
     }

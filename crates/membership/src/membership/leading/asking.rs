@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use muster_base::{Time, ms, wire};
+use muster_base::{Incarnation, Time, ms, wire};
 use muster_consensus::Seats;
 use muster_net::{Delivery, Fact, Net, Work};
 
@@ -39,7 +39,9 @@ impl Membership {
         for ((reach, seat), index) in self.presence.seats().iter().zip(&view.seats).zip(0..) {
             // A stand-in still sends audio to those whom it has yet to hear, and may have lost half.
             let may_hear = reach.in_touch || view.seats.len() <= 2 * FEW;
-            if !answered.contains(index) && reach.voice != self.me.1 && may_hear {
+            // One who has restarted has no vote, and its guide shows it the step that seats it.
+            let is_idle = reach.standing != Standing::Sure && is_seated_by(message, reach.voice);
+            if !answered.contains(index) && reach.voice != self.me.1 && may_hear && !is_idle {
                 to.push(reach.voice);
                 // An entrant's key is on its way, and it keeps what comes before that.
                 if reach.status.is(Flag::Keyless) && reach.status.view > seat.since {
@@ -109,4 +111,9 @@ impl Membership {
             self.send(now, net, self.me.1, message);
         }
     }
+}
+
+fn is_seated_by(message: &Message, peer: Incarnation) -> bool {
+    let Message::Paxos(_, Paxos::Propose(proposed)) = message else { return false };
+    proposed.proposal.step().requests().any(|request| request.claim.incarnation == peer)
 }

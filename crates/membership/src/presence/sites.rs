@@ -1,0 +1,75 @@
+//! A site is lost and found as one.
+//!
+//! Its members' beats were due at different times, so after a cut each seems to have been silent for
+//! a different while, and after a heal each is heard at a different moment. To judge them one by one
+//! would drop half of a site that was blocked for a second.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_base::{DeviceId, Time};
+use muster_net::Site;
+
+use super::{Presence, Reach};
+use crate::View;
+use crate::message::Status;
+
+/// Fewer members may well fall silent together by chance.
+const LEAST: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Sites {
+    /// Where each member, and each of the absent, was last known to share a site.
+    homes: BTreeMap<DeviceId, Site>,
+    /// When each site was last silent as a whole.
+    lost_at: BTreeMap<Site, Time>,
+}
+
+impl Presence {
+    /// The site at which `device` was last, if it shared that.
+    pub fn site_of(&self, device: &DeviceId) -> Option<Site> {
+        self.sites.homes.get(device).copied()
+    }
+
+    /// Notes where each seat is, and counts the absence of a site's members from its last word.
+    pub(super) fn survey_sites(&mut self, now: Time, view: &View) {
+        let mut sites = BTreeMap::<Site, (usize, Duration)>::new();
+        let Sites { homes, lost_at } = &mut self.sites;
+        for seat in &self.seats {
+            match seat.status.site {
+                Some(site) => _ = homes.insert(seat.device, site),
+                None if seat.status != Status::default() => _ = homes.remove(&seat.device),
+                None => {}
+            }
+            if let Some(site) = homes.get(&seat.device) {
+                let (members, silence) = sites.entry(*site).or_insert((0, Duration::MAX));
+                (*members, *silence) = (*members + 1, seat.silence.min(*silence));
+            }
+        }
+        if homes.len() > view.seats.len() + view.absent.len() {
+            homes
+                .retain(|device, _| view.seat(device).is_some() || view.absentee(device).is_some());
+        }
+        sites.retain(|_, (members, _)| *members >= LEAST);
+        lost_at.retain(|site, _| sites.contains_key(site));
+        let lately = self.lately();
+        let Sites { homes, lost_at } = &mut self.sites;
+        lost_at.extend(sites.iter().filter(|it| it.1.1 > lately).map(|it| (*it.0, now)));
+        for seat in &mut self.seats {
+            let Some(site) = homes.get(&seat.device) else { continue };
+            seat.absence = match lost_at.get(site) {
+                Some(at) if *at == now => sites[site].1,
+                Some(at) => seat.silence.min(now - *at),
+                None => seat.silence,
+            };
+        }
+    }
+
+    /// The hub's site, if the call would keep its quorum without all who are there.
+    pub(super) fn site_to_outlive(&self) -> Option<Site> {
+        let site = self.site_of(&self.hub()?)?;
+        let (there, elsewhere): (Vec<&Reach>, Vec<_>) = (self.seats.iter().filter(|it| it.present))
+            .partition(|it| self.site_of(&it.device) == Some(site));
+        (there.len() >= LEAST && 2 * elsewhere.len() > self.seats.len()).then_some(site)
+    }
+}
