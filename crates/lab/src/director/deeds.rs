@@ -219,7 +219,9 @@ impl Director {
             disk: person.disk,
             channels: person.channels.clone(),
             site: (self.scenario.radio_of(peer))
-                .map(|on| muster_node::Site::of(&self.scenario.radios[on].name)),
+                .map(|on| &self.scenario.radios[on])
+                .filter(|radio| radio.has_router)
+                .map(|radio| muster_node::Site::of(&radio.name)),
             parts: person.calls.iter().map(|&call| self.part(call)).collect(),
         };
         let person = &mut self.cast.peers[peer];

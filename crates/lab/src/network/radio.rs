@@ -21,6 +21,8 @@ pub struct Radio {
     pub name: String,
     /// Who shares it. A peer is on one radio at most.
     pub members: Peers,
+    /// Whether hosts can tell it from others by its router.
+    pub has_router: bool,
     /// How it behaves until a step changes that.
     pub rates: Rates,
 }

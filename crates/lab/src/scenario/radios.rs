@@ -17,7 +17,7 @@ pub(super) const RATE_KEYS: &[&str] = &[
 pub(super) fn radios(root: TomlTable, peers: usize) -> Result<Vec<Radio>> {
     let mut radios: Vec<Radio> = Vec::new();
     for table in root.tables("radio", "[[radio]]")? {
-        table.only(&[&["name", "members"], RATE_KEYS])?;
+        table.only(&[&["name", "members", "router"], RATE_KEYS])?;
         let (named, listed) = (table.need("name")?, table.need("members")?);
         let (name, members) = (named.text()?.to_owned(), listed.peers(peers)?);
         if radios.iter().any(|radio| radio.name == name) {
@@ -26,7 +26,13 @@ pub(super) fn radios(root: TomlTable, peers: usize) -> Result<Vec<Radio>> {
         if let Some(peer) = radios.iter().find_map(|radio| radio.members.shared_with(&members)) {
             return Err(listed.error(format_args!("peer {peer} is on two radios")));
         }
-        radios.push(Radio { name, members, rates: Rates::default().retuned(&retune(table)?) });
+        let has_router = table.read("router", TomlField::flag)?.unwrap_or(true);
+        radios.push(Radio {
+            name,
+            members,
+            has_router,
+            rates: Rates::default().retuned(&retune(table)?),
+        });
     }
     Ok(radios)
 }
