@@ -7,6 +7,7 @@ mod former;
 mod invent;
 mod lasting;
 mod setting;
+mod sites;
 mod watchdog;
 
 use std::ops::Range;

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
 use super::setting::{Setting, multicast_trouble, write_setting};
-use super::{former, lasting};
+use super::{former, lasting, sites};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
 
@@ -29,6 +29,9 @@ const FIRST_LASTING_SEED: u64 = 1_000;
 
 /// Seeds below this draw no copied home, so that they keep the scenarios for which they are known.
 const FIRST_COPYING_SEED: u64 = 400_000_000;
+
+/// Seeds below this draw no sites, deep queues or token buckets, so that builds can be compared on them.
+const FIRST_FIELD_SEED: u64 = 1_000_000_000;
 
 /// A scenario in the making.
 pub(super) struct Sketch {
@@ -46,6 +49,12 @@ pub(super) struct Sketch {
     pub channel: bool,
     /// Whether some of its bad disks are copied homes.
     pub copies: bool,
+    /// Whether it is spread over sites, each behind a link of its own.
+    pub on_sites: bool,
+    /// Whether its queues hold up to 1.5 s.
+    pub deep_queues: bool,
+    /// Whether its uplinks are token buckets.
+    pub buckets: bool,
     /// The time of the latest step.
     end: u32,
     text: String,
@@ -67,6 +76,9 @@ pub fn invent(seed: u64) -> String {
     for _ in 0..draft.range(3..16) {
         let fault = *faults.choose(&mut draft.dice).expect("some faults are chosen");
         fault(&mut draft);
+        if draft.on_sites && draft.chance(0.25) {
+            draft.pick(sites::EPISODES)(&mut draft);
+        }
         if draft.chance(0.15) {
             multicast_trouble(&mut draft);
         }
@@ -93,8 +105,13 @@ impl Sketch {
         let delay = *[0, 1, 5, 10, 25, 25, 40, 70].choose(&mut dice).expect("not empty");
         let jitter = *[0, 2, 10, 25].choose(&mut dice).expect("not empty");
         let loss = *[0, 0, 1, 1, 3, 5].choose(&mut dice).expect("not empty");
+        let draws =
+            |kind, chance| seed >= FIRST_FIELD_SEED && dice::new(seed, kind, 0).random_bool(chance);
         Self {
             members,
+            on_sites: members >= 5 && draws("sites", 0.3),
+            deep_queues: draws("deep queues", 0.2),
+            buckets: draws("buckets", 0.06),
             peers: members + dice.random_range(1..4 + members / 4),
             now: 0,
             usual_network: format!(

@@ -20,11 +20,15 @@ pub(super) struct Setting {
     talking: usize,
     /// The radios that could carry the speech without multicast.
     sturdy_radios: Vec<&'static str>,
+    /// Who is at each site.
+    pub sites: Vec<Peers>,
+    /// The longest wait in any queue, as a key, if that is not the usual.
+    queue: Option<String>,
 }
 
 /// Writes `network`, `media` and `radio`.
 pub(super) fn write_setting(draft: &mut Sketch, has_side_call: bool) {
-    let on_radios = draft.chance(0.25);
+    let on_radios = draft.chance(0.25) || draft.on_sites;
     // Only an open microphone can be led astray, and it takes five to expel behind a laggard's back.
     let small = if draft.channel { 7 } else { 4 };
     let all_talk = !on_radios && draft.chance(if draft.members <= small { 0.6 } else { 0.1 });
@@ -33,15 +37,24 @@ pub(super) fn write_setting(draft: &mut Sketch, has_side_call: bool) {
     let in_one_call = if all_talk || !listen { draft.peers } else { talkers.max(1) };
     draft.setting.talking = in_one_call + if has_side_call { in_one_call.min(4) } else { 0 };
 
-    let cap = if draft.chance(0.1) { tight_cap(draft) } else { 0 };
-    let network = draft.usual_network.clone();
+    let cap = if draft.chance(0.1) || draft.buckets { tight_cap(draft) } else { 0 };
+    let mut network = draft.usual_network.clone();
+    if draft.deep_queues {
+        let queue = format!("queue_ms = {}", draft.pick(&[500, 1_000, 1_500]));
+        network += &format!(", {}", draft.setting.queue.insert(queue));
+    }
+    if draft.buckets {
+        network += &format!(", burst_bytes = {}", draft.pick(&[4_000, 16_000, 64_000]));
+    }
     let (talk, arrivals) =
         (if all_talk { "all" } else { "turns" }, if listen { "listen" } else { "talk" });
     draft.write(format_args!("network = {{ {network}, uplink_kbit = {cap} }}"));
     draft.write(format_args!(
         "media = {{ talk = '{talk}', talkers = {talkers}, spurt_s = 1, arrivals = '{arrivals}' }}"
     ));
-    if on_radios && draft.chance(0.7) {
+    if draft.on_sites {
+        write_sites(draft);
+    } else if on_radios && draft.chance(0.7) {
         write_radio(draft, "camp", Peers::all(draft.peers + 1), 0);
     } else if on_radios {
         // Every stream may have to cross, with room for the votes.
@@ -50,6 +63,25 @@ pub(super) fn write_setting(draft: &mut Sketch, has_side_call: bool) {
         if draft.chance(0.6) {
             write_radio(draft, "south", (border..=draft.peers).collect(), backhaul);
         }
+    }
+}
+
+/// One to three sites of unequal size. Some peers may be at none.
+fn write_sites(draft: &mut Sketch) {
+    let names = &["base", "bridge", "shelter"][..draft.range(1..=3.min(draft.peers / 2))];
+    let has_loose = names.len() == 1 || draft.chance(0.3);
+    let places = names.len() + usize::from(has_loose);
+    let last = draft.peers;
+    // The first of each are in the call.
+    let draw = |peer| {
+        if peer < places { peer } else { draft.range(0..places).min(draft.range(0..=places)) }
+    };
+    let homes = Vec::from_iter((0..=last).map(draw));
+    for (place, name) in names.iter().enumerate() {
+        let members: Peers = (0..homes.len()).filter(|&peer| homes[peer] == place).collect();
+        let backhaul = draft.pick(&[2, 2, 4, 10]) * tight_cap(draft);
+        draft.setting.sites.push(members.clone());
+        write_radio(draft, name, members, backhaul);
     }
 }
 
@@ -67,6 +99,9 @@ fn write_radio(draft: &mut Sketch, name: &'static str, members: Peers, backhaul:
         "\n[[radio]]\nname = '{name}'\nmembers = '{members}'\n{rates}\n\
          multicast_loss_percent = {loss}\nbackhaul_kbit = {backhaul}"
     ));
+    if let Some(queue) = draft.setting.queue.clone() {
+        draft.write(format_args!("{queue}"));
+    }
 }
 
 /// An uplink in kbit/s, from 1.4 to 3 times what a peer needs if all share the forwarding.
