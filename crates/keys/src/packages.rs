@@ -18,7 +18,7 @@ type Package = (Vec<u8>, KeyPackageData);
 
 impl Packages {
     /// Wipes the newest of `used` that we hold, and all that are older.
-    pub fn wipe_through(&self, used: &[&KeyPackageRef]) {
+    pub fn wipe_through(&self, used: &[KeyPackageRef]) {
         let mut kept = self.lock();
         if let Some(last) = kept.iter().rposition(|(id, _)| used.iter().any(|r| r[..] == id[..])) {
             kept.drain(..=last);

@@ -15,7 +15,7 @@ use mls_rs::{MlsMessage, WireFormat};
 use crate::KeyError;
 
 /// Twice the seats of a full call. A leaf is added in the first gap, so no honest tree is wider.
-const MAX_LEAVES: usize = 256;
+pub(crate) const MAX_LEAVES: usize = 256;
 
 /// Passes a member's commit that only adds and removes, if its path has the length that RFC 9420,
 /// section 7.6, gives it. `bytes` encode `message`, and `leaves` are those that are taken before it.
@@ -75,12 +75,12 @@ fn read_commit(mut bytes: &[u8]) -> Option<(u32, Option<usize>)> {
     Some((sender, Some(count)))
 }
 
-fn read<T: MlsDecode>(bytes: &mut &[u8]) -> Option<T> {
+pub(crate) fn read<T: MlsDecode>(bytes: &mut &[u8]) -> Option<T> {
     T::mls_decode(bytes).ok()
 }
 
 /// Takes a vector off the front of `bytes`, and gives its content.
-fn vector<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub(crate) fn vector<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (content, rest) = mls_decode_split_on_collection(bytes).ok()?;
     *bytes = rest;
     Some(content)

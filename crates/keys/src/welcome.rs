@@ -30,11 +30,8 @@ impl Keying {
 
     /// For an entrant who will know the `seats`, which need not be exactly the leaves of `tree`.
     pub fn for_entrants(&self, tree: &[u8], seats: impl Iterator<Item = Holder>) -> Welcome {
-        let mut deflate = Compress::new(Compression::default(), false);
-        let mut packed = Vec::with_capacity(tree.len() + tree.len() / 8 + 64);
-        deflate.set_dictionary(&dictionary(seats)).expect("a raw stream takes one");
-        deflate.compress_vec(tree, &mut packed, FlushCompress::Finish).expect("any bytes deflate");
-        Welcome { commit: self.commit_digest(), message: self.welcome.clone(), tree: packed }
+        let (commit, message) = (self.commit_digest(), self.welcome.clone());
+        Welcome { commit, message, tree: deflate(tree, seats) }
     }
 
     fn commit_digest(&self) -> Digest {
@@ -46,6 +43,11 @@ impl Welcome {
     /// That of its keying. It does not cover the tree, which MLS checks against the Welcome.
     pub fn digest(&self) -> Digest {
         digest(self.commit, &self.message)
+    }
+
+    /// The same for another entrant, who needs another part of the tree.
+    pub fn with_tree(&self, tree: &[u8], seats: impl Iterator<Item = Holder>) -> Self {
+        Self { commit: self.commit, message: self.message.clone(), tree: deflate(tree, seats) }
     }
 
     /// About how much memory it takes.
@@ -67,6 +69,14 @@ impl Welcome {
             _ => Err(KeyError::Malformed),
         }
     }
+}
+
+fn deflate(tree: &[u8], seats: impl Iterator<Item = Holder>) -> Vec<u8> {
+    let mut deflate = Compress::new(Compression::default(), false);
+    let mut packed = Vec::with_capacity(tree.len() + tree.len() / 8 + 64);
+    deflate.set_dictionary(&dictionary(seats)).expect("a raw stream takes one");
+    deflate.compress_vec(tree, &mut packed, FlushCompress::Finish).expect("any bytes deflate");
+    packed
 }
 
 fn digest(commit: Digest, welcome: &[u8]) -> Digest {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use muster_base::{Digest, Time, ms};
 use muster_consensus::Step;
-use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring, Welcome};
+use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring, LeafPrints, Leaves, Welcome};
 
 use crate::history::History;
 use crate::limits::KEYING_BYTES;
@@ -35,6 +35,8 @@ pub(crate) struct TreeKey {
     staged: Vec<(Digest, Epoch)>,
     /// Public material of recent and proposed views, oldest first.
     shelf: VecDeque<Shelved>,
+    /// The leaves of the last tree that we had when we asked for a seat, or lost the key.
+    pub leaves: Leaves,
     /// Since when we have waited for the next keying.
     pub wanted_since: Option<Time>,
     /// Only a new seat can give us the key.
@@ -51,7 +53,7 @@ struct Shelved {
     keying: Option<Arc<Keying>>,
     /// Of a view with entrants, if we have followed it.
     tree: Option<Vec<u8>>,
-    /// Made of those two when it is first asked for, or else what we were sent.
+    /// What we were sent as an entrant.
     welcome: Option<Arc<Welcome>>,
 }
 
@@ -75,6 +77,7 @@ impl TreeKey {
             stalled_since: None,
             staged: Vec::new(),
             shelf: VecDeque::new(),
+            leaves: Leaves::default(),
             wanted_since: None,
             lost: false,
             loan: None,
@@ -123,14 +126,45 @@ impl TreeKey {
         let digest = keying.digest();
         let tree = (!keying.welcome.is_empty()).then(|| epoch.tree());
         self.shelve(now, next.number, keying);
-        self.shelf
-            .iter_mut()
-            .filter(|it| it.digest == digest)
-            .for_each(|it| it.tree = tree.clone());
+        self.place(now, next.number, digest).tree = tree;
         let secret = fits(&epoch, next).then(|| epoch.secret())?;
+        self.keep_staged(next, epoch);
+        Some(secret)
+    }
+
+    /// Joins by the Welcome of a proposed view that seats us, in case that wins.
+    pub fn stage_entry(&mut self, next: &View, step: &Step) {
+        let enters = next.seat_of(self.me).is_some_and(|seat| seat.since == next.number);
+        let at = self.shelf.iter().position(|it| it.digest == step.keying && it.welcome.is_some());
+        if let Some(at) = at.filter(|_| enters && !self.is_staged(next)) {
+            match self.join(at, next) {
+                Some(epoch) => self.keep_staged(next, epoch),
+                None => self.shelf[at].welcome = None,
+            }
+        }
+    }
+
+    /// The epoch of `view`, by the Welcome at this place on the shelf.
+    fn join(&mut self, at: usize, view: &View) -> Option<Epoch> {
+        // If it fails, they may be why.
+        let leaves = std::mem::take(&mut self.leaves);
+        let (keying, tree) = self.shelf[at].welcome.as_ref()?.unpack(holders(view)).ok()?;
+        let tree = leaves.fill(&tree).ok()?;
+        let epoch = self.keyring.prepare_join(&keying, &tree).ok().filter(|it| fits(it, view))?;
+        (self.leaves, self.shelf[at].tree) = (leaves, Some(tree));
+        Some(epoch)
+    }
+
+    fn keep_staged(&mut self, next: &View, epoch: Epoch) {
         self.staged.drain(..self.staged.len().saturating_sub(MAX_STAGED - 1));
         self.staged.push((next.hash(), epoch));
-        Some(secret)
+    }
+
+    /// Notes the leaves of our tree, which the next Welcome may then leave out.
+    pub fn keep_leaves(&mut self) {
+        if let Some((_, epoch)) = &self.current {
+            self.leaves = Leaves::of(&epoch.tree());
+        }
     }
 
     /// Whether the key of `next` is ready.
@@ -146,7 +180,7 @@ impl TreeKey {
     pub fn handle_view(&mut self, view: &View) -> Option<EpochSecret> {
         let winner = self.staged.drain(..).find(|(hash, _)| *hash == view.hash());
         if view.seat_of(self.me).is_none() {
-            self.current = None;
+            self.forget();
         }
         winner.map(|(_, epoch)| self.adopt(view, epoch))
     }
@@ -156,8 +190,9 @@ impl TreeKey {
         self.keyring.lend(self.epoch_of(view.number)?, view.hash(), public)
     }
 
-    /// Gives up a group in which we cannot commit.
+    /// Gives up our epoch, and keeps only what is public.
     pub fn forget(&mut self) {
+        self.keep_leaves();
         self.current = None;
     }
 
@@ -166,7 +201,10 @@ impl TreeKey {
     pub fn erase_outdated(&mut self, now: Time, newest: ViewNumber) -> Option<Time> {
         self.current.as_ref().filter(|(keyed, _)| *keyed < newest)?;
         let due = *self.stalled_since.get_or_insert(now) + OLD_KEY_LIFE;
-        self.current.take_if(|_| now >= due).is_none().then_some(due)
+        if now >= due {
+            self.forget();
+        }
+        (now < due).then_some(due)
     }
 
     /// Takes one step toward the newest view's key.
@@ -182,25 +220,25 @@ impl TreeKey {
         let Some(at) = self.shelf.iter().position(|shelved| shelved.digest == step.keying) else {
             return Progress::Waiting;
         };
-        let Shelved { keying, tree, welcome, .. } = &self.shelf[at];
+        let Shelved { keying, welcome, .. } = &self.shelf[at];
+        let is_thinned = number == since && self.leaves != Leaves::default();
         let epoch = match (keying, welcome) {
             (Some(keying), _) if number > since => self.follow(view, keying),
-            (_, Some(welcome)) if number == since => (welcome.unpack(holders(view)))
-                .and_then(|(keying, tree)| self.keyring.join(&keying, &tree))
-                .ok(),
+            (_, Some(_)) if number == since => self.join(at, view),
             _ => return Progress::Waiting,
         };
         match epoch.filter(|epoch| fits(epoch, view)) {
             Some(epoch) => {
                 // The view's entrants may ask us for it.
+                let Shelved { keying, tree, .. } = &mut self.shelf[at];
                 if tree.is_none() && keying.as_ref().is_some_and(|it| !it.welcome.is_empty()) {
-                    self.shelf[at].tree = Some(epoch.tree());
+                    *tree = Some(epoch.tree());
                 }
                 Progress::Keyed(view.clone(), self.adopt(view, epoch))
             }
             None => {
                 self.shelf.remove(at);
-                Progress::Lost
+                if is_thinned { Progress::Waiting } else { Progress::Lost }
             }
         }
     }
@@ -238,13 +276,14 @@ impl TreeKey {
         self.shelf.iter().find(|shelved| shelved.digest == step.keying)?.keying.clone()
     }
 
-    /// What the entrants of `view`, which `step` makes, need for its key.
-    pub fn welcome(&mut self, view: &View, step: &Step) -> Option<Arc<Welcome>> {
-        let shelved = self.shelf.iter_mut().find(|shelved| shelved.digest == step.keying)?;
-        if let Some((keying, tree)) = shelved.keying.as_ref().zip(shelved.tree.take()) {
-            shelved.welcome = Some(Arc::new(keying.for_entrants(&tree, holders(view))));
-        }
-        shelved.welcome.clone()
+    /// What an entrant of `view`, which `step` makes, needs for its key beside the leaves that it has `kept`.
+    pub fn welcome(&self, view: &View, step: &Step, kept: &LeafPrints) -> Option<Arc<Welcome>> {
+        let shelved = self.shelf.iter().find(|shelved| shelved.digest == step.keying)?;
+        let tree = kept.thin(shelved.tree.as_ref()?);
+        Some(Arc::new(match &shelved.keying {
+            Some(keying) => keying.for_entrants(&tree, holders(view)),
+            None => shelved.welcome.as_ref()?.with_tree(&tree, holders(view)),
+        }))
     }
 
     /// Drops old material, but not that of the newest key or the next, which may be needed at any time.
@@ -261,6 +300,7 @@ impl TreeKey {
 
     fn adopt(&mut self, view: &View, epoch: Epoch) -> EpochSecret {
         let secret = epoch.secret();
+        self.keyring.enter(&epoch);
         (self.current, self.stalled_since) = (Some((view.number, epoch)), None);
         secret
     }

@@ -10,6 +10,7 @@ mod campaign;
 mod changes;
 mod group_key;
 mod history;
+mod keepsake;
 mod knocking;
 mod limits;
 mod lookout;
@@ -31,6 +32,7 @@ mod tuning;
 
 pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
+pub use keepsake::Keepsakes;
 pub use membership::{
     Bars, ChannelBars, Estate, Liar, Membership, Newborn, Opening, Post, Regrouping, Who,
 };

@@ -185,6 +185,11 @@ impl Ticket {
         view.number == self.named() && view.hash().0.starts_with(&self.view)
     }
 
+    /// How its issuer's incarnation begins.
+    pub(crate) fn issuer(&self) -> Print {
+        self.incarnation
+    }
+
     pub(crate) fn is_from(&self, incarnation: &Incarnation) -> bool {
         incarnation.0.starts_with(&self.incarnation)
     }

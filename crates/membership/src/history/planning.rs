@@ -33,6 +33,13 @@ impl Leg {
         legs.len() + legs.iter().map(steps).sum::<usize>() <= 4 * BATCH_STEPS
     }
 
+    /// Turns a view that it brings along into the changes since `kept`, which its receiver has.
+    pub fn tell_from(&mut self, kept: &View) {
+        if let Leg::Chain(Chain { base: Some(base), steps, .. }) = self {
+            *self = Leg::Jump(Box::new(ViewDiff::between(kept, base)), std::mem::take(steps));
+        }
+    }
+
     /// The view that its receiver must have, unless it brings one along.
     pub fn needs(&self) -> Option<ViewNumber> {
         match self {

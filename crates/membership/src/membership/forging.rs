@@ -156,8 +156,7 @@ impl Liar {
             rekey: false,
         };
         let request = Arc::new(Request::new(*call, claim, &who.identity, None));
-        let knock =
-            wire::encode(&Some(Application { request, key_package: Arc::new(ByteBuf::new()) }));
+        let knock = wire::encode(&Some(Application::new(request, ByteBuf::new())));
         net.note(now, Fact::Status(&wire::encode(&Status::new(basis, []))));
         notes.addresses.values().for_each(|to| net.knock(now, *call, Door::Known(*to), &knock));
     }

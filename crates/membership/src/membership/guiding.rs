@@ -1,40 +1,172 @@
 //! Bringing an entrant in, so that all it needs is in hand when its certificate comes.
 //!
-//! The member from which it has fetched is its *guide*. When a proposal seats it, the guide sends it
-//! the views since, that step, its Welcome and the key tree, while the members vote. So an entrant
-//! downloads everything once, and costs the leader one small packet.
+//! Its knock says what it lacks, and the proposer becomes its *guide*. Where the proposer cannot, the
+//! member from which it then fetches does. The guide sends the views that it lacks and, when a
+//! proposal seats it, that step, its Welcome and the key tree, while the members vote.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{Digest, Time, wire};
+use muster_base::{DeviceId, Digest, Time, wire};
 use muster_consensus::Step;
-use muster_keys::Holder;
-use muster_net::{Delivery, Net};
+use muster_keys::{Holder, LeafPrints};
+use muster_net::{Delivery, Fact, Net};
 
 use super::Membership;
 use crate::limits::MAX_GUESTS;
-use crate::message::{Addresses, Fetch, Message, Paxos};
-use crate::tuning::GUEST_LIFE;
+use crate::message::{Addresses, Answer, Application, Fetch, Flag, Guide, Message, Paxos};
+use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{View, ViewNumber};
 
 /// After so many, an entrant leaves it to its knocks to find out what became of its seat.
 const MAX_REMINDERS: usize = 3;
+/// The proposer guides so many at a time. The rest of a crowd spread over the other members.
+const MAX_USHERED: usize = 8;
 
-/// Those who have fetched from us, and wait for a seat.
 #[derive(Default)]
-pub(super) struct Wards(BTreeMap<Holder, Ward>);
+pub(super) struct Wards {
+    waiting: BTreeMap<Holder, Ward>,
+    /// Whether we took on each knocker, and when. A knock can be replayed, so that is decided once.
+    decided: BTreeMap<Holder, (Time, bool)>,
+    /// Those of them who have yet to be served.
+    due: Vec<(Holder, Fetch)>,
+    /// The addresses that the lately absent had proven to us.
+    homes: BTreeMap<DeviceId, SocketAddr>,
+}
 
+/// One whom we guide.
 #[derive(Default)]
 struct Ward {
     /// The newest view that we have sent it.
     view: ViewNumber,
+    leaves: LeafPrints,
     /// The hash of the proposed view whose keys we have sent it.
     welcomed: Option<Digest>,
     until: Time,
 }
 
+impl Ward {
+    fn lacks(&self) -> Fetch {
+        Fetch { leaves: self.leaves.clone(), ..Fetch::after(self.view) }
+    }
+}
+
 impl Membership {
+    /// Who will send the sender of `application` all that it lacks, unasked, as far as we can tell.
+    pub(super) fn usher(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        application: &Application,
+    ) -> Option<Guide> {
+        let Application { request, lacks, .. } = application;
+        let knocker = (request.claim.device, request.claim.incarnation);
+        if let Some((at, taken)) = self.catch_up.wards.decided.get(&knocker) {
+            return (*taken && now - *at < REPEAT_EVERY).then_some(Guide::Answerer);
+        }
+        if let Some(site) = application.site.filter(|_| view.seat_of(knocker).is_none()) {
+            net.note(now, Fact::Site(knocker.1, Some(site)));
+        }
+        let is_level = view.seat_of(knocker).is_some() && lacks.keyed >= view.number;
+        let may_see = self.horizon(now, view, knocker) == Some(view.number);
+        if is_level || !may_see || lacks.have > view.number || knocker.0 == self.me.0 {
+            return None;
+        }
+        // Only the issuer's word spares a newcomer the views since an old ticket.
+        let needs_issuer = lacks.whole && is_stale(lacks.have, view.number);
+        if needs_issuer && !lacks.is_for_issuer(&self.me.1) {
+            return None;
+        } else if !needs_issuer && !self.round.campaign.is_ours() {
+            let leader = self.presence.reach(view.index(&view.leader)?);
+            let is_far = net.way(now, &knocker.1).near && !net.way(now, &leader.voice).near;
+            let is_able = leader.holds_key() && !leader.status.is(Flag::Leaving);
+            let will = is_able && leader.device != self.me.0 && !self.presence.is_thin() && !is_far;
+            return will.then_some(Guide::Leader);
+        }
+        let wards = &self.catch_up.wards;
+        let is_ours = |(who, (_, taken)): &(&Holder, &(Time, bool))| {
+            *taken && view.seat_of(**who).is_none() && self.agenda.applied_at(who.0).is_some()
+        };
+        let takes = self.presence.is_quorate()
+            && self.intent.is_in()
+            && wards.decided.iter().filter(is_ours).count() < MAX_USHERED
+            && !self.is_too_busy_to_serve(now, net)
+            && !net.way(now, &knocker.1).abroad
+            && (needs_issuer || self.remembers(lacks.have));
+        let wards = &mut self.catch_up.wards;
+        if wards.decided.len() < MAX_GUESTS {
+            wards.decided.insert(knocker, (now, takes));
+            wards.due.extend(takes.then(|| (knocker, lacks.clone())));
+        }
+        takes.then_some(Guide::Answerer)
+    }
+
+    /// Takes an `answer`'s word on who deals with our knock.
+    pub(super) fn await_guide(&mut self, now: Time, net: &mut dyn Net, answer: &Answer) {
+        let trip = self.fetch_trip(now, net);
+        let leader = self.view().and_then(|view| view.seat(&view.leader)).cloned();
+        match answer.guide.filter(|_| answer.view > self.number()) {
+            Some(Guide::Answerer) => self.catch_up.expect(answer.incarnation, now),
+            Some(Guide::Leader) => {
+                leader.inspect(|it| {
+                    _ = self.presence.meet(now, net, (it.device, it.incarnation), None)
+                });
+                self.catch_up.put_off(now + trip * 2 / 3);
+            }
+            None => {}
+        }
+    }
+
+    /// Serves those whom we have taken on. An heir has had its requests before it knew that it is one.
+    pub(super) fn usher_all(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        self.catch_up.wards.decided.retain(|_, (at, _)| now - *at < GUEST_LIFE);
+        if self.round.campaign.is_ours() && self.presence.is_quorate() {
+            let decided = &self.catch_up.wards.decided;
+            let is_new = |it: &&Application| {
+                let claim = &it.request.claim;
+                !decided.contains_key(&(claim.device, claim.incarnation))
+                    && view.seat_of((claim.device, claim.incarnation)).is_none()
+            };
+            for application in Vec::from_iter(self.agenda.applications().filter(is_new).cloned()) {
+                self.usher(now, net, view, &application);
+            }
+        }
+        // If we have just proposed, one message can hold all.
+        if !self.inbox.is_empty() || self.round.unstaged.is_some() {
+            return;
+        }
+        for (knocker, lacks) in std::mem::take(&mut self.catch_up.wards.due) {
+            let seated = view.seat(&knocker.0).map(|seat| seat.incarnation);
+            let home = seated.and_then(|life| proven_address(net, &life));
+            let home = home.or(self.catch_up.wards.homes.get(&knocker.0).copied());
+            if let Some(home) = home {
+                let hint = self.address_of(net, &knocker.1).unwrap_or(home);
+                self.presence.meet(now, net, knocker, Some(hint));
+            }
+            let is_seated = view.seat_of(knocker).is_some();
+            // It may be dropped by the vote that is under way, and be seated by the next.
+            if is_seated {
+                self.guide(now, net, view, knocker, &lacks.leaves);
+            }
+            self.answer_fetch(now, net, view, knocker, lacks);
+            // Without the proposal it would be behind again at once.
+            if let Some(proposal) = self.own_proposal().filter(|_| is_seated) {
+                self.send(now, net, knocker.1, proposal);
+            }
+        }
+    }
+
+    /// Notes where those were whom `view` has taken from `previous`, while we still have their links.
+    pub(super) fn note_homes(&mut self, net: &dyn Net, previous: &View, view: &View) {
+        let homes = &mut self.catch_up.wards.homes;
+        homes.retain(|device, _| view.absentee(device).is_some());
+        for seat in previous.seats.iter().filter(|seat| view.seat(&seat.device).is_none()) {
+            homes.extend(proven_address(net, &seat.incarnation).map(|home| (seat.device, home)));
+        }
+    }
+
     /// Becomes the guide of `entrant`, to which `view` is on its way. Gives the step and the keys of
     /// a proposal that seats it, unless it has had them.
     pub(super) fn guide(
@@ -43,18 +175,19 @@ impl Membership {
         net: &dyn Net,
         view: &View,
         entrant: Holder,
+        leaves: &LeafPrints,
     ) -> Option<(Message, Message)> {
-        let wards = &mut self.catch_up.wards.0;
+        let wards = &mut self.catch_up.wards.waiting;
         wards.retain(|_, ward| now < ward.until);
         if wards.len() >= MAX_GUESTS && !wards.contains_key(&entrant) {
             return None;
         }
         let ward = wards.entry(entrant).or_default();
-        (ward.view, ward.until) = (view.number, now + GUEST_LIFE);
+        (ward.view, ward.leaves, ward.until) = (view.number, leaves.clone(), now + GUEST_LIFE);
         let (next, step) = self.round.proposals.first().filter(|(next, _)| {
-            next.seat_of(entrant).is_some() && Some(next.hash()) != ward.welcomed
+            is_entrant(next, entrant, view.number) && Some(next.hash()) != ward.welcomed
         })?;
-        let keys = Message::Welcome(next.number, self.key.welcome(next, step)?);
+        let keys = Message::Welcome(next.number, self.key.welcome(next, step, leaves)?);
         ward.welcomed = Some(next.hash());
         let addresses = self.hints(net, next, |seat| seat.since == next.number);
         Some((Message::Seating(view.number, step.clone(), addresses), keys))
@@ -69,25 +202,29 @@ impl Membership {
             }
             let entrant = (claim.device, claim.incarnation);
             // One who has a seat and lacks only the key has no guide.
-            let leads = next.leader == self.me.0 && net.pressure(now).cap.is_none();
-            if leads
-                && entrant != self.me
-                && view.seat_of(entrant).is_some()
-                && let Some(welcome) = self.key.welcome(next, step)
+            if view.seat_of(entrant).is_some() {
+                let leads = next.leader == self.me.0 && net.pressure(now).cap.is_none();
+                let leaves = LeafPrints::default();
+                let sends = leads && entrant != self.me;
+                if let Some(keys) = sends.then(|| self.key.welcome(next, step, &leaves)).flatten() {
+                    self.send(now, net, entrant.1, Message::Welcome(next.number, keys));
+                }
+            } else if let Some(ward) = self.catch_up.wards.waiting.get(&entrant)
+                && ward.welcomed != Some(next.hash())
             {
-                self.send(now, net, entrant.1, Message::Welcome(next.number, welcome));
-            }
-            let ward = self.catch_up.wards.0.get(&entrant);
-            if let Some(ward) = ward.filter(|ward| ward.welcomed != Some(next.hash())) {
-                self.serve(now, net, &view, entrant, Fetch::after(ward.view));
+                self.serve(now, net, &view, entrant, ward.lacks());
             }
         }
     }
 
-    /// Tells those whom we guide that `view` seats them. The leader's word may have been lost.
+    /// Tells those whom we guide that `view` seats them.
     pub(super) fn update_wards(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        let wards = self.catch_up.wards.0.extract_if(.., |ward, _| view.seat_of(*ward).is_some());
-        for (entrant, ward) in wards.collect::<Vec<_>>() {
+        let Wards { waiting, decided, .. } = &mut self.catch_up.wards;
+        let seated = waiting.extract_if(.., |who, ward| is_entrant(view, *who, ward.view));
+        let seated = Vec::from_iter(seated);
+        // Its next absence is another matter.
+        decided.retain(|who, _| view.seat_of(*who).is_none_or(|seat| seat.since < view.number));
+        for (entrant, ward) in seated {
             let steps = self.history.as_ref().and_then(|all| all.between(ward.view, view.number));
             match steps.as_ref().map(|chain| chain.steps.as_slice()) {
                 Some([certified]) if ward.welcomed == Some(view.hash()) => {
@@ -97,19 +234,9 @@ impl Membership {
                 _ => {
                     // The tree of a view that we were not shown in advance is made with its key.
                     self.follow_keys(now, net);
-                    self.serve(now, net, view, entrant, Fetch::after(ward.view));
+                    self.serve(now, net, view, entrant, ward.lacks());
                 }
             }
-        }
-    }
-
-    /// One who is told of its own drop as it happens has nothing to fetch, and so would have no guide.
-    pub(super) fn seek_guide(&mut self, now: Time, net: &mut dyn Net, before: &View) {
-        let dropped = |view: &&Arc<View>| view.dropped(&self.me.0) && self.intent.is_in();
-        let view = self.view().filter(dropped).filter(|_| before.seat_of(self.me).is_some());
-        if let Some(leader) = view.and_then(|view| view.seat(&view.leader)).map(|it| it.incarnation)
-        {
-            self.send(now, net, leader, Message::Fetch(self.next_fetch(&leader)));
         }
     }
 
@@ -131,6 +258,7 @@ impl Membership {
         if let Some(next) = next.filter(|next| next.seat_of(self.me).is_some()) {
             self.note_addresses(&next, &addresses);
             self.note_proposal(&Arc::new(next), &step);
+            self.round.unstaged = Some(now);
             self.try_certificate(now, net, &view);
         }
     }
@@ -157,4 +285,18 @@ impl Membership {
         }
         self.wake_by(self.round.complaint.due_at());
     }
+}
+
+/// Whether a ticket that names view `named` is so old that its issuer had better show the `newest`.
+pub(super) fn is_stale(named: ViewNumber, newest: ViewNumber) -> bool {
+    newest.0.saturating_sub(named.0) > 5
+}
+
+/// Whether `view` gives `who` a seat from after view `known`.
+fn is_entrant(view: &View, who: Holder, known: ViewNumber) -> bool {
+    view.seat_of(who).is_some_and(|seat| seat.since > known)
+}
+
+fn proven_address(net: &dyn Net, peer: &muster_base::Incarnation) -> Option<SocketAddr> {
+    net.health(peer).filter(|link| link.direct && link.in_touch_at.is_some())?.address
 }

@@ -54,7 +54,22 @@ impl Membership {
     ) {
         if number > self.key.keyed() && self.may_know_better(sender) {
             self.key.shelve_welcome(now, number, welcome);
+            self.round.unstaged = Some(now);
         }
+    }
+
+    /// Does what the newest proposal calls for and our vote need not wait for. That is put off for an
+    /// instant, in which the driver starts the write and sends what is ready.
+    pub(super) fn follow_proposal(&mut self, now: Time, net: &mut dyn Net) {
+        let Some(since) = self.round.unstaged.take() else { return };
+        if now == since {
+            self.round.unstaged = Some(since);
+            return self.wake_by(now + Duration::from_micros(1));
+        }
+        let Some((next, step)) = self.round.proposals.first().cloned() else { return };
+        self.stage(now, net, &next, &step);
+        self.key.stage_entry(&next, &step);
+        self.welcome(now, net, &next, &step);
     }
 
     /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.

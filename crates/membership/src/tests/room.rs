@@ -166,7 +166,7 @@ impl Room {
         let claim =
             Claim { device, incarnation, key, name, kind, basis, key_package, rekey: false };
         let request = Arc::new(Request::new(self.call(), claim, &identity, None));
-        let application = Application { request, key_package: Arc::new(ByteBuf::from([0])) };
+        let application = Application::new(request, ByteBuf::from([0]));
         (incarnation, wire::encode(&Some(application)))
     }
 

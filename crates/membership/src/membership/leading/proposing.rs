@@ -38,6 +38,12 @@ impl Membership {
         self.round.campaign = Campaign::Proposing(Effort::new(now, ballot), proposed, tally);
     }
 
+    /// Our proposal, while it is being voted on.
+    pub(in crate::membership) fn own_proposal(&self) -> Option<Message> {
+        let Campaign::Proposing(_, proposed, _) = &self.round.campaign else { return None };
+        Some(Message::Paxos(self.number(), Paxos::Propose(proposed.clone())))
+    }
+
     pub(in crate::membership) fn count_vote(
         &mut self,
         now: Time,
