@@ -49,10 +49,10 @@ fn a_join() {
     let expected = "
  1 [0] propose N+1
  1 [0] vote for N+1 in round 0
+ 2 [5] install N+0
  2 [1, 2, 3, 4] vote for N+1 in round 0
  3 [0] certify N+1
  3 [0] install N+1
- 4 [5] install N+0
  4 [1, 2, 3, 4, 5] install N+1
 ";
     assert_eq!(transcript(&["do = 'join', who = '5'"]), expected);

@@ -115,9 +115,14 @@ fn mangled_knocks_seat_nobody() {
     let knock = twin.knocks.pop().unwrap();
 
     let (view, mut dice) = (room.newest(), dice(0));
+    // What the knocker says that it lacks is no part of its request.
+    let asked = |knock: &[u8]| {
+        let application: Option<crate::message::Application> = muster_base::wire::decode(knock)?;
+        application.map(|it| (it.request, it.key_package))
+    };
     for socket in 0..2_000 {
         let mangled = mangle(&knock, &mut dice);
-        if mangled != knock {
+        if asked(&mangled) != asked(&knock) {
             room.knock(socket, 0, &mangled);
             room.advance(5);
         }
