@@ -67,6 +67,7 @@ fn make_way(home: &Path, old: Option<&Card>, card: &Card, replace: bool) -> Resu
     if replace && same_holder.is_none() {
         Standby::forget(home).map_err(|error| HomeError::Io(home.to_owned(), error))?;
     }
+    store.forget_notes()?;
     Ok(calls.iter().try_for_each(|record| store.forget(record.call))?)
 }
 

@@ -139,6 +139,7 @@ impl<S: Sink> Recorder<S> {
         let call = match action {
             Action::Send(transmit) => return self.sent(now, transmit),
             Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
+            Action::SaveNotes(_) | Action::Note(..) => return,
             Action::Save(call, _)
             | Action::Forget(call)
             | Action::Play(call, ..)
@@ -152,6 +153,8 @@ impl<S: Sink> Recorder<S> {
             | Action::Groups(_)
             | Action::Archive(..)
             | Action::Keep(_)
+            | Action::SaveNotes(_)
+            | Action::Note(..)
             | Action::Ring(_) => {}
             Action::Save(..) => self.note(now, slot, Note::WriteIssued),
             Action::Forget(..) => self.note(now, slot, Note::Forgot),

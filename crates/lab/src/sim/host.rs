@@ -209,6 +209,8 @@ impl SimHost {
                     if let DiskJob::Save(call, _) = write {
                         actor.handle_saved(now, call, saved);
                         peer.handle_saved(now, call, saved);
+                    } else if let DiskJob::SaveNotes(_) = write {
+                        peer.handle_notes_saved(now, saved);
                     }
                 }
                 actor.handle_timeout(now, peer);
@@ -240,6 +242,8 @@ impl SimHost {
         let (syncs, write) = match action {
             Action::Save(call, write @ Write::Append(_)) => (1, DiskJob::Save(call, write)),
             Action::Save(call, write @ Write::Replace(_)) => (2, DiskJob::Save(call, write)),
+            Action::SaveNotes(write @ Write::Append(_)) => (1, DiskJob::SaveNotes(write)),
+            Action::SaveNotes(write @ Write::Replace(_)) => (2, DiskJob::SaveNotes(write)),
             Action::Forget(call) => (1, DiskJob::Forget(call)),
             Action::Archive(call, pages) => (0, DiskJob::Archive(call, pages)),
             Action::Keep(notices) => (2, DiskJob::Keep(notices)),
@@ -301,6 +305,7 @@ impl Unread {
 fn carry_out(store: &mut Store<SimDisk>, change: &DiskJob) -> bool {
     match change {
         DiskJob::Save(call, write) => store.save(*call, write).is_ok(),
+        DiskJob::SaveNotes(write) => store.save_notes(write).is_ok(),
         DiskJob::Forget(call) => store.forget(*call).is_ok(),
         DiskJob::Archive(call, pages) => store.archive(*call, pages).is_ok(),
         DiskJob::Keep(notices) => store.keep(notices).is_ok(),

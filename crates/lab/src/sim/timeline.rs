@@ -102,6 +102,7 @@ impl Timeline {
         let (detail, call, what) = match action {
             Action::Send(_) | Action::Event(_, Event::Committed(_)) => return,
             Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
+            Action::SaveNotes(_) | Action::Note(..) => return,
             Action::Play(..) | Action::Sealed(..) if !self.tells(Detail::Packets) => return,
             Action::Play(call, speaker, frame) => {
                 (Detail::Packets, call, format!("plays frame {} of {speaker:?}", frame.sequence))

@@ -76,6 +76,13 @@ impl<D: Disk, A: App> Writer<D, A> {
                     cx.peer.handle_saved(cx.now, call, result.is_ok());
                 });
             }
+            Job::Store(DiskJob::SaveNotes(write)) => {
+                let result = self.store.save_notes(&write);
+                self.driver.post(move |app, cx| {
+                    app.handle_notes_saved(cx, &result);
+                    cx.peer.handle_notes_saved(cx.now, result.is_ok());
+                });
+            }
             // Other members hand on what is lost.
             Job::Store(DiskJob::Archive(call, pages)) => _ = self.store.archive(call, &pages),
             Job::Store(DiskJob::Keep(kept)) => _ = self.store.keep(&kept),

@@ -99,6 +99,8 @@ impl Onlooker {
             | Action::Groups(_)
             | Action::Archive(..)
             | Action::Keep(_)
+            | Action::SaveNotes(_)
+            | Action::Note(..)
             | Action::Ring(_) => {}
         }
         true

@@ -1,0 +1,142 @@
+//! Alerts, texts, roll calls and positions: the device's board, and each call's courier.
+
+use std::sync::Arc;
+
+use muster_base::{CallId, DeviceId, Origin, Time};
+use muster_membership::{KeyEvent, Write};
+use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
+
+use super::{Action, Call, Peer};
+
+impl Peer {
+    /// Writes a note to the other members of `call`, or to `only` those of them. `stamp` is the time
+    /// to show, in seconds since 1970. [`crate::NoteNews::Saved`] follows, except for a position.
+    ///
+    /// An alert needs no seat: it waits for one. It and a roll call stand until [`Self::withdraw_note`].
+    pub fn write_note(
+        &mut self,
+        now: Time,
+        call: CallId,
+        (body, stamp): (Body, i64),
+        only: Option<&[DeviceId]>,
+    ) -> Result<Arc<Note>, NoteError> {
+        let is_position = matches!(body, Body::Position(_));
+        let note =
+            self.with_writer(call, stamp, !matches!(body, Body::Alert(_)), |board, mut it| {
+                it.readers.retain(|reader| only.is_none_or(|only| only.contains(reader)));
+                board.write(now, it, body)
+            })?;
+        if let Some(call) = self.shown(call).ok().filter(|_| is_position) {
+            call.courier.show_position(note.clone());
+        }
+        Ok(note)
+    }
+
+    /// Ends this device's alert in `call`, or its roll call: whichever is `like` that.
+    pub fn withdraw_note(
+        &mut self,
+        now: Time,
+        call: CallId,
+        (like, stamp): (Body, i64),
+    ) -> Result<Arc<Note>, NoteError> {
+        self.with_writer(call, stamp, false, |board, writer| board.withdraw(now, writer, &like))
+    }
+
+    /// Sends this device's text to the members who had no seat when it was written. Gives them.
+    pub fn send_text_again(
+        &mut self,
+        now: Time,
+        call: CallId,
+        text: NoteId,
+    ) -> Result<Vec<DeviceId>, NoteError> {
+        self.with_writer(call, 0, true, |board, writer| board.send_again(now, writer, text))
+    }
+
+    /// The person has acknowledged an alert, answered a roll call, or read any other note.
+    pub fn answer_note(&mut self, now: Time, note: NoteId) {
+        self.board.answer(now, note, &self.who.name);
+    }
+
+    /// The person has put a note away.
+    pub fn clear_note(&mut self, now: Time, note: NoteId) {
+        self.board.clear(now, note);
+    }
+
+    /// The notes that this device holds.
+    pub fn board(&self) -> &Board {
+        &self.board
+    }
+
+    /// Takes back what [`Action::SaveNotes`] saved. False if some of it makes no sense.
+    pub fn restore_notes(&mut self, now: Time, entries: &[Vec<u8>]) -> bool {
+        self.board.restore(now, entries)
+    }
+
+    /// Takes the result of an [`Action::SaveNotes`].
+    pub fn handle_notes_saved(&mut self, now: Time, saved: bool) {
+        self.board.handle_saved(now, saved);
+    }
+
+    /// Lets each courier work. True if one did, so that its links may have something to send.
+    pub(super) fn carry_notes(&mut self, now: Time) -> bool {
+        let mut has_worked = false;
+        for call in self.calls.iter_mut().filter(|call| !call.is_over()) {
+            let (origin, gives) = (call.id().origin(), call.is_shown());
+            if call.courier.is_due(now, &self.board, origin) {
+                has_worked = true;
+                call.courier.work(Scope {
+                    now,
+                    net: &mut call.links,
+                    board: &mut self.board,
+                    origin,
+                    may_hear: &|device| call.membership.may_hear(device),
+                    gives,
+                    repeats: call.membership.is_off_hook() && !call.membership.awaits_press(),
+                    traces: self.who.probe.trace,
+                });
+            }
+        }
+        let tell = |(origin, news): (Origin, _)| Action::Note(origin, news);
+        self.actions.extend(std::iter::from_fn(|| self.board.poll_news()).map(tell));
+        if let Some(Page { entry, replaces }) = self.board.poll_page(now) {
+            let write = if replaces { Write::Replace(entry) } else { Write::Append(entry) };
+            self.actions.push_back(Action::SaveNotes(write));
+        }
+        has_worked
+    }
+
+    fn with_writer<R>(
+        &mut self,
+        call: CallId,
+        stamp: i64,
+        needs_seat: bool,
+        write: impl FnOnce(&mut Board, Writer) -> Result<R, NoteError>,
+    ) -> Result<R, NoteError> {
+        let is_it = |it: &&Call| it.id() == call && it.is_shown() && it.membership.is_off_hook();
+        let Call { membership, links, .. } =
+            self.calls.iter().find(is_it).ok_or(NoteError::NoSuchCall)?;
+        let me = self.who.identity.device();
+        let view = membership.view().filter(|view| view.seat(&me).is_some() || view.dropped(&me));
+        if needs_seat && view.is_none() {
+            return Err(NoteError::NotSeated);
+        } else if needs_seat && membership.awaits_press() {
+            return Err(NoteError::Unverified);
+        }
+        let seated = view.iter().flat_map(|view| &view.seats).map(|seat| seat.device);
+        let readers = seated.filter(|it| *it != me && membership.may_hear(it)).collect();
+        let (identity, name, incarnation) =
+            (&self.who.identity, &self.who.name, links.incarnation());
+        let writer = Writer { identity, name, incarnation, origin: call.origin(), readers, stamp };
+        write(&mut self.board, writer)
+    }
+}
+
+impl Call {
+    pub(super) fn give_key_to_courier(&mut self, now: Time, event: &KeyEvent) {
+        match event {
+            KeyEvent::Certified(view) => self.courier.handle_view(now, view, None),
+            KeyEvent::Keyed(view, secret) => self.courier.handle_view(now, view, Some(secret)),
+            KeyEvent::Staged(..) => {}
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The file of texts and alerts. It has the format of a record.
+
+use std::io;
+
+use super::format::{self, Unreadable};
+use super::{Disk, Store, StoreError, disk, is_damage};
+use crate::{CallId, Peer, Time, Write};
+
+const NOTES: &str = "notes";
+const DAMAGED: &str = "notes.damaged";
+/// What the checks start from, so that no other file is taken for this one.
+const ID: CallId = CallId(*b"muster's notes  ");
+
+impl<D: Disk> Store<D> {
+    /// Carries out an [`crate::Action::SaveNotes`]. The first write after a start or a failure replaces.
+    pub fn save_notes(&mut self, write: &Write) -> io::Result<()> {
+        self.notes = Some(match (write, self.notes.take()) {
+            (Write::Append(entry), Some(tail)) => {
+                super::append(&mut self.disk, NOTES, tail, entry)?
+            }
+            (Write::Append(_), None) => return Err(io::Error::other("the notes must be replaced")),
+            (Write::Replace(entry), _) => {
+                let (bytes, tail) = format::create(ID, entry);
+                self.disk.replace(NOTES, &bytes).map(|()| tail)?
+            }
+        });
+        Ok(())
+    }
+
+    /// Deletes every text and alert, as when the home becomes another device's.
+    pub fn forget_notes(&mut self) -> io::Result<()> {
+        self.notes = None;
+        for name in [NOTES, DAMAGED, &disk::draft_of(NOTES)] {
+            disk::remove_if_present(&mut self.disk, name)?;
+        }
+        self.disk.sync_folder()
+    }
+
+    /// Whether [`Self::restore`] has found the texts and alerts damaged, and set them aside.
+    pub fn has_lost_notes(&self) -> bool {
+        self.has_lost_notes
+    }
+
+    pub(super) fn restore_notes(&mut self, peer: &mut Peer, now: Time) -> Result<(), StoreError> {
+        let bytes = match self.disk.read(NOTES) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error) if is_damage(&error) => Vec::new(),
+            read => read.map_err(|error| StoreError::reading(NOTES, error))?,
+        };
+        self.has_lost_notes = match format::parse(ID, &bytes) {
+            Ok((_, entries, tail)) => {
+                // A killed process may have left what is readable but not yet durable, and we are
+                // about to say that we have saved it.
+                let _ = match tail.is_marked() {
+                    true => self.disk.sync(NOTES).and(self.disk.sync_folder()),
+                    false => self.disk.replace(NOTES, &bytes),
+                };
+                !peer.restore_notes(now, &entries)
+            }
+            Err(Unreadable::Damaged) => true,
+            Err(Unreadable::Version(found)) => {
+                return Err(StoreError::Version { file: NOTES.to_owned(), found });
+            }
+        };
+        if self.has_lost_notes {
+            // If this fails, it is just found again.
+            let _ = self.disk.rename(NOTES, DAMAGED);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,344 @@
+//! The notes that a device holds, of all its calls, and who has yet to get each.
+
+mod saving;
+mod writing;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use muster_base::{DeviceId, Digest, Name, Origin, Time};
+use muster_consensus::ViewNumber;
+use serde::{Deserialize, Serialize};
+
+pub use self::saving::Page;
+use self::saving::Saving;
+use self::writing::Allowance;
+pub use self::writing::{NoteError, Writer};
+use crate::note::{Body, Devices, Note, NoteId};
+
+/// The most notes that are kept.
+const MAX_HELD: usize = 1_000;
+/// So many ids outlive their notes, so that none is taken for new.
+const MAX_GONE: usize = 8_000;
+
+/// Every note that one device holds.
+///
+/// After any `&mut` call, drain [`Self::poll_news`] and [`Self::poll_page`], and let each call's
+/// [`crate::Courier`] work. Do so again at [`Self::poll_timeout`].
+pub struct Board {
+    me: DeviceId,
+    /// By the order of their coming, which is each author's order.
+    held: BTreeMap<u64, Held>,
+    places: BTreeMap<NoteId, u64>,
+    /// Oldest first.
+    gone: VecDeque<NoteId>,
+    /// How often the notes of each call have changed.
+    revisions: BTreeMap<Origin, u64>,
+    allowance: Allowance,
+    written: u32,
+    saving: Saving,
+    news: VecDeque<(Origin, News)>,
+}
+
+/// A note, and how it stands here.
+pub struct Held {
+    /// The note.
+    pub note: Arc<Note>,
+    pub(crate) marks: Marks,
+    saved: bool,
+    /// The disk has failed to take it.
+    pub(crate) is_refused: bool,
+    /// A text is neither shown nor sent until the disk has answered, or a crash could double it.
+    pub(crate) is_told: bool,
+    pub(crate) came_at: Time,
+    /// Its author could not bring it, so others may lack it too.
+    pub(crate) is_second_hand: bool,
+}
+
+/// What is saved with a note.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    /// Those whom we may give it to, and who are not known to have saved it.
+    pub owed: Devices,
+    /// Of our own: those who have said that they have saved it.
+    pub got: Devices,
+    /// Of our own: the people who have answered.
+    pub answers: Vec<(DeviceId, Name)>,
+    /// Of another's: our person has answered it, or read it.
+    pub answered: bool,
+    /// Our person has put it away.
+    pub cleared: bool,
+    pub over: bool,
+}
+
+/// What has happened to a note.
+#[derive(Clone, Debug)]
+pub enum News {
+    /// It has come, or has been written here. That is told once.
+    Came(Arc<Note>),
+    /// This person has answered it: ours, or anybody if the note is ours.
+    Answered(Arc<Note>, DeviceId, Name),
+    /// It has been ended, and no other has taken its place.
+    Over(Arc<Note>),
+    /// Whether the disk has taken our own note, or our answer to it.
+    Saved(NoteId, bool),
+    /// So many have saved our own note, of so many.
+    Counted(NoteId, usize, usize),
+    /// Only for the lab: it was sealed under this view, so that these could open it.
+    Sealed(NoteId, ViewNumber, Digest, Vec<DeviceId>),
+}
+
+impl Board {
+    /// The empty board of this device.
+    pub fn new(me: DeviceId) -> Self {
+        let (held, places, gone, revisions, allowance, written, saving, news) = Default::default();
+        Self { me, held, places, gone, revisions, allowance, written, saving, news }
+    }
+
+    /// The notes of one call, oldest first.
+    pub fn notes(&self, origin: Origin) -> impl DoubleEndedIterator<Item = &Held> + Clone {
+        self.held.values().filter(move |held| held.note.origin == origin && held.is_told)
+    }
+
+    /// One note.
+    pub fn get(&self, id: NoteId) -> Option<&Held> {
+        self.held.get(self.places.get(&id)?)
+    }
+
+    /// The next news, and whose call it is of.
+    pub fn poll_news(&mut self) -> Option<(Origin, News)> {
+        self.news.pop_front()
+    }
+
+    /// Our person, of this `name`, has answered another's alert or roll call, or read their note.
+    pub fn answer(&mut self, now: Time, id: NoteId, name: &Name) {
+        let is_open = |held: &&Held| held.note.author != self.me && !held.marks.answered;
+        let Some(held) = self.get(id).filter(is_open) else { return };
+        let (note, stands) = (held.note.clone(), held.stands());
+        self.mark(now, id, |marks| marks.answered = true);
+        if stands {
+            self.save_now(id);
+            self.tell(note.origin, News::Answered(note, self.me, name.clone()));
+        }
+    }
+
+    /// Our person has put a note away.
+    pub fn clear(&mut self, now: Time, id: NoteId) {
+        self.mark(now, id, |marks| marks.cleared = true);
+    }
+
+    /// It is 0 until the call has had a note.
+    pub(crate) fn revision(&self, origin: Origin) -> u64 {
+        self.revisions.get(&origin).copied().unwrap_or(0)
+    }
+
+    /// Whether we have had it, or have been told not to wait for it.
+    pub(crate) fn has_had(&self, id: NoteId) -> bool {
+        self.places.contains_key(&id) || self.gone.contains(&id)
+    }
+
+    pub(crate) fn tell(&mut self, origin: Origin, news: News) {
+        self.news.push_back((origin, news));
+    }
+
+    /// Takes a new note.
+    pub(crate) fn add(&mut self, now: Time, note: Arc<Note>, is_second_hand: bool) {
+        if let Body::Position(_) = note.body {
+            return self.tell(note.origin, News::Came(note));
+        }
+        self.allowance.count(now, &note);
+        let ends_it =
+            |held: &Held| held.note.author == note.author && held.note.ends.contains(&note.id());
+        let over = note.body.can_stand() && self.held.values().any(ends_it);
+        let is_replaced = over && self.has_standing_like(&note);
+        let is_told = !matches!(note.body, Body::Text(_));
+        if is_told && !is_replaced {
+            self.tell(note.origin, News::Came(note.clone()));
+        }
+        if over && !is_replaced {
+            self.tell(note.origin, News::Over(note.clone()));
+        }
+        let marks = Marks { over, ..self.first_marks(&note) };
+        self.insert(Held {
+            saved: false,
+            is_told,
+            is_second_hand,
+            ..Held::saved(now, &note, marks)
+        });
+        self.save_now(note.id());
+        for &id in &note.ends {
+            if self.get(id).is_some_and(|held| held.note.author == note.author) {
+                self.end(now, id);
+            }
+        }
+        self.make_room();
+    }
+
+    /// Notes that an alert or roll call stands no longer.
+    pub(crate) fn end(&mut self, now: Time, id: NoteId) {
+        let Some(note) = self.get(id).filter(|it| it.stands()).map(|it| it.note.clone()) else {
+            return;
+        };
+        self.mark(now, id, |marks| {
+            marks.over = true;
+            marks.owed.retain(|device| note.is_for(device));
+        });
+        if !self.has_standing_like(&note) {
+            self.tell(note.origin, News::Over(note));
+        }
+    }
+
+    /// Notes that `device` has saved a note, and says whether that is news.
+    pub(crate) fn credit(&mut self, now: Time, id: NoteId, device: DeviceId) -> bool {
+        let is_ours = self.get(id).is_some_and(|held| held.note.author == self.me);
+        let is_news = self.mark(now, id, |marks| {
+            if marks.owed.remove(&device) && is_ours {
+                marks.got.insert(device);
+            }
+        });
+        if is_news && is_ours {
+            self.tell_count(id);
+        }
+        is_news
+    }
+
+    /// Notes that the person at `device` has answered our own note.
+    pub(crate) fn take_answer(&mut self, now: Time, id: NoteId, device: DeviceId, name: &Name) {
+        let is_new = |held: &&Held| held.marks.answers.iter().all(|(it, _)| *it != device);
+        if let Some(note) = self.get(id).filter(is_new).map(|held| held.note.clone()) {
+            self.mark(now, id, |marks| marks.answers.push((device, name.clone())));
+            self.tell(note.origin, News::Answered(note, device, name.clone()));
+        }
+    }
+
+    /// Changes a note's marks, and says whether they are any different.
+    pub(crate) fn mark(&mut self, now: Time, id: NoteId, change: impl FnOnce(&mut Marks)) -> bool {
+        let Some(held) = self.places.get(&id).and_then(|at| self.held.get_mut(at)) else {
+            return false;
+        };
+        let before = held.marks.clone();
+        change(&mut held.marks);
+        let is_changed = before != held.marks;
+        if is_changed {
+            *self.revisions.entry(held.note.origin).or_default() += 1;
+            self.save_soon(now, id);
+        }
+        is_changed
+    }
+
+    /// Keeps only the id of a note, which need not be here.
+    pub(crate) fn forget(&mut self, id: NoteId) {
+        self.remove(id);
+        self.saving.note_gone(id);
+    }
+
+    fn tell_count(&mut self, id: NoteId) {
+        if let Some((origin, (got, of))) = self.get(id).map(|it| (it.note.origin, it.count())) {
+            self.tell(origin, News::Counted(id, got, of));
+        }
+    }
+
+    fn has_standing_like(&self, note: &Note) -> bool {
+        self.held
+            .values()
+            .any(|held| held.stands() && held.is_like(note.origin, note.author, &note.body))
+    }
+
+    /// Whoever was given a note outside its readers passes it to nobody.
+    fn first_marks(&self, note: &Note) -> Marks {
+        let passes = note.author == self.me || note.is_for(&self.me);
+        let owed = note.readers().filter(|device| passes && **device != self.me);
+        Marks { owed: owed.copied().collect(), ..Marks::default() }
+    }
+
+    fn insert(&mut self, held: Held) {
+        let place = self.held.last_key_value().map_or(0, |(last, _)| last + 1);
+        *self.revisions.entry(held.note.origin).or_default() += 1;
+        self.places.insert(held.note.id(), place);
+        self.held.insert(place, held);
+    }
+
+    fn remove(&mut self, id: NoteId) {
+        self.places.remove(&id).and_then(|place| self.held.remove(&place));
+        self.gone.push_back(id);
+        self.gone.drain(..self.gone.len().saturating_sub(MAX_GONE));
+    }
+
+    /// The call that has most loses its oldest. Of the older half, those that everybody has go first.
+    fn make_room(&mut self) {
+        if self.held.len() <= MAX_HELD {
+            return;
+        }
+        let mut counts = BTreeMap::<Origin, usize>::new();
+        self.held.values().for_each(|held| *counts.entry(held.note.origin).or_default() += 1);
+        let Some((origin, count)) = counts.into_iter().max_by_key(|(_, count)| *count) else {
+            return;
+        };
+        let older =
+            self.held.values().filter(|it| it.note.origin == origin).take(count.div_ceil(2));
+        let worth =
+            |held: &&Held| (held.stands() && !held.marks.cleared, !held.marks.owed.is_empty());
+        if let Some(id) = older.min_by_key(worth).map(|held| held.note.id()) {
+            self.forget(id);
+        }
+    }
+}
+
+impl Held {
+    fn saved(now: Time, note: &Arc<Note>, marks: Marks) -> Self {
+        let (saved, is_told, is_refused, is_second_hand) = (true, true, false, false);
+        Self { note: note.clone(), marks, saved, is_refused, is_told, came_at: now, is_second_hand }
+    }
+
+    /// Whether it is an alert or a roll call that has not been ended.
+    pub fn stands(&self) -> bool {
+        self.note.body.can_stand() && !self.marks.over
+    }
+
+    /// Whether it is on our disk.
+    pub fn is_saved(&self) -> bool {
+        self.saved
+    }
+
+    /// Whether our person has answered it, or read it.
+    pub fn is_answered(&self) -> bool {
+        self.marks.answered
+    }
+
+    /// Whether our person has put it away.
+    pub fn is_cleared(&self) -> bool {
+        self.marks.cleared
+    }
+
+    /// Of our own note: those who have saved it.
+    pub fn got(&self) -> &BTreeSet<DeviceId> {
+        &self.marks.got
+    }
+
+    /// Of our own note: those whom it is for, and who have not.
+    pub fn owed(&self) -> &BTreeSet<DeviceId> {
+        &self.marks.owed
+    }
+
+    /// Of our own note: how many have saved it, and of how many.
+    pub fn count(&self) -> (usize, usize) {
+        (self.marks.got.len(), self.marks.got.len() + self.marks.owed.len())
+    }
+
+    /// Of our own note: the people who have answered, in order. A recorder is none.
+    pub fn answers(&self) -> &[(DeviceId, Name)] {
+        &self.marks.answers
+    }
+
+    /// Whether `device` is meant to have it: it is a reader, or we as its author have chosen so.
+    pub fn is_meant_for(&self, device: &DeviceId) -> bool {
+        self.note.is_for(device)
+            || self.marks.owed.contains(device)
+            || self.marks.got.contains(device)
+    }
+
+    fn is_like(&self, origin: Origin, author: DeviceId, body: &Body) -> bool {
+        (self.note.origin, self.note.author) == (origin, author)
+            && std::mem::discriminant(&self.note.body) == std::mem::discriminant(body)
+    }
+}

@@ -1,0 +1,188 @@
+//! Our own notes: whom each is for, and how many may be written.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use muster_base::{Buckets, DeviceId, Identity, Incarnation, Name, Origin, Time};
+
+use super::{Board, Held};
+use crate::note::{Body, Content, Devices, MAX_ENDED, MAX_READERS, MAX_TEXT, Note, NoteId};
+
+/// What a note costs its author's allowance, besides its bytes.
+const NOTE_COST: usize = 1_000;
+/// A note costs its call one for each receipt, and at least this.
+const LEAST_RECEIPTS: usize = 30;
+
+/// Who writes, where and when.
+pub struct Writer<'a> {
+    /// The device's key.
+    pub identity: &'a Identity,
+    /// Its name.
+    pub name: &'a Name,
+    /// Its incarnation in the call, which no other life of it has had.
+    pub incarnation: Incarnation,
+    /// The call.
+    pub origin: Origin,
+    /// The others whom its newest view seats, less the shut out.
+    pub readers: Devices,
+    /// Seconds since 1970, to be shown.
+    pub stamp: i64,
+}
+
+/// Why a note is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoteError {
+    /// The peer is not in that call.
+    #[error("this peer is not in that call")]
+    NoSuchCall,
+    /// Nobody could be named as a reader.
+    #[error("this peer is not on the air in that call yet")]
+    NotSeated,
+    /// The microphone waits for a press.
+    #[error("nothing proves who is in this call: check its members, and talk if you trust them")]
+    Unverified,
+    /// Nothing but spaces.
+    #[error("a text cannot be empty")]
+    Empty,
+    /// It has this many characters.
+    #[error("a text can have at most {MAX_TEXT} characters, and this has {0}")]
+    TooLong(usize),
+    /// No place on earth.
+    #[error("that is no position")]
+    Nowhere,
+    /// This device has used up its allowance.
+    #[error("too many texts in a row: wait a few seconds, so that voice has room")]
+    TooOften,
+    /// The call has.
+    #[error("too many texts are going round this call: wait a few seconds, so that voice has room")]
+    TooBusy,
+    /// There is nothing to end or repeat.
+    #[error("this device has no such text, alert or roll call")]
+    NoSuchNote,
+}
+
+/// What keeps notes from crowding out voice. Every member counts all the notes of a call, so that
+/// many authors together are held to a rate too. One alone is held to half of that.
+#[derive(Default)]
+pub(super) struct Allowance {
+    own: Buckets<Origin, 40_000, NOTE_COST>,
+    receipts: Buckets<Origin, 4_000, 150>,
+}
+
+impl Allowance {
+    pub fn count(&mut self, now: Time, note: &Note) {
+        let cost = note.readers().count().max(LEAST_RECEIPTS);
+        self.receipts.take(now, note.origin, cost.min(self.receipts.level(now, &note.origin)));
+    }
+
+    fn spend(&mut self, now: Time, writer: &Writer, body: &Body) -> Result<(), NoteError> {
+        let receipts = writer.readers.len().max(LEAST_RECEIPTS);
+        let cost = (NOTE_COST + body.length()).max(NOTE_COST * receipts / 75);
+        if self.own.level(now, &writer.origin) < cost {
+            return Err(NoteError::TooOften);
+        } else if self.receipts.level(now, &writer.origin) < receipts {
+            return Err(NoteError::TooBusy);
+        }
+        self.own.take(now, writer.origin, cost);
+        Ok(())
+    }
+}
+
+impl Board {
+    /// Signs a note. An alert or a roll call takes the place of our last, and is answered afresh.
+    /// An alert is never refused: in a flood, the one that stands is given again.
+    pub fn write(&mut self, now: Time, writer: Writer, body: Body) -> Result<Arc<Note>, NoteError> {
+        match &body {
+            Body::Text(text) if text.trim().is_empty() => return Err(NoteError::Empty),
+            Body::Text(text) if text.chars().count() > MAX_TEXT => {
+                return Err(NoteError::TooLong(text.chars().count()));
+            }
+            Body::Alert(Some(place)) | Body::Position(place) if !place.is_sound() => {
+                return Err(NoteError::Nowhere);
+            }
+            Body::Alert(_) => {
+                let last = self.standing(writer.origin, &body).last();
+                if let Some(last) = last.filter(|it| (now - it.came_at).as_millis() < 1_000) {
+                    let note = last.note.clone();
+                    self.save_now(note.id());
+                    return Ok(note);
+                }
+            }
+            Body::Text(_) | Body::RollCall => self.allowance.spend(now, &writer, &body)?,
+            Body::End | Body::Missed { .. } | Body::Position(_) => {}
+        }
+        let ends = self.to_end(writer.origin, &body);
+        Ok(self.sign(now, writer, ends, body))
+    }
+
+    /// Ends our standing alert, or our roll call: whichever is `like` that. It tells those too who
+    /// were given it and have since gone.
+    pub fn withdraw(
+        &mut self,
+        now: Time,
+        mut writer: Writer,
+        like: &Body,
+    ) -> Result<Arc<Note>, NoteError> {
+        let ends = self.to_end(writer.origin, like);
+        let ended = ends.iter().filter_map(|id| self.get(*id));
+        for device in ended.flat_map(|held| held.got().iter().chain(held.owed())) {
+            if writer.readers.len() < MAX_READERS {
+                writer.readers.insert(*device);
+            }
+        }
+        match ends.is_empty() {
+            true => Err(NoteError::NoSuchNote),
+            false => Ok(self.sign(now, writer, ends, Body::End)),
+        }
+    }
+
+    /// Lets our own text go to those of the writer's readers whom it was not for. Gives them.
+    pub fn send_again(
+        &mut self,
+        now: Time,
+        writer: Writer,
+        id: NoteId,
+    ) -> Result<Vec<DeviceId>, NoteError> {
+        let is_ours = |it: &&Held| it.is_like(writer.origin, self.me, &Body::Text(String::new()));
+        let held = self.get(id).filter(is_ours).ok_or(NoteError::NoSuchNote)?;
+        let away =
+            Vec::from_iter(writer.readers.iter().filter(|it| !held.is_meant_for(it)).copied());
+        self.allowance.spend(now, &writer, &held.note.clone().body)?;
+        self.mark(now, id, |marks| marks.owed.extend(&away));
+        self.save_now(id);
+        self.tell_count(id);
+        Ok(away)
+    }
+
+    fn standing(&self, origin: Origin, like: &Body) -> impl Iterator<Item = &Held> {
+        self.held.values().filter(move |held| held.stands() && held.is_like(origin, self.me, like))
+    }
+
+    /// What stands, and what that has replaced: some may have only the latter.
+    fn to_end(&self, origin: Origin, like: &Body) -> Vec<NoteId> {
+        let standing = self.standing(origin, like).map(|held| &held.note);
+        let ids =
+            standing.flat_map(|note| [note.id()].into_iter().chain(note.ends.iter().copied()));
+        ids.take(MAX_ENDED).collect()
+    }
+
+    fn sign(&mut self, now: Time, writer: Writer, ends: Vec<NoteId>, body: Body) -> Arc<Note> {
+        let Writer { identity, name, incarnation, origin, readers, stamp } = writer;
+        let texts = self.held.values().rev().filter(|held| held.is_like(origin, self.me, &body));
+        let unsettled =
+            Vec::from_iter(texts.filter(|it| body.length() > 0 && !it.owed().is_empty()));
+        let mut groups = BTreeMap::<_, Devices>::new();
+        for reader in readers {
+            let is_due = |held: &&&Held| held.owed().contains(&reader) && held.note.is_for(&reader);
+            let after = unsettled.iter().find(is_due).map(|held| held.note.id());
+            groups.entry(after).or_default().insert(reader);
+        }
+        self.written = self.written.wrapping_add(1);
+        let salt = (*incarnation.0.first_chunk().expect("it is longer"), self.written);
+        let (author, name, readers) = (self.me, name.clone(), groups.into_iter().collect());
+        let content = Content { origin, author, name, stamp, salt, readers, ends, body };
+        let note = Arc::new(Note::sign(identity, content));
+        self.add(now, note.clone(), false);
+        note
+    }
+}

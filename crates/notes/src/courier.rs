@@ -1,0 +1,225 @@
+//! Brings one call's notes to those who are owed them.
+//!
+//! An author gives its note to all its readers at once, and again to each until that one says that
+//! it has it. Then it tells them who still lacks it. A reader who is not told so, or whose author has
+//! gone, answers for one other: the next reader in touch, in a ring. So a note that anybody has
+//! reaches everybody, and no fault costs a member more than one copy and one receipt.
+
+mod giving;
+mod taking;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_base::{DeviceId, Incarnation, Origin, Time, ms};
+use muster_consensus::{Seat, Seats, View, ViewNumber};
+use muster_keys::EpochSecret;
+use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
+
+use self::giving::Flight;
+use crate::envelope::{TAG, ViewKey, Word};
+use crate::{Board, Note, NoteId};
+
+/// How long a key outlives its view, and an envelope waits for its key.
+const GRACE: Duration = ms(2_000);
+/// The most bytes of envelopes that wait, and the longest of them.
+const MAX_WAITING: usize = 256 * 1024;
+const MAX_ENVELOPE: usize = 32 * 1024;
+
+/// The notes' part of one incarnation in one call.
+///
+/// Its owner passes on views, keys and the links' events, and calls [`Self::work`] after each of
+/// those, after any change of the board, and at [`Self::poll_timeout`].
+pub struct Courier {
+    me: (DeviceId, Incarnation),
+    /// The newest certified view.
+    newest: ViewNumber,
+    /// Oldest first, each with when it is erased. Only the newest view's has no such time.
+    keys: Vec<(ViewKey, Option<Time>)>,
+    sealed: u64,
+    inbox: VecDeque<Arrival>,
+    contacts: BTreeMap<DeviceId, Contact>,
+    /// Our own notes whose readers have not been told who lacks them, and since when.
+    untallied: BTreeMap<NoteId, Time>,
+    /// Our latest position, until it is sent.
+    position: Option<Arc<Note>>,
+    /// No text leaves before this.
+    rests_until: Time,
+    /// The board's, when we last worked.
+    revision: u64,
+    stirred: bool,
+    wake_at: Option<Time>,
+    /// Work that needs no timer, since beats wake the peer often enough.
+    look_at: Option<Time>,
+}
+
+/// What a courier is lent for its work.
+pub struct Scope<'a> {
+    /// The time.
+    pub now: Time,
+    /// The call's transport.
+    pub net: &'a mut dyn Net,
+    /// The device's notes.
+    pub board: &'a mut Board,
+    /// The call, through all its moves.
+    pub origin: Origin,
+    /// Whether a device may read what is said here. Nothing is taken from one that may not.
+    pub may_hear: &'a dyn Fn(&DeviceId) -> bool,
+    /// Whether this is the person's call. In a relative we only take notes, and say that we have.
+    pub gives: bool,
+    /// Whether our alerts and roll calls may go to those whom they were not written for.
+    pub repeats: bool,
+    /// Whether to tell [`crate::News::Sealed`].
+    pub traces: bool,
+}
+
+struct Arrival {
+    at: Time,
+    /// Whose link vouches for it. Any member may have made up a spread.
+    from: Option<Incarnation>,
+    envelope: Vec<u8>,
+}
+
+/// What is under way with one incarnation of another member.
+struct Contact {
+    incarnation: Incarnation,
+    /// The standing or unsaved notes that it has said it has.
+    holds: BTreeSet<NoteId>,
+    wants: BTreeSet<NoteId>,
+    /// Its standing notes, and whether it knows of our answer to each.
+    noted: BTreeMap<NoteId, bool>,
+    /// What we owe it a receipt for, and whether it has been told that our disk has failed.
+    receipts: BTreeMap<NoteId, bool>,
+    /// Set if those came to many, who take turns to answer.
+    turn: Option<Time>,
+    /// Alerts, other notes and reports, none of which waits for another.
+    flights: [Flight; 3],
+}
+
+impl Courier {
+    /// The courier of this incarnation of a device.
+    pub fn new(me: (DeviceId, Incarnation)) -> Self {
+        let (newest, keys, sealed, inbox, contacts, untallied) = Default::default();
+        let (position, rests_until, revision, stirred, wake_at, look_at) = Default::default();
+        Self {
+            me,
+            newest,
+            keys,
+            sealed,
+            inbox,
+            contacts,
+            untallied,
+            position,
+            rests_until,
+            revision,
+            stirred,
+            wake_at,
+            look_at,
+        }
+    }
+
+    /// Takes a certified view, and its secret once there is one. Nothing more is sealed under an older view.
+    pub fn handle_view(&mut self, now: Time, view: &Arc<View>, secret: Option<&EpochSecret>) {
+        if view.number > self.newest {
+            self.newest = view.number;
+            self.keys.iter_mut().for_each(|(_, until)| _ = until.get_or_insert(now + GRACE));
+            self.contacts.retain(|it, _| view.seat(it).is_some() || view.dropped(it));
+        }
+        let is_new = view.number == self.newest && self.key().is_none();
+        let seat = view.seat_of(self.me).and_then(|_| view.index(&self.me.0));
+        if let Some((secret, seat)) = secret.zip(seat).filter(|_| is_new) {
+            self.keys.push((ViewKey { view: view.clone(), secret: secret.clone(), seat }, None));
+            self.stirred = true;
+        }
+    }
+
+    /// Takes an event of the links, or gives it back if it is no envelope.
+    pub fn handle_link(&mut self, now: Time, event: LinkEvent) -> Option<LinkEvent> {
+        let (from, envelope) = match event {
+            LinkEvent::Message(from, bytes) if bytes.first() == Some(&TAG) => (Some(from), bytes),
+            LinkEvent::Spread(_, bytes) if bytes.first() == Some(&TAG) => (None, bytes),
+            other => return Some(other),
+        };
+        if envelope.len() <= MAX_ENVELOPE {
+            self.inbox.push_back(Arrival { at: now, from, envelope });
+            self.stirred = true;
+        }
+        None
+    }
+
+    /// Sends a position of ours once, at the next chance.
+    pub fn show_position(&mut self, note: Arc<Note>) {
+        (self.position, self.stirred) = (Some(note), true);
+    }
+
+    /// Erases old keys, and says whether [`Self::work`] has anything to do.
+    pub fn is_due(&mut self, now: Time, board: &Board, origin: Origin) -> bool {
+        self.keys.retain(|(_, until)| until.is_none_or(|until| now < until));
+        let revision = board.revision(origin);
+        self.stirred &= revision > 0 || !self.inbox.is_empty() || self.position.is_some();
+        let mut times = self.wake_at.into_iter().chain(self.look_at);
+        self.stirred || revision != self.revision || times.any(|at| at <= now)
+    }
+
+    /// Opens what has come, and sends what is due.
+    pub fn work(&mut self, mut cx: Scope) {
+        let cx = &mut cx;
+        (self.stirred, self.wake_at, self.look_at) = (false, None, None);
+        self.open_envelopes(cx);
+        if let Some(view) = self.key().map(|key| key.view.clone()) {
+            self.send_receipts(cx, &view);
+            match cx.gives {
+                true => self.give(cx, &view),
+                false => self.look_later(cx.now),
+            }
+        }
+        self.revision = cx.board.revision(cx.origin);
+    }
+
+    /// When [`Self::work`] is next due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    /// The newest view's.
+    fn key(&self) -> Option<&ViewKey> {
+        self.keys.last().filter(|(_, until)| until.is_none()).map(|(key, _)| key)
+    }
+
+    fn wake_by(&mut self, at: Time) {
+        self.wake_at = Some(self.wake_at.map_or(at, |other| other.min(at)));
+    }
+
+    fn look_later(&mut self, now: Time) {
+        self.look_at = Some(now + ms(250));
+    }
+
+    fn contact(&mut self, seat: &Seat) -> &mut Contact {
+        let new = || {
+            let (holds, wants, noted, receipts, turn, flights) = Default::default();
+            Contact { incarnation: seat.incarnation, holds, wants, noted, receipts, turn, flights }
+        };
+        let contact = self.contacts.entry(seat.device).or_insert_with(new);
+        if contact.incarnation != seat.incarnation {
+            *contact = new();
+        }
+        contact
+    }
+
+    /// Seals `words` for those of `to` whom the newest view seats. Gives the envelope's length.
+    fn send(&mut self, cx: &mut Scope, to: &[&Seat], delivery: Delivery, words: &[Word]) -> usize {
+        self.sealed += 1;
+        let Some(key) = self.key().filter(|_| !words.is_empty()) else { return 0 };
+        let is_seated = |it: &&&Seat| key.view.seat_of((it.device, it.incarnation)).is_some();
+        let to = to.iter().filter(is_seated);
+        let seats: Seats = to.clone().filter_map(|seat| key.view.index(&seat.device)).collect();
+        let envelope = key.seal(self.sealed, seats, words);
+        let delivery = match delivery {
+            Delivery::Once | Delivery::Aloud if envelope.len() > MAX_POST => Delivery::Reliable,
+            delivery => delivery,
+        };
+        cx.net.send(cx.now, &Vec::from_iter(to.map(|it| it.incarnation)), delivery, &envelope);
+        envelope.len()
+    }
+}

@@ -1,0 +1,290 @@
+//! What is owed to whom, and when it is sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_base::{DeviceId, Retry, Time, ms};
+use muster_consensus::{Seat, View};
+use muster_net::{Delivery, Work};
+
+use super::{Courier, Scope};
+use crate::envelope::{Packed, Word};
+use crate::{Held, News, Note, NoteId};
+
+/// The lanes of [`super::Contact::flights`].
+const URGENT: usize = 0;
+const ORDINARY: usize = 1;
+const REPORTS: usize = 2;
+/// The first wait for an answer in each lane, besides two round trips; and the longest.
+const FIRST_WAITS: [Duration; 3] = [ms(80), ms(500), ms(500)];
+const LONGEST_WAIT: Duration = ms(5_000);
+/// How often an author looks whether a member who is owed a note is back in touch.
+const WATCH: Duration = ms(100);
+/// How long a reader leaves a note to an author who is in touch, and to one who is not.
+const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
+/// How long an author waits for slow receipts before it says who lacks a note.
+const TALLY_WAIT: Duration = ms(2_500);
+/// A flight holds notes up to this many bytes, and one at least.
+const FLIGHT_BYTES: usize = 3_000;
+/// What a note takes besides its text.
+const NOTE_BYTES: usize = 170;
+/// The least time between flights of texts, and the time that each byte adds: 64 kbit/s.
+const REST: Duration = ms(200);
+const REST_PER_BYTE: Duration = Duration::from_micros(125);
+/// So few get a message each.
+const FEW: usize = 3;
+
+/// What was last sent in one lane, until it is answered.
+#[derive(Default)]
+pub(super) struct Flight {
+    ids: Vec<NoteId>,
+    /// Since when its receiver had then been in touch.
+    present_since: Option<Time>,
+    tries: u32,
+    due_at: Time,
+}
+
+/// The other members who may be given anything, and since when each is in touch, if it is.
+type Members<'a> = BTreeMap<DeviceId, (&'a Seat, Option<Time>)>;
+
+impl Courier {
+    pub(super) fn give(&mut self, cx: &mut Scope, view: &View) {
+        let others =
+            view.seats.iter().filter(|it| it.device != self.me.0 && (cx.may_hear)(&it.device));
+        let present = |seat: &Seat| cx.net.health(&seat.incarnation)?.present_since;
+        let members: Members = others.map(|seat| (seat.device, (&**seat, present(seat)))).collect();
+        self.repeat_standing(cx, &members);
+        let debts = self.debts(cx, &members);
+        for lane in [URGENT, ORDINARY] {
+            self.fly(cx, view, &members, lane, &debts[lane]);
+        }
+        self.report(cx, &members);
+        self.tally(cx, view, &members);
+        if let Some(note) = self.position.take() {
+            let to = Vec::from_iter(in_touch(&members).filter(|seat| note.is_for(&seat.device)));
+            let is_open = is_for_all(view, &members, |device| note.is_for(device));
+            let delivery = if is_open { Delivery::Aloud } else { Delivery::Once };
+            self.send_notes(cx, view, &to, delivery, &[note]);
+        }
+    }
+
+    /// Our alerts and roll calls are for whoever has a seat.
+    fn repeat_standing(&mut self, cx: &mut Scope, members: &Members) {
+        let own = cx.board.notes(cx.origin).filter(|it| it.stands() && it.note.author == self.me.0);
+        let new = |held: &Held| Vec::from_iter(members.keys().filter(|it| !held.is_meant_for(it)));
+        for (id, new) in Vec::from_iter(own.map(|held| (held.note.id(), new(held)))) {
+            // Somebody may cease to be shut out, and our person may come to trust the call.
+            self.look_later(cx.now);
+            if cx.repeats && !new.is_empty() {
+                cx.board.mark(cx.now, id, |marks| marks.owed.extend(new));
+            }
+        }
+    }
+
+    /// For each lane, the notes that are due to each member in touch, in order.
+    fn debts(&mut self, cx: &Scope, members: &Members) -> [BTreeMap<DeviceId, Vec<Arc<Note>>>; 2] {
+        let mut debts: [BTreeMap<_, Vec<_>>; 2] = Default::default();
+        let wants = self.contacts.iter().flat_map(|(to, it)| it.wants.iter().map(|id| (*id, *to)));
+        let wants = Vec::from_iter(wants);
+        for held in cx.board.notes(cx.origin) {
+            let id = held.note.id();
+            let mut to = BTreeSet::from_iter(wants.iter().filter(|it| it.0 == id).map(|it| it.1));
+            if held.note.author != self.me.0 {
+                to.extend(self.next_reader(cx, members, held));
+            } else {
+                to.extend(held.owed());
+                // A new incarnation may have lost it.
+                to.extend(held.got().iter().filter(|_| held.stands()));
+            }
+            for (seat, present) in to.iter().filter_map(|device| members.get(device)) {
+                if self.contact(seat).holds.contains(&id) {
+                } else if present.is_none() {
+                    self.wake_by(cx.now + WATCH);
+                } else {
+                    let lane = if held.note.body.is_urgent() { URGENT } else { ORDINARY };
+                    debts[lane].entry(seat.device).or_default().push(held.note.clone());
+                }
+            }
+        }
+        debts
+    }
+
+    /// The one for whom we answer, if it may lack another's note and the author has had its turn.
+    fn next_reader(&mut self, cx: &Scope, members: &Members, held: &Held) -> Option<DeviceId> {
+        let author = held.note.author;
+        if !held.owed().iter().any(|it| members.contains_key(it)) || !(cx.may_hear)(&author) {
+            return None;
+        }
+        self.look_later(cx.now);
+        let ring = members.range(self.me.0..).chain(members.range(..self.me.0));
+        let mut readers = ring.filter(|(device, _)| held.note.is_for(device));
+        let (next, since) = readers.find_map(|(device, (_, since))| Some((*device, (*since)?)))?;
+        let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
+        let is_due = held.is_second_hand
+            || cx.now >= held.came_at.max(since) + AUTHORS_TURN[usize::from(is_gone)];
+        (is_due && held.owed().contains(&next)).then_some(next)
+    }
+
+    /// Sends each member the first of its debts, if they are new or have gone unanswered.
+    fn fly(
+        &mut self,
+        cx: &mut Scope,
+        view: &View,
+        members: &Members,
+        lane: usize,
+        debts: &BTreeMap<DeviceId, Vec<Arc<Note>>>,
+    ) {
+        if lane == ORDINARY && !debts.is_empty() {
+            let free_at = self.rests_until.max(cx.now + cx.net.pace(cx.now, Work::Bulk));
+            if cx.now < free_at {
+                return self.wake_by(free_at);
+            }
+        }
+        let mut due = Vec::new();
+        for (device, notes) in debts {
+            let notes = first_of(notes);
+            let ids = notes.iter().map(|note| note.id()).collect();
+            if self.takes_off(cx, members[device], lane, ids) {
+                due.push((members[device].0, notes));
+            }
+        }
+        // One spread serves all whose notes anybody may overhear.
+        let mut open = Vec::<Arc<Note>>::new();
+        let wanted = BTreeSet::from_iter(due.iter().flat_map(|it| it.1).map(|note| note.id()));
+        for held in cx.board.notes(cx.origin).filter(|held| wanted.contains(&held.note.id())) {
+            if is_for_all(view, members, |device| held.is_meant_for(device)) {
+                open.push(held.note.clone());
+            }
+        }
+        let open = first_of(&open);
+        let is_open = |note: &Arc<Note>| open.iter().any(|it| it.id() == note.id());
+        let (mut many, mut bytes) = (Vec::new(), 0);
+        if due.iter().filter(|(_, notes)| notes.iter().all(is_open)).count() > FEW {
+            many.extend(due.extract_if(.., |(_, notes)| notes.iter().all(is_open)).map(|it| it.0));
+            bytes += self.send_notes(cx, view, &many, Delivery::Spread, open);
+        }
+        for (seat, notes) in due {
+            bytes += self.send_notes(cx, view, &[seat], Delivery::Reliable, notes);
+        }
+        if lane == ORDINARY && bytes > 0 {
+            self.rests_until =
+                cx.now + REST.max(REST_PER_BYTE * bytes.min(8 * FLIGHT_BYTES) as u32);
+        }
+    }
+
+    /// Whether `ids` are to be sent now. If so, that counts as a try.
+    fn takes_off(
+        &mut self,
+        cx: &Scope,
+        (seat, present_since): (&Seat, Option<Time>),
+        lane: usize,
+        ids: Vec<NoteId>,
+    ) -> bool {
+        let trip = cx.net.health(&seat.incarnation).map(|link| link.round_trip).unwrap_or_default();
+        let first = FIRST_WAITS[lane] + 2 * (trip + cx.net.pressure(cx.now).wait.likely);
+        let flight = &mut self.contact(seat).flights[lane];
+        let is_new =
+            flight.present_since != present_since || ids.iter().any(|id| !flight.ids.contains(id));
+        let is_due = is_new || cx.now >= flight.due_at;
+        if is_due {
+            let tries = if is_new { 0 } else { flight.tries + 1 };
+            let due_at = cx.now + Retry::wait(first, tries).min(LONGEST_WAIT.max(first));
+            *flight = Flight { ids, present_since, tries, due_at };
+        }
+        let due_at = flight.due_at;
+        self.wake_by(due_at);
+        is_due
+    }
+
+    fn send_notes(
+        &mut self,
+        cx: &mut Scope,
+        view: &View,
+        to: &[&Seat],
+        delivery: Delivery,
+        notes: &[Arc<Note>],
+    ) -> usize {
+        for note in notes.iter().filter(|_| cx.traces) {
+            let is_sealed_twice = matches!(delivery, Delivery::Reliable | Delivery::Once);
+            let all = view.seats.iter().map(|seat| seat.device);
+            let opens =
+                |device: &DeviceId| !is_sealed_twice || to.iter().any(|it| it.device == *device);
+            let news =
+                News::Sealed(note.id(), view.number, view.hash(), all.filter(opens).collect());
+            cx.board.tell(cx.origin, news);
+        }
+        self.send(cx, to, delivery, &Vec::from_iter(notes.iter().map(|it| Word::give(view, it))))
+    }
+
+    /// Tells each author which of its notes stand here, and our person's answers, until it knows.
+    fn report(&mut self, cx: &mut Scope, members: &Members) {
+        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        for held in cx.board.notes(cx.origin).filter(|held| held.stands()) {
+            let Some(&(seat, present)) = members.get(&held.note.author) else { continue };
+            let (id, answered) = (held.note.id(), held.is_answered());
+            match (self.contact(seat).noted.get(&id), present) {
+                (Some(known), _) if *known >= answered => {}
+                (_, None) => self.wake_by(cx.now + WATCH),
+                // An author that has restarted gives it to all, which costs less.
+                (None, Some(since)) if !answered && cx.now < since + TALLY_WAIT => {
+                    self.wake_by(since + TALLY_WAIT)
+                }
+                _ => reports.entry(seat.device).or_default().push((id, answered)),
+            }
+        }
+        for (author, reports) in reports {
+            // An answer is news, though the report before it is not.
+            let ids = reports
+                .iter()
+                .map(|(id, answered)| NoteId(id.0.map(|it| it ^ u8::from(*answered))));
+            if self.takes_off(cx, members[&author], REPORTS, ids.collect()) {
+                let words = reports.into_iter().map(|(id, answered)| Word::Stands(id, answered));
+                self.send(cx, &[members[&author].0], Delivery::Reliable, &Vec::from_iter(words));
+            }
+        }
+    }
+
+    /// Tells the readers of our notes who still lacks them, which spares them the ring.
+    fn tally(&mut self, cx: &mut Scope, view: &View, members: &Members) {
+        let is_present = |device: &DeviceId| members.get(device).is_some_and(|it| it.1.is_some());
+        let (mut words, mut readers) = (Vec::new(), BTreeSet::new());
+        let is_complete =
+            |id: &NoteId| cx.board.get(*id).is_none_or(|it| !it.owed().iter().any(is_present));
+        let Some(due_at) = self.untallied.values().min().map(|since| *since + TALLY_WAIT) else {
+            return;
+        };
+        if cx.now < due_at && !self.untallied.keys().all(is_complete) {
+            return self.wake_by(due_at);
+        }
+        for held in std::mem::take(&mut self.untallied).keys().filter_map(|id| cx.board.get(*id)) {
+            if held.note.readers().nth(1).is_some() {
+                words.push(Word::Lacking(held.note.id(), Packed::new(view, held.owed())));
+                readers.extend(held.note.readers().copied());
+            }
+        }
+        let to = Vec::from_iter(in_touch(members).filter(|seat| readers.contains(&seat.device)));
+        for words in words.chunks(32) {
+            self.send(cx, &to, Delivery::Aloud, words);
+        }
+    }
+}
+
+fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {
+    members.values().filter(|(_, present)| present.is_some()).map(|(seat, _)| *seat)
+}
+
+/// Whether all who have the view's key may read a note. If not, only links carry it.
+fn is_for_all(view: &View, members: &Members, may_read: impl Fn(&DeviceId) -> bool) -> bool {
+    members.len() + 1 == view.seats.len() && members.keys().all(may_read)
+}
+
+/// As many of `notes` as one flight holds.
+fn first_of(notes: &[Arc<Note>]) -> &[Arc<Note>] {
+    let mut bytes = 0;
+    let fitting = notes.iter().take_while(|note| {
+        bytes += NOTE_BYTES + note.body.length();
+        bytes <= FLIGHT_BYTES
+    });
+    &notes[..fitting.count().max(1).min(notes.len())]
+}

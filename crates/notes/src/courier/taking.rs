@@ -1,0 +1,226 @@
+//! What comes, and the receipts for it.
+
+use std::time::Duration;
+
+use muster_base::{Signature, ms, wire};
+use muster_consensus::{Kind, Seat, View};
+use muster_net::Delivery;
+
+use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
+use crate::envelope::{Envelope, Word};
+use crate::note::Content;
+use crate::{Body, Held, Note, NoteId};
+
+/// Each seat answers a spread this long after the one before, so that voice finds gaps.
+const TURN: Duration = ms(3);
+/// The most words that are read of one envelope, and wants that are kept of one member.
+const MAX_WORDS: usize = 128;
+
+/// One envelope, while its words are read.
+struct Letter<'a> {
+    view: &'a View,
+    from: &'a Seat,
+    is_spread: bool,
+    replies: Vec<Word>,
+}
+
+impl Courier {
+    /// Those whose key has yet to come wait for it, the newest first.
+    pub(super) fn open_envelopes(&mut self, cx: &mut Scope) {
+        let mut room = MAX_WAITING;
+        let mut early = Vec::new();
+        for arrival in std::mem::take(&mut self.inbox) {
+            if self.open(cx, &arrival) == Some(false) && cx.now < arrival.at + GRACE {
+                early.push(arrival);
+            }
+        }
+        for arrival in early.into_iter().rev() {
+            let Some(left) = room.checked_sub(arrival.envelope.len().max(1_000)) else { break };
+            room = left;
+            self.inbox.push_front(arrival);
+        }
+    }
+
+    /// False if it is early.
+    fn open(&mut self, cx: &mut Scope, arrival: &Arrival) -> Option<bool> {
+        let envelope: Envelope = wire::decode(&arrival.envelope)?;
+        let mut keys = self.keys.iter().map(|(key, _)| key);
+        let Some(key) = keys.find(|key| key.view.number == envelope.header.view) else {
+            return Some(envelope.header.view < self.newest);
+        };
+        let key = Some(key).filter(|key| envelope.header.to.contains(key.seat))?;
+        let ((from, words), view) = (key.open(&envelope)?, key.view.clone());
+        let newest = self.keys.last().and_then(|(key, _)| key.view.seat(&from.device));
+        let is_believed = arrival.from.is_none_or(|link| link == from.incarnation)
+            && newest.is_none_or(|seat| seat.incarnation == from.incarnation)
+            && (cx.may_hear)(&from.device);
+        let is_spread = arrival.from.is_none();
+        let mut letter = Letter { view: &view, from: &from, is_spread, replies: Vec::new() };
+        for word in words.into_iter().take(MAX_WORDS).filter(|_| is_believed) {
+            if !is_spread || matches!(word, Word::Give(..)) {
+                self.read(cx, &mut letter, word);
+            }
+        }
+        self.send(cx, &[&from], Delivery::Reliable, &letter.replies);
+        Some(true)
+    }
+
+    fn read(&mut self, cx: &mut Scope, letter: &mut Letter, word: Word) {
+        let (now, origin, from) = (cx.now, cx.origin, letter.from);
+        let id = match word {
+            Word::Give(content, signature) => {
+                let content = content.map(|devices| devices.unpack(letter.view));
+                return self.take_note(cx, letter, content, signature);
+            }
+            Word::Has { id, .. }
+            | Word::Stands(id, _)
+            | Word::Noted(id, _)
+            | Word::Over(id)
+            | Word::Wants(id)
+            | Word::Gone(id)
+            | Word::Lacking(id, _) => id,
+        };
+        let held = cx.board.get(id).filter(|held| held.note.origin == origin);
+        let author = held.map(|held| held.note.author);
+        let (is_ours, stands) = (author == Some(self.me.0), held.is_some_and(Held::stands));
+        match word {
+            Word::Has { saved, answered, .. } if held.is_some() => {
+                let contact = self.contact(from);
+                contact.wants.remove(&id);
+                contact.holds.extend((stands || !saved).then_some(id));
+                if saved && cx.board.credit(now, id, from.device) && is_ours {
+                    self.untallied.entry(id).or_insert(now);
+                }
+                if answered && is_ours {
+                    take_answer(cx, id, from);
+                }
+            }
+            Word::Stands(_, answered) if is_ours || held.is_none() => {
+                if answered && is_ours {
+                    take_answer(cx, id, from);
+                }
+                letter.replies.push(match (stands, cx.board.has_had(id)) {
+                    (true, _) => Word::Noted(id, answered),
+                    (false, true) => Word::Over(id),
+                    // Our disk has lost it. Only once we have it back can our person cancel it.
+                    (false, false) => Word::Wants(id),
+                });
+            }
+            Word::Noted(_, answered) if author == Some(from.device) => {
+                *self.contact(from).noted.entry(id).or_default() |= answered;
+            }
+            Word::Over(_) if is_ours || author == Some(from.device) => cx.board.end(now, id),
+            Word::Wants(_) => match held {
+                Some(held) if held.is_meant_for(&from.device) || author == Some(from.device) => {
+                    let contact = self.contact(from);
+                    contact.holds.remove(&id);
+                    contact.wants.extend((contact.wants.len() < MAX_WORDS).then_some(id));
+                }
+                Some(_) => {}
+                None => {
+                    let is_next = |it: &Held| {
+                        it.note.author == self.me.0 && it.note.after(&from.device) == Some(id)
+                    };
+                    letter
+                        .replies
+                        .extend(cx.board.notes(origin).any(is_next).then_some(Word::Gone(id)));
+                }
+            },
+            Word::Gone(_) if !cx.board.has_had(id) => cx.board.forget(id),
+            Word::Lacking(_, lacking) if author == Some(from.device) => {
+                let lacking = lacking.unpack(letter.view);
+                cx.board.mark(now, id, |marks| marks.owed.retain(|it| lacking.contains(it)));
+            }
+            _ => {}
+        }
+    }
+
+    fn take_note(
+        &mut self,
+        cx: &mut Scope,
+        letter: &mut Letter,
+        content: Content,
+        signature: Signature,
+    ) {
+        let (me, author, from) = (self.me.0, content.author, letter.from);
+        let is_first_hand = author == from.device;
+        let is_welcome = content.origin == cx.origin
+            && (is_first_hand || author == me || content.is_for(&me))
+            && (author == me || (cx.may_hear)(&author));
+        let id = match Note::check(content, signature, |id| cx.board.has_had(id)) {
+            Some(Err(id)) => id,
+            Some(Ok(note)) if is_welcome => {
+                if let Some(earlier) = note.after(&me).filter(|id| !cx.board.has_had(*id)) {
+                    return letter.replies.push(Word::Wants(earlier));
+                }
+                let (id, is_kept) = (note.id(), !matches!(note.body, Body::Position(_)));
+                cx.board.add(cx.now, note.into(), !is_first_hand);
+                if !is_kept {
+                    return;
+                }
+                id
+            }
+            _ => return,
+        };
+        let held = cx.board.get(id);
+        let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());
+        let turn = TURN * letter.view.index(&me).filter(|_| !is_urgent).unwrap_or(0).into();
+        let contact = self.contact(from);
+        contact.receipts.insert(id, false);
+        if letter.is_spread {
+            contact.turn = Some(contact.turn.map_or(cx.now + turn, |it| it.min(cx.now + turn)));
+        }
+        match held {
+            // It gives the note until it has a receipt, and each of those has this answer.
+            Some(held) if is_first_hand && held.stands() => {
+                contact.noted.entry(id).or_insert(held.is_answered());
+            }
+            // Its disk may be older than its own cancelling.
+            Some(held) if is_first_hand && held.note.body.can_stand() => {
+                letter.replies.push(Word::Over(id));
+            }
+            Some(_) if !is_first_hand && author != me => {
+                _ = cx.board.credit(cx.now, id, from.device)
+            }
+            _ => {}
+        }
+    }
+
+    /// A receipt waits for the disk's answer, and then for its turn.
+    pub(super) fn send_receipts(&mut self, cx: &mut Scope, view: &View) {
+        for seat in &view.seats {
+            let is_its = |it: &&mut super::Contact| it.incarnation == seat.incarnation;
+            let Some(contact) = self.contacts.get_mut(&seat.device).filter(is_its) else {
+                continue;
+            };
+            if let Some(turn) = contact.turn.filter(|turn| cx.now < *turn) {
+                self.wake_by(turn);
+                continue;
+            }
+            let (mut words, mut is_news) = (Vec::new(), false);
+            contact.receipts.retain(|&id, is_excused| {
+                let held = cx.board.get(id);
+                let (saved, answered) =
+                    (held.is_none_or(Held::is_saved), held.is_some_and(Held::is_answered));
+                if saved || (!*is_excused && held.is_some_and(|held| held.is_refused)) {
+                    let answered = answered && held.is_some_and(|it| it.note.body.can_stand());
+                    words.push(Word::Has { id, saved, answered });
+                    is_news |= std::mem::replace(is_excused, true);
+                }
+                !saved
+            });
+            if !words.is_empty() {
+                // Whoever gets no receipt gives the note again, unless it has been told to wait.
+                let is_one_of_many = contact.turn.take().is_some() && !is_news;
+                let delivery = if is_one_of_many { Delivery::Once } else { Delivery::Reliable };
+                self.send(cx, &[seat], delivery, &words);
+            }
+        }
+    }
+}
+
+fn take_answer(cx: &mut Scope, id: NoteId, from: &Seat) {
+    if from.kind != Kind::Recorder {
+        cx.board.take_answer(cx.now, id, from.device, &from.name);
+    }
+}

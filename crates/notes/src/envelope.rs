@@ -1,0 +1,119 @@
+//! What couriers say to each other, and how it is sealed under a view's key.
+
+use std::sync::Arc;
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce};
+use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
+use muster_base::{DeviceId, Signature, wire};
+use muster_consensus::{Seat, SeatIndex, Seats, View, ViewNumber};
+use muster_keys::EpochSecret;
+use serde::{Deserialize, Serialize};
+
+use crate::note::{Content, Devices, Note, NoteId};
+
+/// The first byte of every envelope. No message of membership's begins with it.
+pub(crate) const TAG: u8 = 0x7f;
+
+/// Every word is idempotent.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Word {
+    /// A note. No other word proves its origin, so no other is taken from a spread.
+    Give(Box<Content<Packed>>, Signature),
+    /// The sender has this note. If it has not saved it, it says so again once it has.
+    Has { id: NoteId, saved: bool, answered: bool },
+    /// To a note's author: the sender takes it to stand, and its person has answered or not.
+    Stands(NoteId, bool),
+    /// The reply to that, if it does.
+    Noted(NoteId, bool),
+    /// This alert or roll call has been ended.
+    Over(NoteId),
+    /// The sender lacks this note.
+    Wants(NoteId),
+    /// The reply of an author that keeps it no longer.
+    Gone(NoteId),
+    /// From a note's author: all but these have it.
+    Lacking(NoteId, Packed),
+}
+
+/// A set of devices. Those that the envelope's view seats take a bit each.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Packed(Seats, Vec<DeviceId>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope<'a> {
+    pub header: Header,
+    #[serde(with = "serde_bytes")]
+    sealed: &'a [u8],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Header {
+    tag: u8,
+    pub view: ViewNumber,
+    from: SeatIndex,
+    /// Whoever else overhears it need not answer.
+    pub to: Seats,
+    /// The nonce. Each incarnation has a key of its own in each view, and never counts anew.
+    count: u64,
+}
+
+/// A view that seats us, and what its epoch exports.
+pub(crate) struct ViewKey {
+    pub view: Arc<View>,
+    pub secret: EpochSecret,
+    pub seat: SeatIndex,
+}
+
+impl Word {
+    pub fn give(view: &View, note: &Note) -> Self {
+        Self::Give(Box::new(note.map(|devices| Packed::new(view, devices))), note.signature)
+    }
+}
+
+impl Packed {
+    pub fn new(view: &View, devices: &Devices) -> Self {
+        let others = devices.iter().filter(|device| view.seat(device).is_none());
+        Self(devices.iter().filter_map(|it| view.index(it)).collect(), others.copied().collect())
+    }
+
+    pub fn unpack(&self, view: &View) -> Devices {
+        self.0.of(view).map(|(_, seat)| seat.device).chain(self.1.iter().copied()).collect()
+    }
+}
+
+impl ViewKey {
+    pub fn seal(&self, count: u64, to: Seats, words: &[Word]) -> Vec<u8> {
+        let header = Header { tag: TAG, view: self.view.number, from: self.seat, to, count };
+        let (key, _) = self.key_of(self.seat).expect("it seats us");
+        let mut sealed = wire::encode(words);
+        key.seal_in_place_append_tag(header.nonce(), header.aad(), &mut sealed)
+            .expect("an envelope is short enough");
+        wire::encode(&Envelope { header, sealed: &sealed })
+    }
+
+    /// The words, and the seat that they claim to be from. Any member could have sealed them.
+    pub fn open(&self, Envelope { header, sealed }: &Envelope) -> Option<(Arc<Seat>, Vec<Word>)> {
+        let ((key, seat), mut sealed) = (self.key_of(header.from)?, sealed.to_vec());
+        let plain = key.open_in_place(header.nonce(), header.aad(), &mut sealed).ok()?;
+        Some((seat.clone(), wire::decode(plain)?))
+    }
+
+    fn key_of(&self, seat: SeatIndex) -> Option<(LessSafeKey, &Arc<Seat>)> {
+        let (seat, hash) = (self.view.at(seat)?, self.view.hash());
+        let info: [&[u8]; 3] = [b"muster notes", &hash.0, &seat.incarnation.0];
+        let secret = Salt::new(HKDF_SHA256, &[]).extract(&*self.secret.0);
+        Some((LessSafeKey::new(secret.expand(&info, &AES_128_GCM).ok()?.into()), seat))
+    }
+}
+
+impl Header {
+    fn nonce(&self) -> Nonce {
+        let mut nonce = [0; 12];
+        nonce[4..].copy_from_slice(&self.count.to_be_bytes());
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    fn aad(&self) -> Aad<Vec<u8>> {
+        Aad::from(wire::encode(self))
+    }
+}

@@ -1,0 +1,16 @@
+//! Notes: the one signed, acknowledged message, which carries alerts, texts, roll calls and positions.
+//! Nothing here does I/O, reads a clock or draws a random number.
+//!
+//! A [`Note`] names those whom its author's newest view seated, and any of them may pass it to any
+//! other. Only its author gives it to anybody else. A device keeps the notes of all its calls on one
+//! [`Board`], which outlives restarts and moves. Each incarnation has a [`Courier`], which has the
+//! views' keys and settles what the board owes. While nothing is owed, nothing is sent.
+
+mod board;
+mod courier;
+mod envelope;
+mod note;
+
+pub use board::{Board, Held, News, NoteError, Page, Writer};
+pub use courier::{Courier, Scope};
+pub use note::{Body, MAX_TEXT, Note, NoteId, Position};

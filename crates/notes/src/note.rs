@@ -1,0 +1,197 @@
+//! What an author signs.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Deref;
+
+use muster_base::{DeviceId, Digest, Identity, Name, Origin, Signature};
+use serde::{Deserialize, Serialize};
+
+/// The most characters in a text.
+pub const MAX_TEXT: usize = 1_000;
+/// The most notes that one ends.
+pub(crate) const MAX_ENDED: usize = 16;
+/// The most readers of one note. An ending is also for those who have come and gone.
+pub(crate) const MAX_READERS: usize = 4 * muster_consensus::MAX_MEMBERS;
+const PURPOSE: &str = "muster note";
+
+pub(crate) type Devices = BTreeSet<DeviceId>;
+
+/// A note whose signature has been checked, or that comes from our own disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note {
+    id: NoteId,
+    pub(crate) content: Content,
+    pub(crate) signature: Signature,
+}
+
+/// The start of the hash of a note. So an author with an old disk gives no id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NoteId(pub [u8; 8]);
+
+/// What the signature covers. `D` is a set of devices, which is packed for the wire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Content<D = Devices> {
+    /// The call, through all its moves.
+    pub origin: Origin,
+    /// Who wrote it.
+    pub author: DeviceId,
+    /// What the author calls itself. It may be in no view by the time that this is read.
+    pub name: Name,
+    /// Seconds since 1970 by the author's clock. It is only ever shown.
+    pub stamp: i64,
+    /// Tells equal notes apart.
+    pub(crate) salt: ([u8; 8], u32),
+    /// Its readers, by the author's earlier text that each must have first.
+    pub(crate) readers: Vec<(Option<NoteId>, D)>,
+    /// The author's alerts or roll calls that stand no longer.
+    pub ends: Vec<NoteId>,
+    /// What it says.
+    pub body: Body,
+}
+
+/// What a note says.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// Its author needs help. It stands until it is ended, and a person answers it.
+    Alert(Option<Position>),
+    /// Everybody is asked to answer. It stands likewise.
+    RollCall,
+    /// Nothing but [`Content::ends`].
+    End,
+    /// Up to [`MAX_TEXT`] characters.
+    Text(String),
+    /// The author spoke while its reader was away.
+    Missed {
+        /// How often.
+        times: u32,
+        /// For how long in all.
+        seconds: u32,
+    },
+    /// Where the author is. Only the latest counts, so it is neither saved nor acknowledged.
+    Position(Position),
+}
+
+/// A place on WGS 84.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// Degrees north.
+    pub latitude: f64,
+    /// Degrees east.
+    pub longitude: f64,
+    /// Metres above the ellipsoid.
+    pub height: Option<f32>,
+    /// How many metres it may be off.
+    pub accuracy: Option<f32>,
+    /// How many seconds old it was when the note was written.
+    pub age: u32,
+}
+
+impl Note {
+    pub(crate) fn sign(identity: &Identity, content: Content) -> Self {
+        let hash = Digest::of(PURPOSE, &content);
+        Self { id: NoteId::of(hash), signature: identity.sign(PURPOSE, &hash), content }
+    }
+
+    /// Takes a note from the network. One that `is_known` costs no check of its signature, and
+    /// gives only its id.
+    pub(crate) fn check(
+        content: Content,
+        signature: Signature,
+        is_known: impl FnOnce(NoteId) -> bool,
+    ) -> Option<Result<Self, NoteId>> {
+        let hash = Digest::of(PURPOSE, &content);
+        let id = NoteId::of(hash);
+        if is_known(id) {
+            return Some(Err(id));
+        }
+        let is_good = content.is_sound() && content.author.signed(PURPOSE, &hash, &signature);
+        is_good.then_some(Ok(Self { id, content, signature }))
+    }
+
+    /// Its id.
+    pub fn id(&self) -> NoteId {
+        self.id
+    }
+}
+
+impl Deref for Note {
+    type Target = Content;
+
+    fn deref(&self) -> &Content {
+        &self.content
+    }
+}
+
+impl NoteId {
+    fn of(hash: Digest) -> Self {
+        Self(*hash.0.first_chunk().expect("an id is shorter"))
+    }
+}
+
+impl fmt::Display for NoteId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
+
+impl Content {
+    /// Those whom it was written for.
+    pub fn readers(&self) -> impl Iterator<Item = &DeviceId> {
+        self.readers.iter().flat_map(|(_, devices)| devices)
+    }
+
+    pub(crate) fn is_for(&self, device: &DeviceId) -> bool {
+        self.readers.iter().any(|(_, devices)| devices.contains(device))
+    }
+
+    /// The text that `device` must have before this one.
+    pub(crate) fn after(&self, device: &DeviceId) -> Option<NoteId> {
+        self.readers.iter().find(|(_, devices)| devices.contains(device))?.0
+    }
+
+    fn is_sound(&self) -> bool {
+        let body = match &self.body {
+            Body::Text(text) => text.chars().count() <= MAX_TEXT,
+            Body::Alert(Some(position)) | Body::Position(position) => position.is_sound(),
+            Body::Alert(None) | Body::RollCall | Body::End | Body::Missed { .. } => true,
+        };
+        body && self.ends.len() <= MAX_ENDED
+            && self.readers.len().max(self.readers().count()) <= MAX_READERS
+    }
+}
+
+impl<D> Content<D> {
+    pub(crate) fn map<E>(&self, convert: impl Fn(&D) -> E) -> Content<E> {
+        let Self { origin, author, stamp, salt, .. } = *self;
+        let readers = self.readers.iter().map(|(after, to)| (*after, convert(to))).collect();
+        let (name, ends, body) = (self.name.clone(), self.ends.clone(), self.body.clone());
+        Content { origin, author, name, stamp, salt, readers, ends, body }
+    }
+}
+
+impl Body {
+    /// Whether its author repeats it to whoever comes, until it is ended.
+    pub fn can_stand(&self) -> bool {
+        matches!(self, Self::Alert(_) | Self::RollCall)
+    }
+
+    /// Whether it waits for nothing.
+    pub(crate) fn is_urgent(&self) -> bool {
+        matches!(self, Self::Alert(_) | Self::End)
+    }
+
+    pub(crate) fn length(&self) -> usize {
+        if let Self::Text(text) = self { text.len() } else { 0 }
+    }
+}
+
+impl Position {
+    /// Whether it is a place at all.
+    pub fn is_sound(&self) -> bool {
+        self.latitude.abs() <= 90.0
+            && self.longitude.abs() <= 180.0
+            && self.height.is_none_or(f32::is_finite)
+            && self.accuracy.is_none_or(|metres| metres.is_finite() && metres >= 0.0)
+    }
+}
