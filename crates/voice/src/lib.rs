@@ -7,6 +7,7 @@
 //! Samples are mono `f32` from -1 to 1, at [`RATE`].
 
 mod backlog;
+mod clip;
 mod codec;
 pub mod device;
 mod ears;
@@ -23,6 +24,7 @@ mod tone;
 mod wav;
 
 pub use backlog::Backlog;
+pub use clip::Clip;
 pub use codec::FRAME_BYTES;
 pub use ears::Ears;
 pub use echo::EchoCanceller;

@@ -27,6 +27,8 @@ pub enum Tone {
     Busy,
     /// An urgent press: a short siren, which is over before it can mask much of what is said.
     Urgent,
+    /// A text has come, or word of missed talk: two quick notes, the second higher.
+    Text,
 }
 
 impl Tone {
@@ -41,6 +43,7 @@ impl Tone {
             }
             Self::RingBack => (&[440.0, 0.0, 440.0], 240),
             Self::Busy => (&[480.0, 0.0, 480.0, 0.0, 480.0, 0.0, 480.0], 90),
+            Self::Text => (&[990.0, 1_480.0], 60),
             Self::Urgent => (&[2_400.0, 1_800.0, 2_400.0, 1_800.0, 2_400.0, 1_800.0], 60),
         };
         let length = RATE * millis / 1_000;
