@@ -11,6 +11,7 @@ import {
 } from "./dialogs.js";
 import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
 import { connect } from "./line.js";
+import { wireNotes } from "./notes.js";
 import { drawPeople } from "./people.js";
 import { Sound } from "./sound.js";
 import { takeBearings } from "./steady.js";
@@ -54,6 +55,7 @@ const line = /^\w+\.\w+$/.test(secret) ? connect("/scene", secret, handle, () =>
 const send = (act) => line?.send(JSON.stringify(act));
 const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
+const notes = wireNotes(send);
 wireTickets(send);
 
 /** Unset while there is no peer. @type {Scene | undefined} */
@@ -76,6 +78,7 @@ function handle(data) {
     return call && showInvitation(word.invitation, call);
   }
   if ("problem" in word) {
+    notes.handleProblem();
     clearTimeout(problemTimer);
     problemTimer = window.setTimeout(tellProblem, PROBLEM_MS, "");
     return tellProblem(word.problem);
@@ -108,6 +111,7 @@ function end(why) {
     ...nothing,
     button: { ...why, state: "useless", urgent: false },
     alarm: null,
+    notes: { cards: [], boards: [], sharing: false, position: "", wants_fix: false },
     notices: [],
     ending,
   });
@@ -129,7 +133,8 @@ function draw(scene) {
   takeBearings();
   const { me, button, desk, ring, standby, calls, notices, ending } = scene;
   const own = calls.find((call) => call.chosen) ?? calls[0];
-  const chosen = ending ?? ring ?? standby ?? own?.banner;
+  const alert = scene.notes.cards.find(({ mood }) => mood === "bad");
+  const chosen = ending ?? alert ?? ring ?? standby ?? own?.banner;
   document.title = chosen ? `${chosen.headline} · Muster` : "Muster";
   write(find(document, "#me"), me);
   find(document, "#controls").hidden = ending !== null;
@@ -147,6 +152,7 @@ function draw(scene) {
   drawList(find(document, "#notices"), "notice", texts, String, write);
   // They may not all fit.
   write(find(document, "#count"), texts.length > 1 ? `${texts.length} notices` : "");
+  notes.draw(scene.notes);
   drawQuestions(calls);
   drawList(find(document, "#calls"), "call", calls, idOf, (section, call) => {
     drawCall(section, call, call === own, calls.length > 1);
@@ -231,6 +237,7 @@ function drawCall(section, call, own, several) {
       grave: { verb, act: () => order("leave") },
       applies: later,
     });
+  notes.drawButtons(section, call);
   drawPeople(section, call, send);
 }
 

@@ -4,6 +4,7 @@ export interface Scene {
   me: string;
   button: TalkButton;
   alarm: string | null;
+  notes: Notes;
   desk: Desk | null;
   ring: Ring | null;
   standby: Banner | null;
@@ -81,6 +82,61 @@ export interface Ask {
   answerable: boolean;
 }
 
+export interface Notes {
+  cards: Card[];
+  boards: Board[];
+  sharing: boolean;
+  position: string;
+  wants_fix: boolean;
+}
+
+export interface Card extends Banner {
+  id: string;
+  call: string;
+  choices: { verb: string; request: NoteRequest }[];
+}
+
+export interface Board {
+  call: string;
+  origin: string;
+  name: string;
+  texts: (Row & { text: string; mine: boolean; again: boolean })[];
+  unread: number;
+  talks: (Row & { number: number; mine: boolean; playing: boolean })[];
+  roll: string | null;
+  missing: Row[];
+  places: Row[];
+}
+
+export interface Row {
+  id: string;
+  who: string;
+  detail: string;
+}
+
+export interface Position {
+  latitude: number;
+  longitude: number;
+  height: number | null;
+  accuracy: number | null;
+  age: number;
+}
+
+// The page only passes on the requests that a card brings.
+export type NoteRequest =
+  | "alert"
+  | "cancel_alert"
+  | "roll_call"
+  | "end_roll_call"
+  | "stop_replay"
+  | { text: string }
+  | { text_again: string }
+  | { read: string }
+  | { replay: number }
+  | { say_again: number }
+  | { share: { on: boolean } }
+  | { fix: Position };
+
 export interface Invitation {
   call: string;
   ticket: string;
@@ -104,6 +160,7 @@ export type Act =
   | { open_channel: string }
   | { ring: string }
   | { dial: "clear_missed" | { answer: number } | { decline: number } }
+  | { note: [call: string | null, NoteRequest] }
   | { order: [call: string, Order] };
 
 export type Send = (act: Act) => void;

@@ -49,7 +49,7 @@ export function wireUrgent(send) {
     if (button.urgent || call !== (own?.id ?? "")) arm(false);
     call = own?.id ?? "";
     urgent = button.urgent;
-    control.disabled = !own?.seated || ["unattended", "useless"].includes(button.state);
+    control.disabled = !own || ["unattended", "useless"].includes(button.state);
     draw();
   };
 }

@@ -1,5 +1,7 @@
 //! A view as rows of text that fit the terminal.
 
+mod notes;
+
 use crossterm::style::{Color, ContentStyle, Stylize};
 use crossterm::terminal::{Clear, ClearType};
 use crossterm::{cursor::MoveTo, style::StyledContent};
@@ -62,6 +64,7 @@ impl Rows {
                 self.rows.push(fit(&line, self.width).bold().white().on_dark_red().to_string());
             }
         }
+        self.cards(view, scene);
         if let Some(ring) = &scene.ring {
             self.banner(&ring.banner);
             let (number, refusal) = (ring.id.0, ring.refusal.to_lowercase());
@@ -77,6 +80,9 @@ impl Rows {
         }
         match &view.sheet {
             Sheet::Invitation(invitation) => self.invitation(invitation, height),
+            Sheet::Board(picked) => {
+                view.board().into_iter().for_each(|it| self.board(scene, it, *picked, height))
+            }
             Sheet::SafetyCodes(call) => self.safety_codes(call),
             _ => {
                 scene.notices.iter().for_each(|notice| self.text(&format!("! {notice}"), bold()));
@@ -93,6 +99,7 @@ impl Rows {
                 }
                 if let Some(call) = view.call() {
                     self.call(view, call, "");
+                    view.board().into_iter().for_each(|board| self.receipts(board));
                     self.people(call, view.picked(), height.saturating_sub(self.rows.len()));
                 }
                 if let Some((_, invitation)) = &view.first_invitation {
@@ -120,7 +127,8 @@ impl Rows {
         match &view.sheet {
             Sheet::None => {
                 if !scene.calls.is_empty() {
-                    self.text(&format!("{}\n{}{several}", KEYS[0], KEYS[1]), ContentStyle::new());
+                    let keys = format!("{}\n{}{several}\n{}", KEYS[0], KEYS[1], notes::KEYS);
+                    self.text(&keys, ContentStyle::new());
                 }
                 match (&scene.desk, scene.calls.is_empty()) {
                     (Some(_), false) => self.text(DESK_KEYS, ContentStyle::new()),
@@ -139,6 +147,13 @@ impl Rows {
                 self.text(&format!("Callsign or whole name: {name}_"), bold().reverse());
                 self.text("Enter: ring   Esc: back", ContentStyle::new());
             }
+            Sheet::Text(_, name, text) => {
+                // Its end is what is being typed.
+                let start = text.char_indices().nth_back(2 * self.width).map_or(0, |(at, _)| at);
+                self.text(&format!("Text to {name}: {}_", &text[start..]), bold().reverse());
+                self.text("Enter: send   Esc: back", ContentStyle::new());
+            }
+            Sheet::Board(_) => self.text(notes::BOARD_KEYS, ContentStyle::new()),
             Sheet::Confirm(question, number, _) => {
                 let number = number.map(|number| number.to_string()).unwrap_or_default();
                 let keys = format!("y{number}: yes   any other key: no");

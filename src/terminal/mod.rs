@@ -175,7 +175,7 @@ fn is_text(burst: &[Event]) -> bool {
     let letters = burst.iter().filter_map(|event| event.as_key_event()?.code.as_char());
     let typed = String::from_iter(letters.filter(|letter| *letter != ' '));
     let command = typed.trim_end_matches(|letter: char| letter.is_ascii_digit());
-    let is_answer = command.to_lowercase().ends_with(['y', 'n', 'a', 'd']);
+    let is_answer = command.to_lowercase().ends_with(['y', 'n', 'a', 'd', 'k', 'j']);
     let letters = BTreeSet::from_iter(if is_answer { command } else { &typed }.chars());
     !matches!(Vec::from_iter(letters)[..], [] | [_] | [_, _] | ['1'..='9', 'u', 'y'])
 }

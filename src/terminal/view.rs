@@ -1,5 +1,7 @@
 //! What the terminal is showing, and what its keys do.
 
+mod notes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -40,6 +42,7 @@ pub struct TerminalView {
     panicked_at: Option<Instant>,
     /// The call that the keys last acted on, and how many calls have had that place.
     turn: (String, u32),
+    card: notes::CardOnOffer,
 }
 
 /// What covers the calls.
@@ -54,6 +57,10 @@ pub enum Sheet {
     Channel(String, String),
     /// The name that is being typed, to ring.
     Dial(String),
+    /// The id and the name of a call, and the text that is being typed for it.
+    Text(String, String, String),
+    /// The texts, the talk and the roll call, and the transmission that the arrow keys have picked.
+    Board(Option<u32>),
 }
 
 impl TerminalView {
@@ -68,6 +75,7 @@ impl TerminalView {
             held_until: None,
             panicked_at: None,
             turn: Default::default(),
+            card: Default::default(),
         }
     }
 
@@ -77,6 +85,7 @@ impl TerminalView {
         }
         let before = self.ticket_rounds();
         self.scene = self.screens.scene().or(self.scene.take());
+        self.follow_cards();
         let rounds = self.ticket_rounds();
         let is_cancelled = |it: &Invitation| before.get(&it.call) != rounds.get(&it.call);
         self.first_invitation.take_if(|(_, it)| is_cancelled(it));
@@ -101,6 +110,9 @@ impl TerminalView {
     }
 
     pub fn handle_key(&mut self, now: Instant, key: KeyCode) {
+        if let Sheet::Text(..) = self.sheet {
+            return self.type_text(key);
+        }
         if let Sheet::Dial(name) = &mut self.sheet {
             match key {
                 KeyCode::Char(letter) if name.len() < MAX_TYPED => name.push(letter),
@@ -140,6 +152,7 @@ impl TerminalView {
             },
             // Somebody in danger does not look at the screen first.
             _ if key == KeyCode::Char('u') => self.handle_command(key),
+            Sheet::Board(picked) => self.handle_board_key(picked, key),
             Sheet::Channel(name, call) => match key {
                 KeyCode::Char('y') => self.act(Gesture::OpenChannel(name)),
                 KeyCode::Char('h') => self.act(Gesture::Order(call, CallRequest::Leave)),
@@ -157,9 +170,9 @@ impl TerminalView {
         }
     }
 
-    /// Whether a name is being typed.
+    /// Whether a name or a text is being typed.
     pub fn takes_text(&self) -> bool {
-        matches!(self.sheet, Sheet::Dial(_))
+        matches!(self.sheet, Sheet::Dial(_) | Sheet::Text(..))
     }
 
     /// Pasted text is never keys.
@@ -206,6 +219,9 @@ impl TerminalView {
 
     /// What an answer that begins with `letter` can do now.
     fn offer(&self, letter: char) -> Option<Offer> {
+        if let 'k' | 'j' = letter {
+            return self.offer_card(letter);
+        }
         if let 'y' | 'n' = letter {
             let Ask { number, question, .. } = self.question()?.clone();
             let act = Gesture::Vote { number, yes: letter == 'y' };
@@ -221,7 +237,7 @@ impl TerminalView {
     fn handle_desk_key(&mut self, key: KeyCode) {
         let desk = self.scene.as_ref().and_then(|scene| scene.desk.as_ref());
         match (key, desk) {
-            (KeyCode::Char(letter @ ('y' | 'n' | 'a' | 'd')), _) => {
+            (KeyCode::Char(letter @ ('y' | 'n' | 'a' | 'd' | 'k' | 'j')), _) => {
                 self.sheet = Sheet::Answer(Answer::new(letter, self.offer(letter)))
             }
             (KeyCode::Char('m'), Some(_)) => self.act(Gesture::Dial(Dial::ClearMissed)),
@@ -293,7 +309,7 @@ impl TerminalView {
             }
             KeyCode::Char('i') => self.act(order(CallRequest::Invite)),
             KeyCode::Char('s') => self.sheet = Sheet::SafetyCodes(call),
-            _ => {}
+            _ => self.handle_note_key(key),
         }
     }
 

@@ -10,6 +10,7 @@ mod log;
 mod messages;
 mod microphone;
 mod networks;
+mod notes;
 mod organisation;
 mod page;
 mod restarts;

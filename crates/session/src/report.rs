@@ -2,9 +2,12 @@
 //!
 //! Ids are hex. A `call` field holds the call's id.
 
+mod notes;
+
 use muster_node::{Kind, Motion, Phase};
 use serde::{Deserialize, Serialize};
 
+pub use self::notes::*;
 use crate::check::Check;
 use crate::failure::Failure;
 use crate::network::{MemberPath, NetworkState};
@@ -99,6 +102,38 @@ pub enum Report {
         subject: String,
         call: String,
     },
+    Alert(StandingReport<AlertChange>),
+    RollCall(StandingReport<RollCallChange>),
+    Text(TextReport),
+    /// More have saved this device's text, alert or roll call.
+    Delivered {
+        #[serde(flatten)]
+        count: Count,
+        id: String,
+        call: String,
+    },
+    MissedTalk {
+        #[serde(flatten)]
+        talk: MissedTalk,
+        call: String,
+    },
+    /// Somebody may have missed what this device has just said.
+    NotHeard(TransmissionReport),
+    Replay {
+        state: ReplayState,
+        #[serde(flatten)]
+        transmission: TransmissionReport,
+    },
+    /// The reply to `replay --list`.
+    Transmissions {
+        transmissions: Vec<TransmissionReport>,
+    },
+    Position {
+        #[serde(flatten)]
+        at: PositionReport,
+        call: String,
+    },
+    Sharing(SharingReport),
     /// The microphone or the speaker has failed, has ended or works again.
     Sound(SoundState),
     Ended {
@@ -349,6 +384,8 @@ pub struct CallState {
     pub writable: bool,
     /// Whether one person rang another, so that it ends when one of them hangs up.
     pub rung: bool,
+    #[serde(flatten)]
+    pub notes: NotesState,
     /// Changes whenever the tickets given out so far are cancelled.
     #[serde(skip)]
     pub ticket_round: u32,

@@ -1,5 +1,7 @@
 //! Reports in plain words.
 
+pub mod notes;
+
 use std::collections::BTreeMap;
 
 use muster_node::Kind;
@@ -44,7 +46,19 @@ struct Told {
 impl Narrator {
     /// What to print for `report`, if anything.
     pub fn tell(&mut self, report: &Report) -> Option<String> {
-        let (call, text) = match report {
+        let (call, text): (&str, _) = match report {
+            // A command prints the last count, and whoever follows all can ask `status`.
+            Report::Delivered { .. } if !self.calls.is_empty() => return None,
+            Report::Alert(_)
+            | Report::RollCall(_)
+            | Report::Text(_)
+            | Report::Delivered { .. }
+            | Report::MissedTalk { .. }
+            | Report::NotHeard(_)
+            | Report::Replay { .. }
+            | Report::Transmissions { .. }
+            | Report::Position { .. }
+            | Report::Sharing(_) => notes::tell(report)?,
             Report::Started { name, device, listen } => {
                 return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
             }
@@ -349,6 +363,7 @@ fn state(call: &CallState) -> String {
     }
     let gone = |name| format!("URGENT press by {name}, who has no seat.");
     lines.extend(call.urgent_unseated.iter().map(gone));
+    lines.extend(notes::state(&call.notes));
     lines.extend(call.warnings());
     lines.extend((!call.dropped.is_empty()).then(|| format!("Dropped: {}.", list(&call.dropped))));
     lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));

@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use muster_node::{CallId, DeviceId, Event, Peer, Phase, Time, View};
+use muster_node::{CallId, DeviceId, Event, Name, Note, Peer, Phase, Time, View};
 
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
 use super::{LogEntry, Moment, Speaker};
 use crate::names::label;
+use crate::report::{Report, Somebody};
 use crate::sound::lock;
 
 /// A silence this long ends a stretch of talk.
@@ -197,6 +198,38 @@ impl LogKeeper {
             speaker: self.introduced.get(&(call, speaker)).cloned(),
         };
         self.note(Moment::now(), call, LogNews::Entry(urgent));
+    }
+
+    /// Writes the `report` of a text or an alert. If `view` does not seat its author, the line names it.
+    pub fn handle_note(
+        &mut self,
+        call: CallId,
+        note: &Note,
+        view: Option<&View>,
+        title: Option<Name>,
+        report: &Report,
+    ) {
+        let (device, name) = (note.author.to_string(), note.name.clone());
+        let is_seated =
+            view.is_some_and(|view| view.call() == call && view.seat(&note.author).is_some());
+        let speaker = |who: &Somebody| {
+            let (call_name, tagged) = (title.filter(|_| !is_seated)?, who.name != name.as_str());
+            Some(Speaker { name, call_name, tagged, guest: false })
+        };
+        let entry = match report {
+            Report::Alert(alert) => LogEntry::Alert {
+                device,
+                state: alert.state,
+                by: alert.by.as_ref().map(|by| by.subject.clone()),
+                position: alert.position,
+                speaker: speaker(&alert.who),
+            },
+            Report::Text(it) => {
+                LogEntry::Text { device, text: it.text.clone(), speaker: speaker(&it.who) }
+            }
+            _ => return,
+        };
+        self.note(Moment::now(), call, LogNews::Entry(entry));
     }
 
     /// Writes the talk that has ended, and how far the rest has got. Call it about once a second.

@@ -1,4 +1,4 @@
-//! What outlasts its file: urgent presses and expulsions, with all that it takes to read and verify them.
+//! What outlasts its file: urgent presses, alerts and expulsions, with all that it takes to read and verify them.
 //!
 //! Each kind has room of its own, in which only newer ones of that kind push out the oldest.
 
@@ -15,6 +15,7 @@ use crate::names::tag;
 /// The bytes that each kind may take.
 const EXPULSIONS: usize = 8 << 20;
 const PRESSES: usize = 4 << 20;
+const ALERTS: usize = 4 << 20;
 /// The cards of those who have left a call that goes on. They can still be expelled from it.
 const ABSENTEES: usize = 1 << 20;
 
@@ -31,7 +32,8 @@ pub fn distil(lines: &[LogLine], doomed: usize) -> Vec<LogLine> {
     let of = |event| rows.iter().filter(move |row| row.event == event);
     // A saved call may not have reached a later file yet, if its peer has only just started.
     let has_ended = |call: &str| of(Happening::Ended).any(|row| row.call == call);
-    let goes_on = |(call, links): &(&&str, &Vec<usize>)| links.last() >= Some(&doomed) || !has_ended(call);
+    let goes_on =
+        |(call, links): &(&&str, &Vec<usize>)| links.last() >= Some(&doomed) || !has_ended(call);
     let mut going_on = Vec::from_iter(log.links.iter().filter(goes_on));
     going_on.sort_by_key(|(_, links)| Reverse(links.last()));
     let absentees = going_on.into_iter().filter_map(|(call, _)| {
@@ -42,6 +44,8 @@ pub fn distil(lines: &[LogLine], doomed: usize) -> Vec<LogLine> {
     kept.fill(EXPULSIONS, of(Happening::Expelled).map(|row| log.expulsion(row)));
     let presses = of(Happening::Urgent).filter(|row| row.line < doomed);
     kept.fill(PRESSES, presses.map(|row| log.press(row)));
+    let alerts = of(Happening::Alert).filter(|row| row.line < doomed);
+    kept.fill(ALERTS, alerts.map(|row| log.press(row)));
     kept.fill(ABSENTEES, absentees);
     kept.chosen.into_values().collect()
 }
@@ -115,7 +119,17 @@ impl<'a> Index<'a> {
             guest: row.mark == Some("guest"),
         });
         let mut excerpt = self.subject(row);
-        excerpt.insert((row.line, true, &row.call), LogEntry::Urgent { device, speaker });
+        let entry = match row.state {
+            Some(state) => LogEntry::Alert {
+                device,
+                state,
+                by: row.by.clone(),
+                position: row.position,
+                speaker,
+            },
+            None => LogEntry::Urgent { device, speaker },
+        };
+        excerpt.insert((row.line, true, &row.call), entry);
         excerpt
     }
 

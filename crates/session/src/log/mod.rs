@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::command::LogCommand;
 pub use self::keeper::LogKeeper;
 use self::moment::Moment;
+use crate::report::AlertChange;
 
 /// One line of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +71,25 @@ enum LogEntry {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
     },
+    /// That device has raised or cancelled an alert, or somebody has acknowledged it.
+    Alert {
+        device: String,
+        state: AlertChange,
+        /// Who has acknowledged it, as the screens named them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        by: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        position: Option<muster_node::Position>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        speaker: Option<Speaker>,
+    },
+    /// That device has sent this text.
+    Text {
+        device: String,
+        text: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        speaker: Option<Speaker>,
+    },
     /// This device reaches no majority.
     CutOff,
     /// It does again.
@@ -96,9 +116,10 @@ struct Speaker {
 impl LogEntry {
     fn speaker(&self) -> Option<(&str, &Speaker)> {
         match self {
-            Self::Spoke { device, speaker, .. } | Self::Urgent { device, speaker } => {
-                Some((device, speaker.as_ref()?))
-            }
+            Self::Spoke { device, speaker, .. }
+            | Self::Urgent { device, speaker }
+            | Self::Alert { device, speaker, .. }
+            | Self::Text { device, speaker, .. } => Some((device, speaker.as_ref()?)),
             _ => None,
         }
     }
@@ -115,6 +136,8 @@ impl LogLine {
             LogEntry::Spoke { device: id, .. }
             | LogEntry::Beside { device: id, .. }
             | LogEntry::Urgent { device: id, .. }
+            | LogEntry::Alert { device: id, .. }
+            | LogEntry::Text { device: id, .. }
             | LogEntry::Moved { successor: id } => id,
             _ => "",
         };

@@ -8,8 +8,10 @@ use muster_node::Cause;
 use super::papers::{quoted, title};
 use super::story::{Happening, Row, Somebody, Story};
 use crate::names::tag;
+use crate::report::AlertChange;
+use crate::wording::notes::{place, printable};
 
-const COLUMNS: [&str; 15] = [
+const COLUMNS: [&str; 19] = [
     "time",
     "call",
     "view",
@@ -25,6 +27,10 @@ const COLUMNS: [&str; 15] = [
     "upheld_by",
     "late",
     "cause",
+    "state",
+    "by",
+    "position",
+    "text",
 ];
 
 /// One line. With `votes`, it says who voted.
@@ -44,6 +50,20 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         Happening::Expelled => format!("{name} was expelled"),
         Happening::Spoke => format!("{name} spoke for {:.1} s", row.seconds.unwrap_or_default()),
         Happening::Urgent => format!("{name} made an URGENT press"),
+        Happening::Alert => match row.state {
+            Some(AlertChange::Acknowledged) => {
+                let by = printable(row.by.as_deref().unwrap_or_default());
+                format!("The alert of {name} was acknowledged by {by}")
+            }
+            Some(AlertChange::Cancelled) => format!("{name} cancelled the alert"),
+            _ => {
+                let at = row.position.map(|it| format!(" at {}", place(it))).unwrap_or_default();
+                format!("{name} raised an ALERT{at}")
+            }
+        },
+        Happening::Text => {
+            format!("{name} wrote: {}", printable(row.text.as_deref().unwrap_or_default()))
+        }
         Happening::CutOff => "This device was cut off from the majority".to_owned(),
         Happening::InTouch => "This device was back in touch".to_owned(),
         Happening::Moved => {
@@ -114,6 +134,12 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
                 true => "unknown".to_owned(),
                 false => word(row.cause)?,
             },
+            word(row.state)?,
+            row.by.clone().unwrap_or_default(),
+            row.position
+                .map(|it| format!("lat {:.5} lon {:.5}", it.latitude, it.longitude))
+                .unwrap_or_default(),
+            row.text.clone().unwrap_or_default(),
         ];
         table.write_record(cells.map(|cell| defused(&cell)))?;
     }
@@ -149,7 +175,7 @@ fn defused(cell: &str) -> String {
         part.trim_start_matches([' ', '"'])
             .starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
     };
-    let parts = cell.split_inclusive([';', ',', '\t']);
+    let parts = cell.split_inclusive([';', ',', '\t', '\r', '\n']);
     parts.flat_map(|part| [if runs(part) { "'" } else { "" }, part]).collect()
 }
 

@@ -33,6 +33,15 @@ pub struct Row {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub callsign: Option<String>,
     pub seconds: Option<f64>,
+    /// Of an alert, with who has acknowledged it, and where it was raised.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state: Option<crate::report::AlertChange>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<muster_node::Position>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
     /// Who was there, or else whose votes chose the view.
     pub members: Vec<Somebody>,
     /// Why an expulsion was put to the vote. Files before version 3 do not say.
@@ -75,6 +84,8 @@ pub enum Happening {
     Expelled,
     Spoke,
     Urgent,
+    Alert,
+    Text,
     CutOff,
     InTouch,
     Moved,
@@ -193,6 +204,18 @@ impl Story {
             LogEntry::Urgent { device, .. } => {
                 Row { view: None, ..self.about(line, Happening::Urgent, device.clone()) }
             }
+            LogEntry::Alert { device, state, by, position, .. } => Row {
+                view: None,
+                state: Some(*state),
+                by: by.clone(),
+                position: *position,
+                ..self.about(line, Happening::Alert, device.clone())
+            },
+            LogEntry::Text { device, text, .. } => Row {
+                view: None,
+                text: Some(text.clone()),
+                ..self.about(line, Happening::Text, device.clone())
+            },
             LogEntry::CutOff => self.row(line, Happening::CutOff),
             LogEntry::InTouch => self.row(line, Happening::InTouch),
             LogEntry::Moved { successor } => {
@@ -337,6 +360,10 @@ impl Story {
             mark: None,
             callsign: None,
             seconds: None,
+            state: None,
+            by: None,
+            position: None,
+            text: None,
             members: Vec::new(),
             cause: None,
             approved_by: Vec::new(),

@@ -320,6 +320,7 @@ mod tests {
             refusal: None,
             writable: true,
             rung: false,
+            notes: Default::default(),
             ticket_round: 0,
         }
     }

@@ -5,6 +5,7 @@ pub mod button;
 pub mod call_scene;
 pub mod desk;
 mod feedback;
+pub mod notes;
 mod page;
 pub mod scene;
 
@@ -26,7 +27,7 @@ use self::page::Page;
 use self::scene::Scene;
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
-use crate::session::{CallRequest, ControlRequest, Dial, Session, Subscriber};
+use crate::session::{CallRequest, ControlRequest, Dial, NoteRequest, Session, Subscriber};
 use crate::sound::{Sound, lock};
 use crate::{control, names};
 
@@ -55,6 +56,8 @@ pub enum Gesture {
     /// Talk on the call with this id.
     Choose(String),
     Order(String, CallRequest),
+    /// With no call, it means what it would as a command.
+    Note(Option<String>, NoteRequest),
     /// Answer the question that was shown under this number.
     Vote {
         number: u32,
@@ -177,6 +180,14 @@ impl Screens {
             }
             Gesture::Order(call, order) => {
                 return self.ask(ControlRequest::Order { call: Some(call), order });
+            }
+            Gesture::Note(call, request) => {
+                let is_message = matches!(request, NoteRequest::SayAgain(_));
+                let (request, (sink, reports)) =
+                    (ControlRequest::Note { call, request }, Subscriber::new());
+                self.session.call(|session, cx| session.serve(cx, request, sink))??;
+                // A message lasts only as long as somebody waits for it.
+                is_message.then(|| std::thread::spawn(move || reports.iter().count()));
             }
             Gesture::Vote { number, yes } => {
                 let order =

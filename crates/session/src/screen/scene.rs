@@ -6,6 +6,7 @@ use serde::Serialize;
 use super::button::Button;
 use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
+use super::notes::NotesScene;
 use crate::failure::Failure;
 use crate::names::sort;
 use crate::report::{CallState, MotionReport, Report};
@@ -19,6 +20,7 @@ pub struct Scene {
     pub button: Button,
     /// Who else has lately made an urgent press, in any call.
     pub alarm: Option<String>,
+    pub notes: NotesScene,
     /// Only with a card.
     pub desk: Option<Desk>,
     pub ring: Option<RingScene>,
@@ -71,6 +73,7 @@ impl Scene {
         Self {
             me: glance.name.clone(),
             alarm: alarm(&calls, glance),
+            notes: NotesScene::new(glance),
             ring: glance.ring.as_ref().map(|ring| RingScene::new(ring, button.urgent)),
             button,
             standby: calls.is_empty().then(|| desk::standby(desk.as_ref(), glance.revoked)),
@@ -93,6 +96,7 @@ impl Scene {
             me: String::new(),
             button: Button::without_call(),
             alarm: None,
+            notes: NotesScene::default(),
             desk: None,
             ring: None,
             standby: None,

@@ -234,6 +234,7 @@ impl ShownCall {
             refusal: refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
             rung: self.rung,
+            notes: Default::default(),
             ticket_round: self.ticket_round,
         }
     }

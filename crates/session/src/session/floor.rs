@@ -31,6 +31,8 @@ impl Session {
         (call.urgent_until, call.is_urgent_unsent) = (Some(cx.now + URGENT_LIMIT), true);
         // No frame may have come since the last press, to end it.
         cx.peer.set_urgent(id, false);
+        // It fails only if the call has just ended.
+        let _ = self.raise_alert(cx, id);
     }
 
     /// Whether this peer's own urgent press is under way.
@@ -92,7 +94,7 @@ impl Session {
     /// Somebody else has begun an urgent press.
     pub(super) fn raise_alarm(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
         if self.calls.get(&id).is_some_and(|call| call.is_played()) {
-            self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
+            self.sound_siren(cx.now);
         }
         self.report_urgent(cx, id, speaker);
     }

@@ -8,7 +8,7 @@ use super::Session;
 use super::call::ShownCall;
 use crate::failure::Failure;
 use crate::org::Cardholder;
-use crate::report::{CallState, ChannelState, Report};
+use crate::report::{CallState, ChannelState, Report, SharingReport};
 use crate::ring_news::{MissedRing, RingNews};
 
 /// What the screens are drawn from.
@@ -23,6 +23,7 @@ pub struct Glance {
     pub revoked: bool,
     pub ring: Option<RingNews>,
     pub missed: Vec<MissedRing>,
+    pub sharing: SharingReport,
     /// What has lately happened and left no trace in `calls`.
     pub news: Vec<Arc<Report>>,
 }
@@ -31,7 +32,7 @@ impl Session {
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
         let state = |status: &CallStatus| {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
-            let mut state = call.state(cx, status, &self.questions);
+            let mut state = self.state(cx, call, status);
             if let Some(other) = call.partner(self.device) {
                 state.view.call_name = other.to_string();
             }
@@ -45,6 +46,7 @@ impl Session {
             revoked: self.is_disowned || cx.peer.notices().revokes(&self.device),
             ring: cx.peer.current_ring().map(RingNews::new),
             missed: self.standby.desk.missed(cx.now),
+            sharing: self.standby.positions.report(cx.now),
             news: self.audience.news(),
         }
     }
@@ -73,9 +75,14 @@ impl Session {
             missed: self.standby.desk.missed(cx.now),
             calls: calls
                 .iter()
-                .map(|status| self.calls[&status.call].state(cx, status, &self.questions))
+                .map(|status| self.state(cx, &self.calls[&status.call], status))
                 .collect(),
         })
+    }
+
+    fn state(&self, cx: &Context, call: &ShownCall, status: &CallStatus) -> CallState {
+        let notes = self.notes_state(cx, status.call);
+        CallState { notes, ..call.state(cx, status, &self.questions) }
     }
 
     pub(super) fn open_calls(&self, cx: &mut Context) -> Vec<CallStatus> {

@@ -14,7 +14,9 @@ mod glance;
 mod hearing;
 mod messages;
 mod network;
+mod notes;
 mod orders;
+mod positions;
 mod questions;
 mod request;
 mod review;
@@ -26,6 +28,7 @@ mod starting;
 mod talking;
 #[cfg(test)]
 mod tests;
+mod transmissions;
 mod typed;
 
 use std::collections::BTreeMap;
@@ -39,6 +42,8 @@ use self::audience::Readers;
 pub use self::audience::Subscriber;
 use self::call::{CallStage, ShownCall};
 pub use self::glance::Glance;
+pub use self::notes::NoteRequest;
+pub use self::positions::Sharing;
 use self::questions::Questions;
 pub use self::request::{CallRequest, ControlRequest};
 pub use self::rings::Dial;
@@ -64,6 +69,8 @@ pub struct Session {
     /// Only with real sound.
     sound: Option<Arc<Sound>>,
     messages: messages::Messages,
+    notes: notes::Notes,
+    transmissions: transmissions::Transmissions,
     /// None until [`Self::begin`].
     next_review: Option<Time>,
     next_second: Time,
@@ -131,6 +138,8 @@ impl Session {
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
             messages: Default::default(),
+            notes: Default::default(),
+            transmissions: Default::default(),
             next_review: None,
             next_second: now + SECOND,
             early: Vec::new(),
@@ -235,6 +244,11 @@ impl App for Session {
                 self.log.handle_frame(cx.now, seated_in, speaker);
                 let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
                 if let Some(sound) = self.sound.as_ref().filter(|_| call.is_played()) {
+                    let is_pressed = call.hearing.urgent(cx.now).any(|(it, _)| it == speaker);
+                    if is_pressed {
+                        sound.handle_urgent(speaker);
+                    }
+                    self.transmissions.hear(cx.now, id, speaker, &frame, is_pressed);
                     sound.handle_frame(speaker, frame);
                 }
                 if is_urgent {
@@ -243,9 +257,14 @@ impl App for Session {
             }
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),
             Action::Event(id, event) => self.handle_event(cx, id, event),
+            Action::Note(origin, news) => self.handle_note(cx, origin, news),
             Action::Ring(ring) => self.handle_ring(cx, *ring),
             _ => {}
         }
+    }
+
+    fn handle_notes_saved(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {
+        result.as_ref().err().inspect(|cause| self.handle_notes_refused(cause));
     }
 
     fn handle_kept(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {

@@ -16,6 +16,8 @@ use crate::report::{MotionReport, Report, SoundPart};
 
 /// How long a command waits for a new ticket or for its vote to be counted.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+const ALERT_WAITS: &str =
+    "nobody can hear this peer yet, but its alert is raised, and goes out as soon as it has a seat";
 
 impl Session {
     pub(super) fn obey(
@@ -71,7 +73,11 @@ impl Session {
             }
             CallRequest::Talk | CallRequest::Urgent => {
                 if status.view.is_none() && status.regroup_offer.is_none() {
-                    return Err(CommandError::NotSeated.into());
+                    let is_urgent = matches!(order, CallRequest::Urgent);
+                    return Err(match is_urgent && self.raise_alert(cx, call).is_ok() {
+                        true => Reason::NotPossible.because(ALERT_WAITS),
+                        false => CommandError::NotSeated.into(),
+                    });
                 }
                 self.open_microphone(cx, call)?;
                 let open = Arc::new(Report::Microphone { open: true, call: call.to_string() });

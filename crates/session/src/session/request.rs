@@ -3,7 +3,7 @@
 use muster_node::{Channel, Name, Notice, Opening, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::Dial;
+use super::{Dial, NoteRequest};
 use crate::failure::Failure;
 use crate::report::MotionReport;
 use crate::sound::Message;
@@ -46,6 +46,10 @@ pub enum ControlRequest {
         call: String,
         message: Message,
     },
+    Note {
+        call: Option<String>,
+        request: NoteRequest,
+    },
     Order {
         call: Option<String>,
         order: CallRequest,
@@ -79,6 +83,7 @@ impl ControlRequest {
     /// Whether its last reply waits for the peer's disk.
     pub fn waits_for_disk(&self) -> bool {
         matches!(self, Self::Sync | Self::Order { order: CallRequest::Leave, .. })
+            || matches!(self, Self::Note { request, .. } if request.waits_for_disk())
     }
 
     /// What the client's going away comes to, if it has not had its last report.

@@ -68,6 +68,9 @@ impl Session {
                 return Ok(());
             }
             ControlRequest::Dial(dial) => return self.dial(cx, dial, sink),
+            ControlRequest::Note { call, request } => {
+                return self.serve_note(cx, call, request, sink);
+            }
             ControlRequest::Mute => {
                 self.end_stopped_talk(cx);
                 return Ok(());

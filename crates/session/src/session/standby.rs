@@ -13,6 +13,7 @@ use muster_node::{
 use super::Session;
 use super::call::{CallStage, ShownCall};
 use super::desk::KeptDesk;
+use super::positions::Positions;
 use crate::failure::Failure;
 use crate::report::{ChannelPlace, ChannelState, Report};
 
@@ -31,6 +32,7 @@ pub struct Standby {
     /// Whether the disk has yet to be given [`Self::left`].
     changed: bool,
     pub(super) desk: KeptDesk,
+    pub(super) positions: Positions,
 }
 
 impl Standby {
@@ -61,13 +63,21 @@ impl Standby {
                     .collect()
             }
         };
-        let desk = KeptDesk::new(home.path(), damaged);
-        Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false, desk }
+        let (desk, positions) =
+            (KeptDesk::new(home.path(), damaged), Positions::new(home.path(), damaged));
+        Self {
+            home: home.path().to_owned(),
+            left,
+            asked: BTreeMap::new(),
+            changed: false,
+            desk,
+            positions,
+        }
     }
 
     /// Empties the list and the desk of a home that passes to somebody else.
     pub fn forget(home: &Path) -> io::Result<()> {
-        keep(home, "").and_then(|()| KeptDesk::forget(home))
+        keep(home, "").and_then(|()| KeptDesk::forget(home)).and_then(|()| Positions::forget(home))
     }
 
     /// Has the list saved, if it has changed.

@@ -53,8 +53,7 @@ impl Message {
             };
             Reason::NotPossible.because(format!("cannot say {name}: {error}{advice}"))
         };
-        let samples = read_samples(path, rate).map_err(refusal)?;
-        Ok(Self(samples.into_iter().flat_map(|sample| to_pcm(sample).to_le_bytes()).collect()))
+        Ok(Self::from_iter(read_samples(path, rate).map_err(refusal)?))
     }
 
     /// How long it lasts, to the millisecond.
@@ -83,6 +82,12 @@ fn read_samples(path: &Path, rate: Option<u32>) -> io::Result<Vec<f32>> {
     };
     let samples = reader.read_whole(LONGEST)?;
     if samples.is_empty() { Err(io::Error::other("it holds no sound")) } else { Ok(samples) }
+}
+
+impl FromIterator<f32> for Message {
+    fn from_iter<T: IntoIterator<Item = f32>>(samples: T) -> Self {
+        Self(samples.into_iter().flat_map(|sample| to_pcm(sample).to_le_bytes()).collect())
+    }
 }
 
 impl From<Message> for String {

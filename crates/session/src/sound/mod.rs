@@ -9,6 +9,7 @@ mod options;
 mod pace;
 mod pipes;
 mod recording;
+mod replay;
 mod speaking;
 
 use std::collections::BTreeMap;
@@ -83,6 +84,8 @@ pub struct Sound {
 enum ToPlay {
     Frame(DeviceId, Frame),
     Tone(Tone),
+    Urgent(DeviceId),
+    Replay(Option<Arc<muster_voice::Clip>>),
 }
 
 /// The way to the ears.
@@ -371,10 +374,13 @@ impl Sound {
             match heard {
                 ToPlay::Frame(speaker, frame) => ears.handle_frame(speaker, frame),
                 ToPlay::Tone(tone) => ears.sound(tone),
+                ToPlay::Urgent(speaker) => ears.handle_urgent(speaker),
+                ToPlay::Replay(clip) => ears.replay(clip),
             }
         }
         let block = ears.play();
-        if block != [0.0; BLOCK] {
+        self.tell_of_replays(ears);
+        if block != [0.0; BLOCK] || ears.is_replaying() {
             self.inbox.need.renew();
         }
         block

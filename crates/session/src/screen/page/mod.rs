@@ -31,7 +31,7 @@ macro_rules! web_file {
 }
 
 /// Path, media type and text. None holds anything about this peer.
-const FILES: [(&str, &str, &str); 16] = [
+const FILES: [(&str, &str, &str); 17] = [
     web_file!("/", "index.html", "text/html"),
     web_file!("/icon.svg", "icon.svg", "image/svg+xml"),
     web_file!("/page.css", "page.css", "text/css"),
@@ -41,6 +41,7 @@ const FILES: [(&str, &str, &str); 16] = [
     web_file!("/draw.js", "draw.js", "text/javascript"),
     web_file!("/hint.js", "hint.js", "text/javascript"),
     web_file!("/line.js", "line.js", "text/javascript"),
+    web_file!("/notes.js", "notes.js", "text/javascript"),
     web_file!("/page.js", "page.js", "text/javascript"),
     web_file!("/people.js", "people.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),

@@ -1,0 +1,186 @@
+//! Reports of alerts, texts, roll calls, positions and what was said.
+
+use jiff::Timestamp;
+use muster_node::Position;
+use serde::{Deserialize, Serialize};
+
+/// Somebody, who may have no seat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Somebody {
+    pub name: String,
+    pub device: String,
+    /// With the callsign or the mark, for a sentence.
+    pub subject: String,
+}
+
+/// A change of an alert or a roll call. It names whose that is, whoever has made the change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandingReport<S> {
+    #[serde(flatten)]
+    pub who: Somebody,
+    pub state: S,
+    /// Who has acknowledged or answered it.
+    pub by: Option<Somebody>,
+    pub id: String,
+    /// When it was made, by its sender's clock.
+    pub time: Timestamp,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position: Option<Position>,
+    pub call: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AlertChange {
+    Raised,
+    Acknowledged,
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RollCallChange {
+    Called,
+    Answered,
+    Ended,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TextReport {
+    pub text: String,
+    #[serde(flatten)]
+    pub who: Somebody,
+    pub id: String,
+    pub time: Timestamp,
+    pub call: String,
+}
+
+/// How many have saved a note of this device's, of those whom it is for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Count {
+    pub got: usize,
+    pub of: usize,
+}
+
+/// A member has spoken while this device was away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissedTalk {
+    #[serde(flatten)]
+    pub who: Somebody,
+    pub times: u32,
+    pub seconds: u32,
+    pub id: String,
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PositionReport {
+    #[serde(flatten)]
+    pub who: Somebody,
+    #[serde(flatten)]
+    pub position: Position,
+    pub time: Timestamp,
+}
+
+/// A stretch of talk that this device has played or sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransmissionReport {
+    /// This peer's own, and given once in a run.
+    pub number: u32,
+    #[serde(flatten)]
+    pub who: Somebody,
+    pub time: Timestamp,
+    pub seconds: f64,
+    pub urgent: bool,
+    pub mine: bool,
+    /// Of this device's own: who may have missed some of it.
+    pub missed_by: Vec<Somebody>,
+    pub call: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplayState {
+    Playing,
+    Played,
+    /// By live speech, by another replay, or by the person.
+    Interrupted,
+}
+
+/// Whether this device sends its position, and where it sends everybody's.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SharingReport {
+    pub on: bool,
+    pub gpsd: Option<String>,
+    pub cot: Option<String>,
+    /// The latest that is fresh enough to send.
+    pub position: Option<Position>,
+    /// What is wrong with gpsd or with the map's address.
+    pub trouble: Vec<String>,
+}
+
+/// How all of that stands in one call.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NotesState {
+    pub alerts: Vec<StandingState>,
+    pub roll_calls: Vec<StandingState>,
+    /// The latest, oldest first.
+    pub texts: Vec<TextState>,
+    pub missed_talk: Vec<MissedTalk>,
+    /// The latest, oldest first.
+    pub transmissions: Vec<TransmissionReport>,
+    /// The number of the one that is being played again.
+    pub replaying: Option<u32>,
+    pub positions: Vec<PositionReport>,
+}
+
+/// An alert or a roll call that stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandingState {
+    pub id: String,
+    #[serde(flatten)]
+    pub who: Somebody,
+    pub time: Timestamp,
+    pub mine: bool,
+    pub position: Option<Position>,
+    /// Whether the person here has acknowledged or answered it.
+    pub answered: bool,
+    /// Whether its sender has no seat, so that it can be cleared here.
+    pub sender_gone: bool,
+    /// Of this device's own.
+    #[serde(flatten)]
+    pub count: Option<Count>,
+    pub answered_by: Vec<Somebody>,
+    /// Of this device's own roll call, with the dropped.
+    pub unanswered: Vec<Unanswered>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unanswered {
+    #[serde(flatten)]
+    pub who: Somebody,
+    pub callsign: Option<String>,
+    pub in_touch: bool,
+    /// How many seconds ago it was last in touch. None if that was before this peer started.
+    pub last_contact: Option<u64>,
+    pub position: Option<Position>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TextState {
+    pub id: String,
+    pub text: String,
+    #[serde(flatten)]
+    pub who: Somebody,
+    pub time: Timestamp,
+    pub mine: bool,
+    pub read: bool,
+    /// Of this device's own.
+    #[serde(flatten)]
+    pub count: Option<Count>,
+    /// Those whom it is for, and who have not saved it.
+    pub waiting: Vec<String>,
+    /// The members who had no seat when it was sent.
+    pub away: Vec<String>,
+}

@@ -1,0 +1,234 @@
+//! Alerts, texts, roll calls and transmissions, as the screens show them.
+
+use serde::Serialize;
+
+use super::call_scene::title;
+use super::scene::Mood;
+use crate::report::{CallState, NotesState, StandingState, TextState, TransmissionReport};
+use crate::session::{Glance, NoteRequest};
+use crate::wording::notes as words;
+
+/// `web/scene.d.ts` gives the same types to the page.
+#[derive(Clone, Default, PartialEq, Serialize)]
+pub struct NotesScene {
+    /// What stays up whatever else is open, the gravest first.
+    pub cards: Vec<Card>,
+    /// One for each call.
+    pub boards: Vec<BoardScene>,
+    /// Whether this device sends its position, and that in words.
+    pub sharing: bool,
+    pub position: String,
+    /// Whether a page should ask its browser for the position.
+    pub wants_fix: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Card {
+    pub id: String,
+    pub call: String,
+    pub mood: Mood,
+    pub headline: String,
+    pub detail: String,
+    /// The likeliest first.
+    pub choices: Vec<Choice>,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Choice {
+    pub verb: &'static str,
+    pub request: NoteRequest,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct BoardScene {
+    pub call: String,
+    pub origin: String,
+    pub name: String,
+    /// Oldest first.
+    pub texts: Vec<TextRow>,
+    pub unread: usize,
+    /// Newest first.
+    pub talks: Vec<TalkRow>,
+    /// How this device's roll call stands, if it has one.
+    pub roll: Option<String>,
+    /// Who has not answered it, and their last contact.
+    pub missing: Vec<Row>,
+    pub places: Vec<Row>,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Row {
+    pub id: String,
+    pub who: String,
+    pub detail: String,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct TextRow {
+    #[serde(flatten)]
+    pub row: Row,
+    pub text: String,
+    pub mine: bool,
+    /// Whether there are members who were away, to send it to.
+    pub again: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct TalkRow {
+    #[serde(flatten)]
+    pub row: Row,
+    pub number: u32,
+    pub mine: bool,
+    pub playing: bool,
+}
+
+impl NotesScene {
+    pub fn new(glance: &Glance) -> Self {
+        let calls = || glance.calls.iter().map(|(_, call)| call);
+        let several = glance.calls.len() > 1;
+        let mut cards = Vec::from_iter(calls().flat_map(|call| cards(call, several)));
+        cards.sort_by_key(|(rank, _)| *rank);
+        Self {
+            cards: cards.into_iter().map(|(_, card)| card).collect(),
+            boards: calls().map(board).collect(),
+            sharing: glance.sharing.on,
+            position: words::sharing(&glance.sharing),
+            wants_fix: glance.sharing.on && glance.sharing.gpsd.is_none(),
+        }
+    }
+}
+
+/// The cards of one call, each with its rank.
+fn cards(call: &CallState, several: bool) -> Vec<(u8, Card)> {
+    let NotesState { alerts, roll_calls, texts, missed_talk, transmissions, .. } = &call.notes;
+    let on = if several { format!(" on {}", title(call)) } else { String::new() };
+    let mut cards = Vec::new();
+    let mut add =
+        |rank, id: &str, mood, (headline, detail), choices: Vec<(&'static str, NoteRequest)>| {
+            let choices =
+                choices.into_iter().map(|(verb, request)| Choice { verb, request }).collect();
+            let (id, call) = (id.to_owned(), call.view.call.clone());
+            cards.push((rank, Card { id, call, mood, headline, detail, choices }));
+        };
+    for alert in alerts {
+        let (id, at) = (Some(alert.id.clone()), words::clock(alert.time));
+        let whose = if alert.mine {
+            "Your ALERT".into()
+        } else {
+            format!("ALERT from {}", alert.who.subject)
+        };
+        let (rank, choice) = match alert {
+            StandingState { mine: true, .. } => {
+                (1, Some(("Cancel alert", NoteRequest::CancelAlert)))
+            }
+            StandingState { answered: false, .. } => {
+                (0, Some(("Acknowledge", NoteRequest::Acknowledge(id))))
+            }
+            _ => (3, alert.sender_gone.then_some(("Clear", NoteRequest::Clear(id)))),
+        };
+        let text = (format!("{whose}{on}, {at}"), words::alert(alert));
+        add(rank, &alert.id, Mood::Bad, text, Vec::from_iter(choice));
+    }
+    for roll in roll_calls.iter().filter(|it| !it.mine && !it.answered) {
+        let text = (format!("Roll call by {}{on}", roll.who.subject), words::roll_call(roll));
+        let answer = NoteRequest::AnswerRollCall(Some(roll.id.clone()));
+        add(2, &roll.id, Mood::Doubtful, text, vec![("I am here", answer)]);
+    }
+    let mut unread = texts.iter().filter(|text| !text.read);
+    if let Some(TextState { id, text, who, time, .. }) = unread.next() {
+        let more =
+            Some(unread.count()).filter(|more| *more > 0).map(|more| format!(" ({more} more)"));
+        let headline = format!(
+            "Text from {}{on}, {}{}",
+            who.subject,
+            words::clock(*time),
+            more.unwrap_or_default()
+        );
+        add(
+            4,
+            id,
+            Mood::Calm,
+            (headline, text.clone()),
+            vec![("OK", NoteRequest::Read(id.clone()))],
+        );
+    }
+    // A later press has taken the place of the one before.
+    let last = transmissions.iter().rfind(|talk| talk.mine);
+    if let Some(talk) = last.filter(|talk| !talk.missed_by.is_empty()) {
+        let choices = vec![
+            ("Say it again", NoteRequest::SayAgain(Some(talk.number))),
+            ("No need", NoteRequest::LetBe(talk.number)),
+        ];
+        let text = (format!("Not heard by all{on}"), words::not_heard(talk));
+        add(5, &talk.number.to_string(), Mood::Doubtful, text, choices);
+    }
+    for talk in missed_talk {
+        let clear = NoteRequest::Clear(Some(talk.id.clone()));
+        add(
+            6,
+            &talk.id,
+            Mood::Doubtful,
+            (format!("You missed talk{on}"), words::missed(talk)),
+            vec![("OK", clear)],
+        );
+    }
+    cards
+}
+
+fn board(call: &CallState) -> BoardScene {
+    let notes = &call.notes;
+    let roll = notes.roll_calls.iter().find(|roll| roll.mine);
+    let row = |id: &String, who: &crate::report::Somebody, detail| Row {
+        id: id.clone(),
+        who: who.subject.clone(),
+        detail,
+    };
+    let text = |it: &TextState| {
+        let at = words::clock(it.time);
+        let detail = if it.mine { format!("{at} \u{b7} {}", words::receipts(it)) } else { at };
+        TextRow {
+            row: row(&it.id, &it.who, detail),
+            text: it.text.clone(),
+            mine: it.mine,
+            again: !it.away.is_empty(),
+        }
+    };
+    let talk = |it: &TransmissionReport| {
+        let urgent = if it.urgent { " \u{b7} URGENT" } else { "" };
+        let missed =
+            (!it.missed_by.is_empty()).then(|| format!(" \u{b7} missed by {}", it.missed_by.len()));
+        let detail = format!(
+            "{} \u{b7} {:.0} s{urgent}{}",
+            words::exact(it.time),
+            it.seconds.ceil(),
+            missed.unwrap_or_default()
+        );
+        let playing = notes.replaying == Some(it.number);
+        TalkRow {
+            row: row(&it.number.to_string(), &it.who, detail),
+            number: it.number,
+            mine: it.mine,
+            playing,
+        }
+    };
+    let missing = roll.iter().flat_map(|roll| &roll.unanswered);
+    let places = notes.positions.iter().map(|it| {
+        row(
+            &it.who.device,
+            &it.who,
+            format!("{} at {}", words::place(it.position), words::clock(it.time)),
+        )
+    });
+    BoardScene {
+        call: call.view.call.clone(),
+        origin: call.origin.clone(),
+        name: title(call),
+        texts: notes.texts.iter().map(text).collect(),
+        unread: notes.texts.iter().filter(|text| !text.read).count(),
+        talks: notes.transmissions.iter().rev().map(talk).collect(),
+        roll: roll
+            .map(|it| format!("Called at {}. {}", words::clock(it.time), words::roll_call(it))),
+        missing: missing.map(|it| row(&it.who.device, &it.who, words::contact(it))).collect(),
+        places: places.collect(),
+    }
+}

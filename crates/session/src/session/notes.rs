@@ -1,0 +1,132 @@
+//! Alerts, texts and roll calls, as the person meets them: orders, news, and the alarm.
+
+mod news;
+mod orders;
+pub(super) mod people;
+mod state;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use muster_node::{Body, CallId, CallStatus, Context, Note, NoteId, NoteNews, Origin, Time};
+use muster_voice::Tone;
+
+pub use self::orders::NoteRequest;
+use self::people::People;
+use super::{Session, Subscriber};
+use crate::report::Report;
+
+/// How often an alert sounds; and how often while an urgent voice is heard, which it would mask.
+const ALARM_EVERY: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(10)];
+/// Nobody at a recorder or a gateway stops it, and a siren keys the radio. So after this long it
+/// sounds only this often.
+const UNATTENDED: Duration = Duration::from_secs(30);
+/// How often a roll call sounds.
+const REMIND_EVERY: Duration = Duration::from_secs(15);
+/// An urgent press and its alert come together, and share one siren.
+const ONE_SIREN: Duration = Duration::from_secs(1);
+
+/// What the session keeps beside the peer's board.
+#[derive(Default)]
+pub struct Notes {
+    pub(super) people: BTreeMap<Origin, People>,
+    /// What came before there was anybody to tell.
+    early: Vec<(Origin, NoteNews)>,
+    waiters: Vec<NoteWaiter>,
+    /// Why the disk last refused them.
+    refusal: String,
+    /// When the siren last sounded, and when the last alert came.
+    sounded_at: Option<Time>,
+    raised_at: Time,
+    reminded_at: Time,
+}
+
+/// A command that ends once its note is saved.
+struct NoteWaiter {
+    id: NoteId,
+    sink: Subscriber,
+    /// Until it is saved.
+    report: Option<Report>,
+    /// A text's then waits for its receipts, until this time.
+    counts: Option<(CallId, Time)>,
+}
+
+impl Session {
+    /// Keeps track of who is in touch, sounds what waits for an answer, and lets go of commands.
+    /// Gives when it is next due.
+    pub(super) fn review_notes(
+        &mut self,
+        cx: &mut Context,
+        statuses: &[CallStatus],
+    ) -> Option<Time> {
+        for status in
+            statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
+        {
+            self.notes.people.entry(status.call.origin()).or_default().follow(cx, status);
+        }
+        self.notes.people.retain(|origin, _| statuses.iter().any(|it| it.call.origin() == *origin));
+        for (origin, news) in std::mem::take(&mut self.notes.early) {
+            self.handle_note(cx, origin, news);
+        }
+        let dues = [
+            self.release_texts(cx),
+            self.sound_alarms(cx),
+            self.review_transmissions(cx, statuses),
+            self.review_positions(cx, statuses),
+        ];
+        dues.into_iter().flatten().min()
+    }
+
+    /// Sounds the siren, unless it has only just sounded.
+    pub(super) fn sound_siren(&mut self, now: Time) {
+        if self.notes.sounded_at.is_none_or(|at| now - at >= ONE_SIREN) {
+            self.notes.sounded_at = Some(now);
+            self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
+        }
+    }
+
+    fn sound_alarms(&mut self, cx: &Context) -> Option<Time> {
+        let sound = self.sound.clone()?;
+        let played = self.calls.iter().filter(|(_, call)| call.is_played());
+        let notes = played.flat_map(|(id, _)| cx.peer.board().notes(id.origin()));
+        let open =
+            notes.filter(|it| it.stands() && !it.is_answered() && it.note.author != self.device);
+        let (alerts, rolls): (Vec<_>, Vec<_>) =
+            open.partition(|it| matches!(it.note.body, Body::Alert(_)));
+        let remind_at = |notes: &Notes| notes.reminded_at + REMIND_EVERY;
+        if !rolls.is_empty() && cx.now >= remind_at(&self.notes) {
+            self.notes.reminded_at = cx.now;
+            sound.sound(Tone::Question);
+        }
+        if alerts.is_empty() {
+            return (!rolls.is_empty()).then(|| remind_at(&self.notes));
+        }
+        if self.notes.sounded_at.is_none() {
+            // It was saved before a restart.
+            self.notes.raised_at = cx.now;
+        }
+        let is_ignored = sound.is_unattended() && cx.now - self.notes.raised_at > UNATTENDED;
+        let gap = ALARM_EVERY[usize::from(self.transmissions.hears_urgent(cx.now))];
+        let gap = if is_ignored { UNATTENDED } else { gap };
+        if self.notes.sounded_at.is_none_or(|at| cx.now >= at + gap) {
+            self.sound_siren(cx.now);
+        }
+        self.notes.sounded_at.map(|at| (at + gap).min(cx.now + ALARM_EVERY[0]))
+    }
+
+    /// The call of this origin that the person is in, or was last.
+    pub(super) fn call_of(&self, origin: Origin) -> Option<CallId> {
+        let ours = self.calls.iter().filter(|(id, _)| id.origin() == origin);
+        ours.max_by_key(|(_, call)| (call.is_shown(), call.successor.is_none())).map(|(id, _)| *id)
+    }
+}
+
+/// The date, as a note bears it.
+pub(super) fn stamp() -> i64 {
+    Timestamp::now().as_second()
+}
+
+pub(super) fn time_of(note: &Note) -> Timestamp {
+    Timestamp::from_second(note.stamp).unwrap_or_default()
+}

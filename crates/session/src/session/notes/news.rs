@@ -1,0 +1,173 @@
+//! What the session makes of each piece of news from the board.
+
+use std::time::Duration;
+
+use muster_node::{Body, CallId, Context, DeviceId, Name, Note, NoteId, NoteNews, Origin, Time};
+use muster_voice::Tone;
+
+use super::time_of;
+use crate::failure::Reason;
+use crate::report::{
+    AlertChange, Count, MissedTalk, Report, RollCallChange, Somebody, StandingReport, TextReport,
+};
+use crate::session::Session;
+
+/// How long `text` waits for its receipts.
+pub(super) const RECEIPTS: Duration = Duration::from_secs(1);
+
+/// What has become of a note that can stand.
+#[derive(Clone, Copy)]
+pub(super) enum Change<'a> {
+    Came,
+    Answered(DeviceId, &'a Name),
+    Over,
+}
+
+impl Session {
+    pub(in crate::session) fn handle_note(
+        &mut self,
+        cx: &mut Context,
+        origin: Origin,
+        news: NoteNews,
+    ) {
+        let (Some(_), Some(call)) = (self.next_review, self.call_of(origin)) else {
+            return self.notes.early.extend(self.next_review.is_none().then_some((origin, news)));
+        };
+        // A note can come with its sender's seat, before any review.
+        if matches!(news, NoteNews::Came(_))
+            && let Some(status) = cx.peer.status(cx.now).iter().find(|it| it.call == call)
+        {
+            self.notes.people.entry(origin).or_default().follow(cx, status);
+        }
+        let (note, change) = match &news {
+            NoteNews::Came(note) => (note, Change::Came),
+            NoteNews::Answered(note, device, name) => (note, Change::Answered(*device, name)),
+            NoteNews::Over(note) => (note, Change::Over),
+            NoteNews::Saved(id, saved) => return self.handle_note_saved(cx, *id, *saved),
+            NoteNews::Counted(id, got, of) => return self.handle_count(cx, call, *id, *got, *of),
+            NoteNews::Sealed(..) => return,
+        };
+        let Some(report) = self.report_of(call, note, change) else { return };
+        self.show_on_map(call, note, &report);
+        if matches!(report, Report::Position { .. }) {
+            return self.audience.announce(report);
+        }
+        self.next_review = Some(cx.now);
+        let view = self.notes.people.get(&origin).and_then(|people| people.view());
+        let title = self.calls[&call].title().parse().ok();
+        self.log.handle_note(call, note, view.map(|it| &**it), title, &report);
+        if self.calls[&call].is_played() {
+            self.sound_note(cx.now, note, change);
+        }
+        self.audience.announce(report);
+    }
+
+    fn sound_note(&mut self, now: Time, note: &Note, change: Change) {
+        let tone = match (&note.body, change, note.author == self.device) {
+            (Body::Alert(_), Change::Came, false) => {
+                self.notes.raised_at = now;
+                return self.sound_siren(now);
+            }
+            (Body::Alert(_), Change::Answered(..), true) => Tone::OnAir,
+            (Body::RollCall, Change::Came, false) => {
+                self.notes.reminded_at = now;
+                Tone::Question
+            }
+            (Body::Text(_) | Body::Missed { .. }, _, false) => Tone::Text,
+            _ => return,
+        };
+        self.sound.iter().for_each(|sound| sound.sound(tone));
+    }
+
+    pub(super) fn report_of(&self, call: CallId, note: &Note, change: Change) -> Option<Report> {
+        let who = self.somebody(note.origin, &note.author, Some(&note.name));
+        let (id, time, call) = (note.id().to_string(), time_of(note), call.to_string());
+        let (at, by) = match change {
+            Change::Came => (0, None),
+            Change::Answered(by, name) => (1, Some(self.somebody(note.origin, &by, Some(name)))),
+            Change::Over => (2, None),
+        };
+        Some(match &note.body {
+            &Body::Alert(position) => {
+                let state =
+                    [AlertChange::Raised, AlertChange::Acknowledged, AlertChange::Cancelled][at];
+                Report::Alert(StandingReport { who, state, by, id, time, position, call })
+            }
+            Body::RollCall => {
+                let state =
+                    [RollCallChange::Called, RollCallChange::Answered, RollCallChange::Ended][at];
+                Report::RollCall(StandingReport { who, state, by, id, time, position: None, call })
+            }
+            Body::Text(text) => {
+                Report::Text(TextReport { text: text.clone(), who, id, time, call })
+            }
+            &Body::Missed { times, seconds } if note.author != self.device => {
+                Report::MissedTalk { talk: MissedTalk { who, times, seconds, id, time }, call }
+            }
+            &Body::Position(position) => {
+                Report::Position { at: crate::report::PositionReport { who, position, time }, call }
+            }
+            Body::Missed { .. } | Body::End => return None,
+        })
+    }
+
+    pub(in crate::session) fn somebody(
+        &self,
+        origin: Origin,
+        device: &DeviceId,
+        said: Option<&Name>,
+    ) -> Somebody {
+        let said = if *device == self.device { Some(&self.name) } else { said };
+        match self.notes.people.get(&origin) {
+            Some(people) => people.name(device, said),
+            None => super::People::default().name(device, said),
+        }
+    }
+
+    /// Takes why the disk has refused the notes.
+    pub(in crate::session) fn handle_notes_refused(&mut self, cause: &std::io::Error) {
+        self.notes.refusal = cause.to_string();
+    }
+
+    fn handle_note_saved(&mut self, cx: &Context, id: NoteId, saved: bool) {
+        let failure = Reason::BadHome.because(format!(
+            "the running peer has sent that, but cannot save it yet, and a restart would undo it: {}",
+            self.notes.refusal
+        ));
+        self.notes.waiters.retain_mut(|waiter| {
+            if let Some(report) = waiter.report.take_if(|_| waiter.id == id) {
+                waiter.sink.send(if saved { report } else { Report::Error(failure.clone()) });
+                waiter.counts = waiter.counts.filter(|_| saved).map(|it| (it.0, cx.now + RECEIPTS));
+            }
+            waiter.report.is_some() || waiter.counts.is_some()
+        });
+        self.next_review = Some(cx.now);
+    }
+
+    fn handle_count(&mut self, cx: &Context, call: CallId, id: NoteId, got: usize, of: usize) {
+        let body = cx.peer.board().get(id).map(|held| &held.note.body);
+        if let Some(Body::Text(_) | Body::Alert(_) | Body::RollCall) = body {
+            self.audience.announce(delivered(call, id, (got, of)));
+            self.release_texts(cx);
+        }
+    }
+
+    /// Tells each `text` its count, once that is whole or has been waited for long enough.
+    pub(super) fn release_texts(&mut self, cx: &Context) -> Option<Time> {
+        self.notes.waiters.retain_mut(|waiter| {
+            let (None, Some((call, until))) = (&waiter.report, waiter.counts) else { return true };
+            let count = cx.peer.board().get(waiter.id).map(|held| held.count()).unwrap_or_default();
+            let is_done = count.0 == count.1 || cx.now >= until;
+            if is_done {
+                waiter.sink.send(delivered(call, waiter.id, count));
+            }
+            !is_done
+        });
+        let saved = self.notes.waiters.iter().filter(|waiter| waiter.report.is_none());
+        saved.filter_map(|waiter| Some(waiter.counts?.1)).min()
+    }
+}
+
+fn delivered(call: CallId, id: NoteId, (got, of): (usize, usize)) -> Report {
+    Report::Delivered { count: Count { got, of }, id: id.to_string(), call: call.to_string() }
+}

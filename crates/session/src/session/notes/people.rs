@@ -1,0 +1,109 @@
+//! Who is who in one call. Whoever is lost has no seat, and is the one whose callsign is needed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use muster_node::{CallStatus, Context, DeviceId, Name, Time, View};
+
+use crate::names::{label_among, tag};
+use crate::report::{Somebody, Unanswered};
+
+/// The most who are remembered, of whom the longest unheard go.
+const MAX_KNOWN: usize = 1_024;
+
+/// Everybody whom this run has seen seated in one call.
+#[derive(Default)]
+pub struct People {
+    view: Option<Arc<View>>,
+    is_enrolled: bool,
+    revoked: Vec<DeviceId>,
+    known: BTreeMap<DeviceId, Person>,
+}
+
+struct Person {
+    name: Name,
+    callsign: Option<Name>,
+    is_in_touch: bool,
+    /// When it was first found to be out of touch, having been in touch.
+    lost_at: Option<Time>,
+}
+
+impl People {
+    pub fn follow(&mut self, cx: &Context, status: &CallStatus) {
+        self.is_enrolled = cx.peer.card().is_some();
+        let view = status.view.as_ref().filter(|view| self.view.as_ref() != Some(view));
+        for seat in view.iter().flat_map(|view| &view.seats) {
+            let (name, is_in_touch) = (seat.name.clone(), false);
+            let new = Person { name, callsign: None, is_in_touch, lost_at: None };
+            self.known.entry(seat.device).or_insert(new).name.clone_from(&seat.name);
+        }
+        self.view = view.cloned().or(self.view.take());
+        for card in cx.peer.verified(status.call) {
+            self.known
+                .entry(card.device)
+                .and_modify(|it| it.callsign = Some(card.callsign.clone()));
+        }
+        let mut in_touch = status.in_touch.clone();
+        in_touch.sort();
+        for (device, person) in &mut self.known {
+            let is_in_touch = in_touch.binary_search(device).is_ok();
+            if std::mem::replace(&mut person.is_in_touch, is_in_touch) && !is_in_touch {
+                person.lost_at = Some(cx.now);
+            }
+        }
+        self.revoked =
+            self.known.keys().filter(|it| cx.peer.notices().revokes(it)).copied().collect();
+        while self.known.len() > MAX_KNOWN {
+            let oldest = self.known.iter().min_by_key(|(_, it)| (it.is_in_touch, it.lost_at));
+            oldest.map(|(device, _)| *device).and_then(|device| self.known.remove(&device));
+        }
+    }
+
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
+    pub fn is_in_touch(&self, device: &DeviceId) -> bool {
+        self.known.get(device).is_some_and(|it| it.is_in_touch)
+    }
+
+    pub fn lost_at(&self, device: &DeviceId) -> Option<Time> {
+        self.known.get(device)?.lost_at
+    }
+
+    /// The verified callsign.
+    pub fn callsign(&self, device: &DeviceId) -> Option<&Name> {
+        self.known.get(device)?.callsign.as_ref().filter(|_| !self.revoked.contains(device))
+    }
+
+    /// Names a device that has `said` what it is called, if no view has.
+    pub fn name(&self, device: &DeviceId, said: Option<&Name>) -> Somebody {
+        let listed = || self.view.as_ref()?.absentee(device).map(|gone| &gone.name);
+        let own = self.known.get(device).map(|it| &it.name).or_else(listed).or(said);
+        let seats = self.view.iter().flat_map(|view| &view.seats);
+        let others = seats.filter(|seat| seat.device != *device).map(|seat| &seat.name);
+        let name = own.map_or(tag("", device), |own| label_among(others.chain([own]), own, device));
+        let subject = match (self.callsign(device), own) {
+            (Some(callsign), _) => format!("{name} ({callsign})"),
+            _ if self.revoked.contains(device) => format!("revoked {name}"),
+            _ if !self.is_enrolled => name.clone(),
+            _ if self.known.contains_key(device) => format!("guest {name}"),
+            // It has had no chance to show its card.
+            (_, own) => tag(own.map_or("", Name::as_str), device),
+        };
+        Somebody { name, device: device.to_string(), subject }
+    }
+
+    /// The line of a roll call for somebody who has not answered.
+    pub fn unanswered(&self, now: Time, device: &DeviceId) -> Unanswered {
+        let in_touch = self.is_in_touch(device);
+        let lost = self.lost_at(device).map(|at| (now - at).as_secs());
+        Unanswered {
+            who: self.name(device, None),
+            callsign: self.callsign(device).map(Name::to_string),
+            in_touch,
+            last_contact: if in_touch { Some(0) } else { lost },
+            position: None,
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Where people are. This device sends its position only once its person has turned that on, and
+//! passes everybody's to a map only at an address that its person has given.
+
+mod cot;
+mod gpsd;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use jiff::Timestamp;
+use muster_node::{
+    Body, CallId, CallStatus, Context, DamagedSetting, DeviceId, Name, Note, Origin, Position,
+    Time, read_setting, save_setting,
+};
+use serde::{Deserialize, Serialize};
+
+use self::cot::{Map, Marker};
+use self::gpsd::Receiver;
+use super::notes::{stamp, time_of};
+use super::serving::fail_unless_kept;
+use super::{Session, Subscriber};
+use crate::failure::{Failure, Reason};
+use crate::report::{AlertChange, PositionReport, Report, SharingReport, Somebody};
+
+/// The setting, which holds [`Sharing`] as JSON.
+const SETTING: &str = "position";
+/// A fix that is older is sent only with an alert, which says how old it is.
+const FRESH: Duration = Duration::from_secs(120);
+/// How often it is sent at most, and for each member of a large call; and at least.
+const MOVING: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(500)];
+const STILL: Duration = Duration::from_secs(60);
+/// About 10 m, in degrees.
+const MOVED: f64 = 1e-4;
+/// How often a standing alert is given to the map again, which may have been opened since.
+const REMIND: Duration = Duration::from_secs(10);
+
+/// The person's choices. In a request, what is left out stays as it is, and an empty address removes one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Sharing {
+    pub on: Option<bool>,
+    /// `HOST:PORT`.
+    pub gpsd: Option<String>,
+    /// `udp://HOST:PORT` or `tcp://HOST:PORT`.
+    pub cot: Option<String>,
+}
+
+pub struct Positions {
+    home: PathBuf,
+    sharing: Sharing,
+    receiver: Option<Receiver>,
+    map: Option<Map>,
+    /// Our own, and when it was taken.
+    fix: Option<(Position, Time)>,
+    /// What each call was last sent, when, and in which view.
+    sent: BTreeMap<Origin, (Position, Time, u32)>,
+    /// Each member's last, with its time by that member's clock.
+    known: BTreeMap<(Origin, DeviceId), (Position, Timestamp, Name)>,
+    reminded_at: Time,
+}
+
+impl Positions {
+    pub fn new(home: &Path, damaged: &mut Vec<DamagedSetting>) -> Self {
+        let text =
+            read_setting(home, SETTING).map_err(|damage| damaged.push(damage)).ok().flatten();
+        let sharing = text.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default();
+        let (receiver, map, fix, sent, known, reminded_at) = Default::default();
+        let home = home.to_owned();
+        let mut positions = Self { home, sharing, receiver, map, fix, sent, known, reminded_at };
+        positions.connect();
+        positions
+    }
+
+    /// The next person at this device has turned nothing on.
+    pub fn forget(home: &Path) -> io::Result<()> {
+        save_setting(home, SETTING, "{}")
+    }
+
+    /// This device's last, however old, if its person has turned that on.
+    pub fn own(&self, now: Time) -> Option<Position> {
+        let polled = self.receiver.as_ref().and_then(Receiver::fix);
+        let (position, at) = [self.fix, polled].into_iter().flatten().max_by_key(|(_, at)| *at)?;
+        let age = position.age.saturating_add((now - at).as_secs() as u32);
+        self.is_on().then_some(Position { age, ..position })
+    }
+
+    pub fn of(&self, origin: Origin, device: &DeviceId) -> Option<Position> {
+        Some(self.known.get(&(origin, *device))?.0)
+    }
+
+    /// Where the author of `note` has been since it wrote that.
+    pub fn since(&self, note: &Note) -> Option<Position> {
+        let (position, time, _) = self.known.get(&(note.origin, note.author))?;
+        (*time > time_of(note)).then_some(*position)
+    }
+
+    pub fn reports(
+        &self,
+        origin: Origin,
+        name: &dyn Fn(&DeviceId, Option<&Name>) -> Somebody,
+    ) -> Vec<PositionReport> {
+        let known = self.known.iter().filter(|((of, _), _)| *of == origin);
+        let report = |((_, device), (position, time, said)): (&(_, _), &(_, _, _))| {
+            PositionReport { who: name(device, Some(said)), position: *position, time: *time }
+        };
+        known.map(report).collect()
+    }
+
+    pub fn report(&self, now: Time) -> SharingReport {
+        let Sharing { gpsd, cot, .. } = self.sharing.clone();
+        let troubles = [
+            self.receiver.as_ref().and_then(Receiver::trouble),
+            self.map.as_ref().and_then(Map::trouble),
+        ];
+        let trouble = troubles.into_iter().flatten().collect();
+        SharingReport { on: self.is_on(), gpsd, cot, position: self.fresh(now), trouble }
+    }
+
+    fn is_on(&self) -> bool {
+        self.sharing.on == Some(true)
+    }
+
+    fn fresh(&self, now: Time) -> Option<Position> {
+        self.own(now).filter(|it| u64::from(it.age) < FRESH.as_secs())
+    }
+
+    fn connect(&mut self) {
+        self.receiver = self.sharing.gpsd.clone().filter(|_| self.is_on()).map(Receiver::start);
+        self.map = self.sharing.cot.as_deref().and_then(|it| it.parse().ok()).map(Map::start);
+    }
+}
+
+impl Session {
+    pub(super) fn share(
+        &mut self,
+        cx: &mut Context,
+        asked: Sharing,
+        mut sink: Subscriber,
+    ) -> Result<(), Failure> {
+        let Sharing { on, gpsd, cot } = self.standby.positions.sharing.clone();
+        let address = |new: Option<String>, old| new.or(old).filter(|it| !it.is_empty());
+        let sharing = Sharing {
+            on: asked.on.or(on),
+            gpsd: address(asked.gpsd, gpsd),
+            cot: address(asked.cot, cot),
+        };
+        let wrong = |problem| Reason::BadAddress.because(problem);
+        sharing.gpsd.iter().try_for_each(|it| cot::check_host(it)).map_err(wrong)?;
+        sharing
+            .cot
+            .iter()
+            .try_for_each(|it| it.parse::<cot::Address>().map(drop))
+            .map_err(wrong)?;
+        let positions = &mut self.standby.positions;
+        if sharing != positions.sharing {
+            let (home, text) =
+                (positions.home.clone(), serde_json::to_string(&sharing).expect("it is only text"));
+            cx.keep(SETTING, move || save_setting(&home, SETTING, &text));
+            positions.sharing = sharing;
+            positions.fix = positions.fix.filter(|_| positions.is_on());
+            positions.sent.clear();
+            positions.connect();
+            self.audience.announce(Report::Sharing(self.standby.positions.report(cx.now)));
+        }
+        sink.send(Report::Sharing(self.standby.positions.report(cx.now)));
+        fail_unless_kept(cx, sink);
+        Ok(())
+    }
+
+    pub(super) fn take_fix(&mut self, cx: &Context, position: Position) {
+        if self.standby.positions.is_on() && position.is_sound() {
+            self.standby.positions.fix = Some((position, cx.now));
+        }
+    }
+
+    /// Sends our position where it is due. Gives when that may next be so.
+    pub(super) fn review_positions(
+        &mut self,
+        cx: &mut Context,
+        statuses: &[CallStatus],
+    ) -> Option<Time> {
+        let is_open = |origin: Origin| statuses.iter().any(|it| it.call.origin() == origin);
+        self.standby.positions.known.retain(|(origin, _), _| is_open(*origin));
+        self.standby.positions.sent.retain(|origin, _| is_open(*origin));
+        let position = self.standby.positions.fresh(cx.now);
+        let reminds = self.standby.positions.map.is_some()
+            && cx.now - self.standby.positions.reminded_at >= REMIND;
+        for status in
+            statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
+        {
+            if reminds {
+                self.standby.positions.reminded_at = cx.now;
+                let alerts = cx.peer.board().notes(status.call.origin()).filter(|it| it.stands());
+                alerts.for_each(|held| self.mark(status.call, &held.note, Marker::Alert));
+            }
+            let Some((position, view)) = position.zip(status.view.as_ref()) else { continue };
+            let is_due = self.standby.positions.sent.get(&status.call.origin()).is_none_or(
+                |(last, at, number)| {
+                    let way = (last.latitude - position.latitude)
+                        .hypot(last.longitude - position.longitude);
+                    let is_news =
+                        way > MOVED || view.seats.iter().any(|seat| seat.since.0 > *number);
+                    let least = MOVING[0].max(MOVING[1] * view.seats.len() as u32);
+                    cx.now - *at >= if is_news { least } else { STILL.max(least) }
+                },
+            );
+            let note = (Body::Position(position), stamp());
+            if is_due && cx.peer.write_note(cx.now, status.call, note, None).is_ok() {
+                self.standby
+                    .positions
+                    .sent
+                    .insert(status.call.origin(), (position, cx.now, view.number.0));
+            }
+        }
+        (self.standby.positions.is_on() || self.standby.positions.map.is_some())
+            .then_some(cx.now + super::SECOND)
+    }
+
+    /// Keeps the position of a note that has been reported, and tells the map.
+    pub(super) fn show_on_map(&mut self, call: CallId, note: &Note, report: &Report) {
+        let marker = match report {
+            Report::Position { .. } => Marker::Person,
+            Report::Alert(alert) if alert.state == AlertChange::Raised => Marker::Alert,
+            Report::Alert(alert) if alert.state == AlertChange::Cancelled => Marker::Cancelled,
+            _ => return,
+        };
+        if let Body::Position(position) | Body::Alert(Some(position)) = note.body
+            && self.standby.positions.since(note).is_none_or(|_| marker == Marker::Person)
+        {
+            let known = (position, time_of(note), note.name.clone());
+            self.standby.positions.known.insert((note.origin, note.author), known);
+        }
+        self.mark(call, note, marker);
+    }
+
+    fn mark(&self, call: CallId, note: &Note, marker: Marker) {
+        let Some(map) = self.standby.positions.map.as_ref().filter(|_| note.body != Body::RollCall)
+        else {
+            return;
+        };
+        let first = if let Body::Alert(position) = note.body { position } else { None };
+        let people = self.notes.people.get(&note.origin);
+        let callsign = people.and_then(|people| people.callsign(&note.author)).map(Name::to_string);
+        let callsign = callsign
+            .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
+        let position = self.standby.positions.of(note.origin, &note.author).or(first);
+        let title = self.calls.get(&call).map_or("", |call| call.title());
+        map.show(cot::event(marker, &note.author, &callsign, title, position, Timestamp::now()));
+    }
+}

@@ -1,0 +1,182 @@
+//! Who did not get what this device said. Its person sees that, and so does each once it is back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use muster_node::{Body, CallId, CallStatus, Context, DeviceId, Frame, Origin, Time};
+
+use super::{KEPT_FOR, Transmissions};
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::session::notes::people::People;
+use crate::session::notes::stamp;
+use crate::session::{ControlRequest, Session, Subscriber};
+
+/// How often the listeners of a transmission are looked at.
+const LOOK: Duration = Duration::from_millis(250);
+/// A member is found to be out of touch up to this long after it is.
+const HINDSIGHT: Duration = Duration::from_millis(1_500);
+
+/// How far one transmission of our own has got.
+#[derive(Default)]
+pub(super) struct Reach {
+    /// All who should have heard it.
+    expected: BTreeSet<DeviceId>,
+    /// Those who may have missed some, and whether each was out of touch, and so does not know it.
+    missed: BTreeMap<DeviceId, bool>,
+    looked_at: Option<Time>,
+    is_held: bool,
+    is_settled: bool,
+    /// The person has said it again, or will not.
+    is_let_be: bool,
+}
+
+/// How often and for how long we have spoken that each member has yet to be told of, and when last.
+pub(super) type Debts = BTreeMap<(Origin, DeviceId), (u32, Duration, Time)>;
+
+impl Reach {
+    pub fn missed_by(&self) -> impl Iterator<Item = &DeviceId> {
+        self.missed.keys().filter(|_| self.is_settled && !self.is_let_be)
+    }
+
+    fn look(&mut self, cx: &Context, call: CallId, people: &People, is_talking: bool) {
+        let (me, is_first) = (cx.peer.device(), self.looked_at.replace(cx.now).is_none());
+        let Some(view) = people.view() else { return };
+        let listeners = cx.peer.listeners(cx.now, call);
+        let is_lately_lost =
+            |it: &DeviceId| people.lost_at(it).is_some_and(|at| cx.now - at < KEPT_FOR);
+        let dropped =
+            view.absent.iter().filter(|it| it.dropped).map(|it| it.device).filter(is_lately_lost);
+        for device in
+            view.seats.iter().map(|seat| seat.device).chain(dropped).filter(|it| *it != me)
+        {
+            let is_late = is_talking && self.expected.insert(device) && !is_first;
+            let is_away = !people.is_in_touch(&device) && !listeners.contains_key(&device);
+            let is_deaf = !listeners.contains_key(&device) || self.is_held;
+            if self.expected.contains(&device) && (is_late || is_deaf) {
+                *self.missed.entry(device).or_default() |= is_away;
+            }
+        }
+    }
+}
+
+impl Transmissions {
+    pub fn let_be(&mut self, number: u32) {
+        let reach = self.all.get_mut(&number).and_then(|it| it.reach.as_mut());
+        reach.into_iter().for_each(|reach| reach.is_let_be = true);
+    }
+}
+
+impl Session {
+    /// Takes a frame of this device's own, which has gone out or has not.
+    pub(in crate::session) fn keep_own_frame(
+        &mut self,
+        cx: &Context,
+        call: CallId,
+        frame: &Frame,
+        is_on_air: bool,
+    ) {
+        if self.sound.is_none() {
+            return;
+        }
+        // The loudspeaker must not put the past into a microphone that has new listeners.
+        if !self.is_gateway() {
+            self.stop_replay();
+        }
+        let is_urgent = self.calls.get(&call).is_some_and(|call| call.urgent_until.is_some());
+        let transmission = self.transmissions.keep(cx.now, call, self.device, frame);
+        transmission.is_urgent |= is_urgent;
+        if transmission.reach.is_none() {
+            self.next_review = self.next_review.map(|_| cx.now);
+        }
+        transmission.reach.get_or_insert_default().is_held |= !is_on_air;
+    }
+
+    /// Gives when it is next due.
+    pub(in crate::session) fn review_transmissions(
+        &mut self,
+        cx: &mut Context,
+        statuses: &[CallStatus],
+    ) -> Option<Time> {
+        self.transmissions.expire(cx.now);
+        let mut due = self.transmissions.all.first_key_value().map(|(_, it)| it.last + KEPT_FOR);
+        for call in statuses.iter().map(|status| status.call) {
+            let Some(people) = self.notes.people.get(&call.origin()) else { continue };
+            let Transmissions { all, debts, .. } = &mut self.transmissions;
+            let mut missed = Vec::new();
+            for (number, it) in all.iter_mut().filter(|(_, it)| it.origin == call.origin()) {
+                let (length, silence) = (it.length(), cx.now - it.last);
+                let Some(reach) = it.reach.as_mut().filter(|reach| !reach.is_settled) else {
+                    continue;
+                };
+                if reach.looked_at.is_none_or(|at| cx.now - at >= LOOK) {
+                    reach.look(cx, call, people, reach.looked_at.is_none() || silence < LOOK);
+                    reach.is_settled = silence >= HINDSIGHT;
+                }
+                if !reach.is_settled {
+                    due = due.into_iter().chain(reach.looked_at.map(|at| at + LOOK)).min();
+                    continue;
+                }
+                missed.extend(reach.missed_by().next().map(|_| *number));
+                for (device, _) in reach.missed.iter().filter(|(_, was_away)| **was_away) {
+                    let (times, all, at) = debts.entry((it.origin, *device)).or_default();
+                    (*times, *all, *at) = (*times + 1, *all + length, cx.now);
+                }
+            }
+            for report in
+                Vec::from_iter(missed.into_iter().filter_map(|it| self.transmission(call, it)))
+            {
+                self.audience.announce(Report::NotHeard(report));
+            }
+            self.tell_returners(cx, call);
+        }
+        self.transmissions.debts.retain(|_, (.., at)| cx.now - *at < KEPT_FOR);
+        let waits = (!self.transmissions.debts.is_empty()).then_some(cx.now + 4 * LOOK);
+        due.into_iter().chain(waits).min()
+    }
+
+    /// Those who have missed the same share one note. It says only that we spoke.
+    fn tell_returners(&mut self, cx: &mut Context, call: CallId) {
+        let Some(people) = self.notes.people.get(&call.origin()) else { return };
+        let is_back = |(origin, device): &(Origin, DeviceId)| {
+            *origin == call.origin()
+                && people.is_in_touch(device)
+                && people.view().is_some_and(|view| view.seat(device).is_some())
+        };
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (key, (times, length, _)) in self.transmissions.debts.iter().filter(|it| is_back(it.0))
+        {
+            groups.entry((*times, length.as_secs_f32().ceil() as u32)).or_default().push(key.1);
+        }
+        for ((times, seconds), devices) in groups {
+            let note = (Body::Missed { times, seconds }, stamp());
+            if cx.peer.write_note(cx.now, call, note, Some(&devices)).is_ok() {
+                devices
+                    .iter()
+                    .for_each(|it| _ = self.transmissions.debts.remove(&(call.origin(), *it)));
+            }
+        }
+    }
+
+    /// Queues a transmission of our own as a message, to whoever is in the call by now.
+    pub(in crate::session) fn say_again(
+        &mut self,
+        cx: &mut Context,
+        name: Option<String>,
+        number: Option<u32>,
+        mut sink: Subscriber,
+    ) -> Result<(), Failure> {
+        let (call, number, clip) = self.choose_clip(cx, name, number, |it| it.reach.is_some())?;
+        self.transmissions.let_be(number);
+        let say = move |session: &mut Self, cx: &mut Context, message| {
+            let call = session.call_of(call.origin()).unwrap_or(call).to_string();
+            if let Err(failure) =
+                session.serve(cx, ControlRequest::Say { call, message }, sink.clone())
+            {
+                sink.send(Report::Error(failure));
+            }
+        };
+        self.sound.as_ref().inspect(|sound| sound.decode(clip, say));
+        Ok(())
+    }
+}

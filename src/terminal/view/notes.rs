@@ -1,0 +1,131 @@
+//! The keys for alerts, texts, replay, the roll call and positions.
+
+use crossterm::event::KeyCode;
+use muster_node::MAX_TEXT;
+use muster_session::screen::Gesture;
+use muster_session::screen::notes::{BoardScene, Card};
+use muster_session::session::{NoteRequest, Sharing};
+
+use super::{Sheet, TerminalView};
+use crate::terminal::answer::Offer;
+
+/// The card that `k` and `j` answer, with the number that they must quote. Each card that takes this
+/// place gets a new number, so a stale one is never the start of the one on offer.
+#[derive(Default)]
+pub struct CardOnOffer(Option<String>, u32);
+
+impl TerminalView {
+    pub(super) fn follow_cards(&mut self) {
+        let mut cards = self.scene.iter().flat_map(|scene| &scene.notes.cards);
+        let first = cards.find(|card| {
+            card.choices.first().is_some_and(|it| it.request != NoteRequest::CancelAlert)
+        });
+        let id = first.map(|card| card.id.clone());
+        if id != self.card.0 {
+            self.card = CardOnOffer(id, self.card.1 + u32::from(first.is_some()));
+        }
+    }
+
+    /// The number that answers `card`, if it is on offer.
+    pub fn number_of(&self, card: &Card) -> Option<u32> {
+        (self.card.0.as_ref() == Some(&card.id)).then_some(self.card.1)
+    }
+
+    /// The board of the call that the keys act on.
+    pub fn board(&self) -> Option<&BoardScene> {
+        self.scene
+            .as_ref()?
+            .notes
+            .boards
+            .iter()
+            .find(|it| self.call().is_some_and(|call| call.id == it.call))
+    }
+
+    pub(super) fn offer_card(&self, letter: char) -> Option<Offer> {
+        let cards = &self.scene.as_ref()?.notes.cards;
+        let (card, number) = cards.iter().find_map(|card| Some((card, self.number_of(card)?)))?;
+        let choice = card.choices.get(usize::from(letter == 'j'))?;
+        let act = Gesture::Note(Some(card.call.clone()), choice.request.clone());
+        Some(Offer { question: format!("{}: {}.", card.headline, choice.verb), number, act })
+    }
+
+    pub(super) fn handle_note_key(&mut self, key: KeyCode) {
+        let Some(BoardScene { call, name, texts, .. }) = self.board().cloned() else { return };
+        let note = |request| Gesture::Note(Some(call.clone()), request);
+        match key {
+            KeyCode::Char('e') => {
+                self.sheet = Sheet::Confirm(
+                    format!("Raise an alert on {name}?"),
+                    None,
+                    note(NoteRequest::Alert),
+                );
+            }
+            KeyCode::Char('w') => {
+                let act = Gesture::Note(None, NoteRequest::CancelAlert);
+                self.sheet = Sheet::Confirm("Cancel your alert?".into(), None, act);
+            }
+            KeyCode::Char('t') => self.sheet = Sheet::Text(call, name, String::new()),
+            KeyCode::Char('v') => self.act(note(NoteRequest::Replay(None))),
+            KeyCode::Char('b') => {
+                texts
+                    .last()
+                    .into_iter()
+                    .for_each(|it| self.act(note(NoteRequest::Read(it.row.id.clone()))));
+                self.sheet = Sheet::Board(None);
+            }
+            _ => {}
+        }
+    }
+
+    /// The board stays open for its own keys. `picked` is a transmission's number.
+    pub(super) fn handle_board_key(&mut self, mut picked: Option<u32>, key: KeyCode) {
+        let Some(BoardScene { call, talks, texts, .. }) = self.board().cloned() else { return };
+        let is_sharing = self.scene.as_ref().is_some_and(|scene| scene.notes.sharing);
+        let request = match key {
+            KeyCode::Up | KeyCode::Down => {
+                let at = talks.iter().position(|talk| Some(talk.number) == picked);
+                let step = if key == KeyCode::Up { talks.len().saturating_sub(1) } else { 1 };
+                picked =
+                    talks.get(at.map_or(0, |at| (at + step) % talks.len())).map(|it| it.number);
+                None
+            }
+            KeyCode::Enter | KeyCode::Char('v') => Some(NoteRequest::Replay(picked)),
+            KeyCode::Char('s') => Some(NoteRequest::SayAgain(picked)),
+            KeyCode::Char('g') => Some(NoteRequest::TextAgain(
+                texts.iter().rfind(|it| it.again).map(|it| it.row.id.clone()),
+            )),
+            KeyCode::Char('l') => Some(NoteRequest::RollCall),
+            KeyCode::Char('q') => Some(NoteRequest::EndRollCall),
+            KeyCode::Char('f') => {
+                Some(NoteRequest::Share(Sharing { on: Some(!is_sharing), ..Sharing::default() }))
+            }
+            KeyCode::Char('k' | 'j' | 'e' | 'w' | 't') => return self.handle_desk_key(key),
+            _ => return,
+        };
+        self.sheet = Sheet::Board(picked);
+        request.into_iter().for_each(|it| self.act(Gesture::Note(Some(call.clone()), it)));
+    }
+
+    /// A text that is refused stays, to be mended or sent again.
+    pub(super) fn type_text(&mut self, key: KeyCode) {
+        let Sheet::Text(call, _, text) = &mut self.sheet else { return };
+        match key {
+            KeyCode::Char(_) if text.chars().count() >= MAX_TEXT => {
+                self.message =
+                    format!("A text has at most {MAX_TEXT} characters, and the rest is left out.");
+            }
+            KeyCode::Char(letter) => text.push(letter),
+            KeyCode::Backspace => _ = text.pop(),
+            KeyCode::Esc => self.sheet = Sheet::None,
+            KeyCode::Enter => {
+                let act = Gesture::Note(Some(call.clone()), NoteRequest::Text(text.clone()));
+                self.message.clear();
+                self.act(act);
+                if self.message.is_empty() {
+                    self.sheet = Sheet::None;
+                }
+            }
+            _ => {}
+        }
+    }
+}
