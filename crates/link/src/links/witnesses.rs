@@ -52,6 +52,11 @@ struct QueueWitness {
 }
 
 impl Links {
+    /// A round trip with no queue on the way.
+    pub fn usual_trip(&self) -> Duration {
+        self.common.round_trip().mean.min(self.witnesses.least_trip())
+    }
+
     pub(super) fn handle_mark(&mut self, now: Time, slot: Slot, id: MarkId) {
         if self.witnesses.replies.len() < MAX_REPLIES {
             self.witnesses.replies.push((self.table[slot].peer, id, now));
