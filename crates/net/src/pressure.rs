@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// A device in more calls is laden.
+pub const FEW_CALLS: u32 = 4;
+
 /// How hard the device's paths are pressed at one moment. The default is a wide, idle network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pressure {
@@ -19,8 +22,15 @@ pub struct Pressure {
     pub shared: bool,
     /// Whether packets were dear when we last sent any: there was a cap, or our own were late.
     pub thin: bool,
+    /// How many other calls the device is in.
+    pub other_calls: u32,
+}
+
+impl Pressure {
     /// Whether so many calls share the device that each must ask little of it, and it should lead none.
-    pub laden: bool,
+    pub fn is_laden(&self) -> bool {
+        self.other_calls >= FEW_CALLS
+    }
 }
 
 /// An uplink that is a limit.

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use muster_base::Time;
-use muster_net::{Cap, Jam, Past, Pressure, Wait};
+use muster_net::{Cap, FEW_CALLS, Jam, Past, Pressure, Wait};
 
 use super::{Device, Uplink};
 use crate::timers::{ALARMS, BULK_QUEUE, CROWDING_LASTS, OVERLOADED, SIGNAL_QUEUE, SPARE_FOR};
 
 /// Pacing never lets a longer queue stand.
 const JAMMED: Duration = SIGNAL_QUEUE.saturating_add(BULK_QUEUE);
-/// A device with more calls is laden.
-const FEW_CALLS: usize = 4;
 
 impl Uplink {
     pub fn pressure(&self, now: Time) -> Pressure {
@@ -35,7 +33,7 @@ impl Uplink {
             filled: is_remembered(now, device.filled_at),
             shared: device.shares_air(now),
             thin: device.cap.is_some() || is_late(),
-            laden: self.calls() > FEW_CALLS,
+            other_calls: self.calls() - 1,
         }
     }
 
@@ -43,7 +41,7 @@ impl Uplink {
     fn share_of(&self, whole: u32, device: &Device, now: Time) -> Cap {
         let sent_at = device.ledger.last_at();
         let others = device.media.rate(sent_at).saturating_sub(self.media.rate(sent_at));
-        let calls = self.calls().min(FEW_CALLS) as u32;
+        let calls = self.calls().min(FEW_CALLS);
         Cap {
             rate: whole.saturating_sub(others / 2 * 3).max(whole / calls),
             backlog: device.backlog(now),

@@ -175,10 +175,12 @@ impl Membership {
         }
     }
 
-    /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio.
-    /// But a revoked member listens until most hold its notice.
+    /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio
+    /// or a thin uplink. But a revoked member listens until most hold its notice.
     fn papers_can_wait(&self, now: Time, net: &dyn Net, view: &View) -> bool {
-        net.pressure(now).shared && !self.seats_revoked(view)
+        let pressure = net.pressure(now);
+        (pressure.shared || pressure.cap.is_some() || pressure.is_laden())
+            && !self.seats_revoked(view)
     }
 
     fn seats_revoked(&self, view: &View) -> bool {
