@@ -2,7 +2,7 @@
 
 use muster_base::{Time, wire};
 
-use super::routing::WIDEST_FOR_TREES;
+use super::trees::LEAST_AIR;
 use crate::frame::{LinkFrame, Shard};
 use crate::links::transmit::Item;
 use crate::table::Slot;
@@ -61,7 +61,7 @@ impl Links {
     /// each listener ask for it.
     pub(super) fn queue_multicast(&mut self, now: Time, shard: Shard) {
         let shard = Shard { share: &[], ..shard };
-        match self.pressure(now).cap.is_some_and(|cap| cap.rate <= WIDEST_FOR_TREES) {
+        match self.pressure(now).cap.is_some_and(|cap| cap.rate <= LEAST_AIR) {
             true => self.enqueue(now, Item::Shard { rank: 0, to: None, shard }),
             false => {
                 self.send_multicast(now, shard.cut.id, &wire::encode(&LinkFrame::Shard(shard)))

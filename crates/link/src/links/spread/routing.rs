@@ -21,11 +21,6 @@ use crate::coding::{RISK_ON_RADIO, Shape};
 use crate::frame::Cut;
 use crate::table::Slot;
 
-/// What the sender can finish by itself within this long goes down no tree. Among many, where
-/// parity does make up for a dead carrier, a third of it is enough.
-const TREES_ABOVE: Duration = ms(150);
-/// A limit of more bits a second is likely a shared radio's, where a tree only adds packets.
-pub const WIDEST_FOR_TREES: u32 = 4_500_000;
 const MIN_CARRIERS: usize = 3;
 /// So many bytes of copies may cross a shared link, to save a hop. That is half of a thin one's queue.
 const MAX_COPIES: usize = 6_000;
@@ -198,15 +193,6 @@ impl Links {
         self.unicast_shards(now, cut, message, &rest);
         let wide_uplink = self.pressure(now).cap.is_none().then_some((bytes, rest.len()));
         Reliance { multicast: false, wide_uplink }
-    }
-
-    /// Whether it would take us too long to send `bytes` to `receivers` by ourselves.
-    fn needs_trees(&self, now: Time, bytes: usize, receivers: usize) -> bool {
-        let limit = if receivers > 2 * FEW { TREES_ABOVE / 3 } else { TREES_ABOVE };
-        self.pressure(now)
-            .cap
-            .filter(|cap| cap.rate <= WIDEST_FOR_TREES)
-            .is_some_and(|cap| 8.0 * bytes as f32 > cap.rate as f32 * limit.as_secs_f32())
     }
 
     fn multicast_shards(&mut self, now: Time, cut: Cut, message: &[u8], listeners: usize) {

@@ -1,7 +1,7 @@
 //! When a thin uplink makes the leader a poor one, though nothing is wrong with it.
 
 use muster_base::Time;
-use muster_net::Net;
+use muster_net::{Fact, Net};
 
 use crate::membership::Membership;
 use crate::membership::election::{Election, Handicap};
@@ -9,7 +9,19 @@ use crate::presence::Reach;
 use crate::tuning::{CAPS_KNOWN, MANY_ANSWERS, MIN_WELCOMERS, WORTH_RELIEF};
 use crate::{SeatIndex, View};
 
+/// Whoever carries others' shards finds a cap of fewer bits a second by itself.
+const FOUND_IN_PASSING: u32 = 2_000_000;
+
 impl Membership {
+    /// Call on taking over. Our uplink may be like the leader's, and our first view would flood it.
+    pub(super) fn assume_leaders_cap(&self, now: Time, net: &mut dyn Net, view: &View) {
+        let leader = view.index(&view.leader).map(|seat| self.presence.reach(seat));
+        let cap = leader.map_or(0, |it| u32::from(it.status.thin_kbit) * 1_000);
+        if cap > 0 {
+            net.note(now, Fact::LikelyCap(cap.max(FOUND_IN_PASSING)));
+        }
+    }
+
     /// Who could lead much faster than we, whose uplink is thin: a member whose own is
     /// wide, or else, once there is work, one who is not talking while we are.
     pub(super) fn relief(
