@@ -39,6 +39,7 @@ pub(super) struct Handicap {
     departing: bool,
     disk_trouble: bool,
     choked: bool,
+    laden: bool,
 }
 
 impl Handicap {
@@ -47,11 +48,17 @@ impl Handicap {
         !(self.no_quorum || self.choked || self.keyless || self.disk_trouble)
     }
 
+    /// Whether it could lead for one view, if not for long.
+    pub fn is_slight(self) -> bool {
+        self <= Self { laden: true, ..Self::default() }
+    }
+
     pub fn of(seat: &Reach, expelled: &[DeviceId]) -> Self {
         Self {
             restarted: seat.standing != Standing::Sure,
             no_quorum: seat.status.is(Flag::NoQuorum),
             choked: seat.status.is(Flag::Choked),
+            laden: seat.status.is(Flag::Laden),
             keyless: seat.status.is(Flag::Keyless) || seat.standing != Standing::Sure,
             departing: seat.status.is(Flag::Leaving) || expelled.contains(&seat.device),
             disk_trouble: seat.status.is(Flag::DiskTrouble),

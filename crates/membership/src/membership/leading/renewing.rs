@@ -80,7 +80,7 @@ impl Membership {
         }
         let old = election.candidates.iter().copied().filter(|seat| {
             let reach = self.presence.reach(*seat);
-            let fit = Handicap::of(reach, &[]) == Handicap::default();
+            let fit = Handicap::of(reach, &[]).is_slight();
             reach.status.is(Flag::OldLeaf)
                 && (reach.device == self.me.0 || (fit && reach.status.view == view.number))
         });
