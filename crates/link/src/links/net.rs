@@ -10,7 +10,6 @@ use muster_net::{
 };
 
 use super::Links;
-use super::spread::WIDEST_FOR_TREES;
 use crate::uplink::Haste;
 
 /// The queue may soon be gone, so a sweep rests for no longer.
@@ -103,8 +102,7 @@ impl Net for Links {
             Fact::Certified(view) => self.outdate_group_keys(now, view),
             Fact::Key(key) => self.add_group_key(now, key),
             Fact::NatAbout(about) => self.set_nat_about(now, about),
-            Fact::LikelyCap(cap @ 1..=WIDEST_FOR_TREES) => self.begin_talk(now, Some(cap)),
-            Fact::LikelyCap(_) => {}
+            Fact::LikelyCap(cap) => self.begin_talk(now, Some(cap).filter(|cap| *cap > 0)),
             Fact::Present(peer, present) => self.set_present(now, &peer, present),
             Fact::Site(peer, site) => self.set_site(&peer, site),
             Fact::InCamp(peer, hears) => self.set_in_camp(&peer, hears),

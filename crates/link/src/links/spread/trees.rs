@@ -8,7 +8,7 @@ use super::carrying::FEW;
 use crate::Links;
 
 /// A shared radio passes trees at this many bits a second at least. A lower cap is our own.
-pub const LEAST_AIR: u32 = 4_500_000;
+pub(super) const LEAST_AIR: u32 = 4_500_000;
 /// With names and parity, trees take so many times the bytes of plain copies.
 const OVERHEAD: f32 = 1.5;
 /// A shard leaves us, its carrier and one of that carrier's crew, one after another.
