@@ -15,7 +15,7 @@ use muster_base::{Time, ms};
 use super::trains::{Train, Trains};
 
 /// A higher rate, in bits a second, is no limit.
-pub(super) const WIDE: f32 = 25e6;
+const WIDE: f32 = 25e6;
 const SLOWEST: f32 = 32e3;
 /// No lower rate is believed on the word of one train whose head met no queue.
 const LEAST_LONE: f32 = super::LEAST_CAP as f32 * 0.75;

@@ -151,13 +151,6 @@ impl Trains {
         if now - self.bucket.1 < BUCKET_LASTS { self.bucket.0 } else { 0.0 }
     }
 
-    /// The highest rate at which a burst has lately been seen to leave, in bits a second.
-    pub fn fastest(&self) -> f32 {
-        let rate =
-            |it: &Train| Some(8_000.0 * it.length() / (it.spread()?.max(0.0) + 2.0 * self.noise()));
-        self.since(self.fit_from).filter_map(rate).fold(0.0, f32::max)
-    }
-
     /// The jitter of one datagram, as a deviation.
     pub fn noise(&self) -> f32 {
         self.variance.sqrt()

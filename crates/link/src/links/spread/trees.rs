@@ -19,11 +19,10 @@ const RISK: [Duration; 2] = [ms(10), ms(100)];
 impl Links {
     /// Whether `bytes` of copies, for so many `receivers` together, arrive sooner down trees.
     pub(super) fn needs_trees(&self, now: Time, bytes: usize, receivers: usize) -> bool {
-        let cap = self.pressure(now).cap.map(|cap| cap.rate);
-        let rate = cap.unwrap_or_else(|| self.common.uplink.device().proven_rate());
+        let Some(cap) = self.pressure(now).cap else { return false };
         let members = self.peers().count().max(1);
         let near = self.peers().filter(|peer| self.is_near(peer)).count() as f32 / members as f32;
-        is_quicker(bytes, receivers, rate, (self.usual_trip(), near))
+        is_quicker(bytes, receivers, cap.rate, (self.usual_trip(), near))
     }
 }
 
