@@ -7,6 +7,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "outside"))
 
+import carrying
 import crossing
 import finding
 import forgeries
@@ -18,9 +19,11 @@ from verdict import EVERYWHERE, judge
 
 # Longest first.
 SHARING: list[Story] = [
+    carrying.no_carrier,
     hazards.into_range,
     finding.mesh,
     finding.introductions,
+    carrying.carriers,
     radio.groups,
     hazards.many_interfaces,
     hazards.narrow_path,

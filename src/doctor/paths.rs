@@ -75,6 +75,8 @@ impl Examination<'_> {
         }
         size(&found).into_iter().for_each(&mut check);
 
+        self.peer.and_then(carriers).into_iter().for_each(&mut check);
+
         let paths = self.peer.map_or(&[][..], |peer| &peer.paths);
         if !paths.is_empty() {
             let reached = paths.iter().filter(|path| path.in_touch).count();
@@ -130,6 +132,21 @@ impl Examination<'_> {
         };
         (check, nearby)
     }
+}
+
+fn carriers(peer: &NetworkState) -> Option<Check> {
+    if peer.apart.is_empty() {
+        let carried = format!("Carriers: {}.", list(&peer.carriers));
+        return (!peer.carriers.is_empty()).then(|| Check::ok("carriers", carried));
+    }
+    let advice = match peer.carriers.is_empty() {
+        true => {
+            "Start a card holder whom all can reach with --carry, and give everybody its address with --via."
+        }
+        false => "They may not know this device's carriers: give them the same --via.",
+    };
+    let apart = format!("Others are on {} elsewhere, out of reach.", list(&peer.apart));
+    Some(Check::ok("carriers", apart).fail(Reason::Unreachable, advice))
 }
 
 fn own_addresses(bound: IpAddr, own: &[Interface]) -> Check {

@@ -4,6 +4,7 @@
 //! says what is for whom, and what it has learned. The transport chooses every way and every pace.
 
 mod arrivals;
+mod carried;
 mod limits;
 mod orders;
 mod pressure;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use muster_base::{CallId, Incarnation, Random, Time};
 
 pub use self::arrivals::*;
+pub use self::carried::*;
 pub use self::limits::*;
 pub use self::orders::*;
 pub use self::pressure::*;

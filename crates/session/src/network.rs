@@ -16,6 +16,8 @@ use crate::report::SoundState;
 pub const NO_PATH: &str = "check that you are on a member's network, or ask for a new ticket. Or give \
     a member's address with --via. `muster doctor` tests the way";
 
+pub const APART: &str = "Others are on this channel elsewhere, out of reach. They cannot hear you.";
+
 pub const SAME_VERSION: &str = "The two cannot talk until both have the same version.";
 
 /// Where a peer listens, and how it finds others.
@@ -35,6 +37,11 @@ pub struct NetworkOptions {
     /// Neither announce this device on the LAN, nor search it
     #[arg(long, env = "MUSTER_NO_DISCOVERY", value_parser = FalseyValueParser::new())]
     pub no_discovery: bool,
+    // Gains one call for sites that are each behind a NAT. Off, because their audio then uses this
+    // device's link. Turn it on where all can reach it. See journal/carriers.md.
+    /// Pass datagrams between the card holders who give this device's address with --via
+    #[arg(long, env = "MUSTER_CARRY", value_parser = FalseyValueParser::new())]
+    pub carry: bool,
 }
 
 impl NetworkOptions {
@@ -49,6 +56,10 @@ pub struct NetworkState {
     pub listen: SocketAddr,
     pub discovery: bool,
     pub typed: Vec<SocketAddr>,
+    /// The introducers who carry for it.
+    pub carriers: Vec<SocketAddr>,
+    /// The channels that have people out of its reach.
+    pub apart: Vec<String>,
     pub paths: Vec<MemberPath>,
     pub sound: Vec<SoundState>,
     pub refusals: Vec<Refusals>,
@@ -76,6 +87,8 @@ pub struct MemberPath {
     pub address: Option<SocketAddr>,
     /// The member who forwards, if one does.
     pub relay: Option<String>,
+    /// The carrier by which it is reached, if it is. It then has no `address`.
+    pub carrier: Option<SocketAddr>,
     pub behind_nat: bool,
     /// Whether long datagrams are dropped on the way there, and so go in slices.
     pub narrow: bool,
@@ -90,10 +103,11 @@ impl MemberPath {
         let Self { name, round_trip_ms, loss_percent, .. } = self;
         let at = self.address.map_or("no known address".into(), |address| address.to_string());
         let nat = if self.behind_nat { ", behind a NAT" } else { "" };
-        let way = match &self.relay {
+        let way = match (&self.relay, self.carrier) {
             _ if !self.in_touch => return format!("{name}: out of touch, last at {at}{nat}."),
-            Some(relay) => format!("forwarded by {relay}"),
-            None => format!("direct to {at}"),
+            (Some(relay), _) => format!("forwarded by {relay}"),
+            (None, Some(carrier)) => format!("carried by {carrier}"),
+            (None, None) => format!("direct to {at}"),
         };
         let narrow =
             if self.narrow { " Long packets are dropped, so they go in slices." } else { "" };

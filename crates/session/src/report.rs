@@ -149,6 +149,11 @@ pub enum Report {
         by: Disowned,
         call: String,
     },
+    /// Whether an introducer hears people on this channel who stay outside this call.
+    Apart {
+        apart: bool,
+        call: String,
+    },
     /// These members were voted out, and cannot hear this device. With none, that is over.
     ShutOut {
         barred: Vec<String>,
@@ -369,6 +374,9 @@ pub struct CallState {
     pub unlisted: Vec<String>,
     /// Whether what this peer says is held back, because the network is full.
     pub held: bool,
+    /// Whether an introducer hears people on this channel who stay outside this call.
+    #[serde(default)]
+    pub apart: bool,
     /// The devices that have lately begun an urgent press, and this one while its own lasts.
     pub urgent: Vec<String>,
     /// Those of them who have no seat, by name.
@@ -501,7 +509,11 @@ impl CallState {
         let unlisted = (!self.unlisted.is_empty()).then(|| {
             format!("{} can still hear you, from outside the list.", self.unlisted.join(", "))
         });
-        self.vetting.warnings(&self.view, self.phase != PhaseReport::Live).chain(unlisted)
+        let apart = self.apart.then(|| crate::network::APART.to_owned());
+        self.vetting
+            .warnings(&self.view, self.phase != PhaseReport::Live)
+            .chain(unlisted)
+            .chain(apart)
     }
 
     /// Whether a member is in touch, or at least hears or is heard, as for a while after it has moved on.

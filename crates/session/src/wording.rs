@@ -77,6 +77,8 @@ impl Narrator {
             }
             Report::Enrolment(news) => return Some(news.to_string()),
             Report::Overheard { by, call } => (call, by.warning(None)),
+            Report::Apart { apart: true, call } => (call, crate::network::APART.into()),
+            Report::Apart { call, .. } => (call, "Nobody else is known to be out of reach.".into()),
             Report::ShutOut { barred, call } if barred.is_empty() => {
                 (call, "No member counts as voted out any more.".into())
             }

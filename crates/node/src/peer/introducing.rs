@@ -1,19 +1,28 @@
 //! Introductions: any card holder tells those who ask where the others of their channel are, or the
-//! person whom they ring. It passes on addresses and nothing else, and they are only hints.
+//! person whom they ring. Those addresses are only hints. One whose person agrees is also a *carrier*,
+//! and passes sealed datagrams between them.
 //!
 //! `docs/networks.md` tells the story.
 
+mod apart;
+mod carriage;
+mod carried;
 mod client;
 mod directory;
+mod parcel;
 mod session;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use muster_base::{CallId, Name, Random, Time, wire};
+use muster_base::{CallId, Name, Random, Time, ms, wire};
 use muster_link::Links;
-use muster_net::LinkEvent;
-use muster_org::{Card, Channel, Notice, Notices};
+use muster_net::{Alias, LinkEvent};
+use muster_org::{Card, Channel, Notice, Notices, Secret};
 
+use self::apart::Apart;
+use self::carriage::Carriage;
 use self::client::Client;
 use self::directory::Directory;
 use self::session::{Envelope, ListingTag, Lookup};
@@ -22,10 +31,16 @@ use super::{Action, Peer, RingState, ringing};
 /// How many of those who ask us are asked in turn. With that it does not matter which of two
 /// devices was given the other's address.
 const ASKED_BACK: usize = 2;
+/// How soon an introducer is asked again that has named people in another call.
+const SECOND_LOOK: Duration = ms(2_500);
+
+/// A channel that the peer is on, and its call there if that has a quorum.
+type Standing = (Channel, Option<CallId>);
 
 /// Both parts that a card holder plays.
 pub(super) struct Introducing {
     card: Card,
+    alias: Alias,
     random: Random,
     gate: CallId,
     /// Only for its knocks.
@@ -33,9 +48,13 @@ pub(super) struct Introducing {
     directory: Directory,
     clients: Vec<Client>,
     /// Numbers the requests of all sessions, since a repeated answer brings the same key again.
-    requests: u32,
+    requests: u64,
+    /// The same for parcels.
+    parcels: u64,
+    carriage: Carriage,
+    apart: Apart,
     /// What [`Self::question`] was made from.
-    interest: (Vec<Channel>, Option<Name>),
+    interest: (Vec<Standing>, Option<Name>),
     question: Lookup,
     /// Whether the people who were found may have changed.
     stirred: bool,
@@ -49,8 +68,10 @@ impl Introducing {
         let handles = ringing::handles(card.credential());
         let names = handles.iter().map(|handle| name_tag(&card, handle)).collect();
         let question = Lookup { names, ..Lookup::default() };
-        let (directory, clients, requests, interest, stirred) = Default::default();
+        let (directory, clients, requests, parcels, carriage, apart, interest, stirred) =
+            Default::default();
         Self {
+            alias: parcel::alias(&card, &card.identity().device()),
             card,
             random,
             gate,
@@ -58,6 +79,9 @@ impl Introducing {
             directory,
             clients,
             requests,
+            parcels,
+            carriage,
+            apart,
             interest,
             question,
             stirred,
@@ -95,17 +119,18 @@ impl Introducing {
         }
     }
 
-    fn set_interest(&mut self, now: Time, channels: Vec<Channel>, rung: Option<Name>) {
-        let tag = |channel| {
-            let secret = self.card.channel_secret(channel)?;
-            Some(session::prefix(secret.derive("muster introduction", channel)))
-        };
-        let mut tags: Vec<ListingTag> = channels.iter().filter_map(tag).collect();
-        tags.sort();
-        tags.dedup();
+    fn set_interest(&mut self, now: Time, channels: Vec<Standing>, rung: Option<Name>) {
+        let mut tags = BTreeMap::new();
+        for (channel, call) in &channels {
+            let Some(secret) = self.card.channel_secret(channel) else { continue };
+            let print = call.map(|call| session::prefix(secret.derive("muster call print", &call)));
+            let listed = tags.entry(channel_tag(secret, channel)).or_insert(print);
+            *listed = listed.or(print);
+        }
+        self.apart.retain(|tag| tags.get(tag) == self.question.channels.get(tag));
         let sought = rung.as_ref().map(|name| name_tag(&self.card, &Name::plain(name.as_str())));
         // Leaving can wait for the next turn.
-        if tags.iter().any(|tag| !self.question.channels.contains(tag))
+        if tags.iter().any(|(tag, call)| self.question.channels.get(tag) != Some(call))
             || sought.is_some() && sought != self.question.sought
         {
             self.clients.iter_mut().for_each(|client| client.hurry(now));
@@ -164,6 +189,9 @@ impl Peer {
         let Some(envelope) = Envelope::parse(datagram) else {
             return it.links.handle_datagram(now, from, datagram);
         };
+        if envelope.is_parcel() {
+            return self.handle_parcel(now, from, &envelope);
+        }
         let (card, notices) = (&it.card, &self.notices);
         let notice = if let Some(client) = it.clients.iter_mut().find(|it| it.awaits(&envelope)) {
             let Some(notice) = client.handle_reply(now, &envelope, card, notices, &mut it.random)
@@ -172,6 +200,11 @@ impl Peer {
             };
             self.upkeep.unsaved |=
                 client.is_chosen && self.neighbours.add_introducer(client.address);
+            if it.apart.handle_sightings(now, &client.apart) {
+                client.ask_within(now, SECOND_LOOK);
+            }
+            let named = || it.clients.iter().flat_map(|client| &client.apart);
+            it.apart.retain(|tag| named().any(|sighting| sighting.channel == *tag));
             notice
         } else {
             let Some((reply, notice)) = it.directory.serve(
@@ -198,11 +231,19 @@ impl Peer {
     /// Does what is due. True if that may have given a call more to do.
     pub(super) fn pursue_introductions(&mut self, now: Time) -> bool {
         let Some(it) = self.introducing.as_deref_mut() else { return false };
-        let channels = self.calls.iter().filter_map(|call| call.membership.channel());
+        let channels = self.calls.iter().filter_map(|call| {
+            let goes_on = call.is_shown() && call.membership.has_quorum();
+            Some((call.membership.channel()?, goes_on.then(|| call.id())))
+        });
+        let known = it.interest.0.iter().map(|(channel, call)| (channel, *call));
         let ring = self.ringing.ring().filter(|ring| ring.state == RingState::Looking);
         let rung = ring.map(|ring| &ring.name);
-        if !channels.clone().eq(&it.interest.0) || rung != it.interest.1.as_ref() {
-            it.set_interest(now, channels.cloned().collect(), rung.cloned());
+        if !channels.clone().eq(known) || rung != it.interest.1.as_ref() {
+            it.set_interest(
+                now,
+                channels.map(|(channel, call)| (channel.clone(), call)).collect(),
+                rung.cloned(),
+            );
         }
         it.handle_knocks(now);
 
@@ -230,7 +271,8 @@ impl Peer {
         }
         self.actions.extend(std::iter::from_fn(|| it.links.poll_transmit(now)).map(Action::Send));
 
-        let news = std::mem::take(&mut it.stirred)
+        let is_stirred = std::mem::take(&mut it.stirred);
+        let news = is_stirred
             && self
                 .neighbours
                 .set_introduced(it.found(now, &self.notices), it.elsewhere(now, &self.notices));
@@ -239,6 +281,26 @@ impl Peer {
         }
         news
     }
+
+    /// Whether an introducer hears people on the channel of `call` who stay outside it.
+    pub fn is_apart(&self, now: Time, call: CallId) -> bool {
+        let is_apart = || {
+            let (it, membership) =
+                (self.introducing.as_ref()?, &self.calls[self.position(call)?].membership);
+            let channel = membership.channel()?;
+            let mut others =
+                it.apart.lasting(now, channel_tag(it.card.channel_secret(channel)?, channel));
+            let barred = membership.view().into_iter().flat_map(|view| view.barred.iter());
+            others.find(|other| {
+                barred.clone().all(|device| parcel::alias(&it.card, device) != *other)
+            })
+        };
+        is_apart().is_some()
+    }
+}
+
+fn channel_tag(secret: &Secret, channel: &Channel) -> ListingTag {
+    session::prefix(secret.derive("muster introduction", channel))
 }
 
 fn name_tag(card: &Card, handle: &str) -> ListingTag {

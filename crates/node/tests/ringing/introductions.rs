@@ -15,7 +15,7 @@ fn camp(seed: u8) -> Lan {
 }
 
 /// Somebody who waits on these channels, and knows no address.
-fn enrol(lan: &mut Lan, person: &str, channels: &[&str]) -> usize {
+pub fn enrol(lan: &mut Lan, person: &str, channels: &[&str]) -> usize {
     let callsign = format!("MED-{}", lan.devices.len());
     let card = card_for(&lan.authority, person, &callsign, channels);
     start(lan, card)
@@ -29,7 +29,7 @@ fn start(lan: &mut Lan, card: Card) -> usize {
     who
 }
 
-fn via(lan: &mut Lan, who: usize, other: usize) {
+pub fn via(lan: &mut Lan, who: usize, other: usize) {
     lan.act(who, |peer, _| peer.add_typed(address(other)));
 }
 
@@ -43,14 +43,14 @@ fn knows(lan: &Lan, who: usize, other: usize) -> bool {
     lan.devices[who].peer.neighbours().ranked().contains(&address(other))
 }
 
-fn together(lan: &Lan, team: &[usize]) -> bool {
+pub fn together(lan: &Lan, team: &[usize]) -> bool {
     team.iter().all(|who| {
         let calls = lan.devices[*who].peer.status(lan.now);
         calls.iter().any(|call| call.in_touch.len() == team.len())
     })
 }
 
-fn revoke(lan: &mut Lan, lost: usize, told: usize) {
+pub fn revoke(lan: &mut Lan, lost: usize, told: usize) {
     let notice = lan.authority.revoke(lan.devices[lost].card.credential());
     lan.act(told, |peer, _| peer.take_notices([notice]));
 }

@@ -17,6 +17,13 @@ pub struct Lan {
     pub loss: usize,
     /// Those whose datagrams are lost, both ways.
     pub unplugged: BTreeSet<usize>,
+    /// Which NAT a device is behind. It lets in only those to whom the device has sent.
+    pub nats: BTreeMap<usize, u8>,
+    /// Whether two devices can open their NATs to each other.
+    pub can_punch: bool,
+    holes: BTreeSet<(usize, usize)>,
+    /// Pairs between whom all is lost, from the first to the second.
+    pub cuts: BTreeSet<(usize, usize)>,
     /// The longest datagram that passes from one to another, where there is a limit.
     pub widths: BTreeMap<(usize, usize), usize>,
     /// Sender, receiver and bytes of all that was sent.
@@ -30,6 +37,8 @@ pub struct Device {
     pub card: Card,
     pub rings: Vec<Ring>,
     pub frames: usize,
+    /// The last frame of each speaker, and the most that were missed in a row.
+    pub heard: BTreeMap<DeviceId, (u32, u32)>,
     pub saves: usize,
     pub is_disk_full: bool,
     records: BTreeMap<CallId, Vec<Vec<u8>>>,
@@ -68,6 +77,10 @@ impl Lan {
             devices: Vec::new(),
             loss: 0,
             unplugged: BTreeSet::new(),
+            nats: BTreeMap::new(),
+            can_punch: false,
+            holes: BTreeSet::new(),
+            cuts: BTreeSet::new(),
             widths: BTreeMap::new(),
             sent: Vec::new(),
             flying: BTreeMap::new(),
@@ -96,6 +109,7 @@ impl Lan {
             card,
             rings: Vec::new(),
             frames: 0,
+            heard: BTreeMap::new(),
             saves: 0,
             is_disk_full: false,
             records: BTreeMap::new(),
@@ -195,7 +209,18 @@ impl Lan {
     pub fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
         let plugged = !self.unplugged.contains(&from) && !self.unplugged.contains(&to);
         let fits = self.widths.get(&(from, to)).is_none_or(|width| bytes.len() <= *width);
-        if plugged && fits && self.random.below(100) >= self.loss {
+        self.holes.insert((from, to));
+        let is_open = match [from, to].map(|it| self.nats.get(&it)) {
+            [_, None] => true,
+            [one, other] if one == other => true,
+            [one, _] => self.holes.contains(&(to, from)) && (one.is_none() || self.can_punch),
+        };
+        if plugged
+            && fits
+            && is_open
+            && !self.cuts.contains(&(from, to))
+            && self.random.below(100) >= self.loss
+        {
             let delay = TICK * (25 + self.random.below(11) as u32);
             self.flying.insert((self.now + delay, self.sent.len()), to);
         }
@@ -245,7 +270,11 @@ impl Lan {
                     device.peer.handle_saved(self.now, call, !device.is_disk_full);
                 }
                 Action::Forget(call) => _ = device.records.remove(&call),
-                Action::Play(..) => device.frames += 1,
+                Action::Play(_, speaker, frame) => {
+                    let (last, gap) = device.heard.entry(speaker).or_insert((frame.sequence, 0));
+                    *gap = frame.sequence.saturating_sub(*last + 1).max(*gap);
+                    (*last, device.frames) = (frame.sequence.max(*last), device.frames + 1);
+                }
                 Action::Ring(ring) => device.rings.push(*ring),
                 _ => {}
             }

@@ -311,6 +311,7 @@ mod tests {
             listeners: Vec::new(),
             unlisted: Vec::new(),
             held: false,
+            apart: false,
             urgent: Vec::new(),
             urgent_unseated: Vec::new(),
             not_following: Vec::new(),

@@ -37,6 +37,8 @@ pub struct ShownCall {
     pub overheard_by: Vec<DeviceId>,
     /// The barred members that the person has been told of.
     pub shut_out: Vec<String>,
+    /// Whether the person has been told that others on its channel are out of reach.
+    pub is_apart: bool,
     /// Whether people come in by ticket, so that each new one is printed unasked.
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
@@ -93,6 +95,7 @@ impl ShownCall {
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
             shut_out: Vec::new(),
+            is_apart: false,
             invites: false,
             owes_ticket: false,
             cancelling: false,
@@ -214,6 +217,7 @@ impl ShownCall {
             playing: self.hearing.playing(cx.now),
             heard_by: status.heard_by,
             held: self.held,
+            apart: self.is_apart,
             urgent: Vec::from_iter(
                 self.hearing
                     .urgent(cx.now)

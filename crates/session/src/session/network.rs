@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use muster_node::{Context, Handle, Peer, Route, SocketFault, View};
+use muster_node::{Alias, Context, Handle, Peer, Route, SocketFault, View};
 
 use super::Session;
 use super::typed::Typed;
@@ -56,6 +56,13 @@ impl Session {
             listen: self.listen.parse().expect("the address that the peer is bound to"),
             discovery: self.whereabouts.discovery,
             typed: cx.peer.neighbours().typed().to_vec(),
+            carriers: cx.peer.carriers(),
+            apart: self
+                .calls
+                .values()
+                .filter(|it| it.is_apart)
+                .map(|it| it.title().to_string())
+                .collect(),
             paths: paths
                 .flat_map(|(routes, view)| {
                     routes.into_iter().map(|route| path(cx.peer, view, route))
@@ -71,7 +78,8 @@ fn path(peer: &Peer, view: &View, route: Route) -> MemberPath {
         name: label(view, &route.device),
         device: route.device.to_string(),
         in_touch: route.in_touch,
-        address: route.health.address,
+        address: route.health.address.filter(|address| Alias::at(*address).is_none()),
+        carrier: route.health.address.and_then(|address| peer.carrier_of(address)),
         relay: route.relay.map(|relay| label(view, &relay)),
         behind_nat: route.health.hidden,
         narrow: route.health.address.is_some_and(|address| peer.is_narrow(address)),

@@ -128,6 +128,10 @@ impl Session {
                 .tell(id, Report::Overheard { by: Disowned::of(notice), call: id.to_string() });
         }
         call.overheard_by = revoked.map(|notice| notice.device).collect();
+        let apart = call.is_shown() && cx.peer.is_apart(cx.now, id);
+        if std::mem::replace(&mut call.is_apart, apart) != apart {
+            self.audience.tell(id, Report::Apart { apart, call: id.to_string() });
+        }
         let barred = crate::org::Vetting::barred(cx.peer, status);
         if call.is_shown() && call.shut_out != barred {
             call.shut_out.clone_from(&barred);

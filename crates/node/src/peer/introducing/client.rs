@@ -3,13 +3,16 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Digest, Random, Time, ms, wire};
+use muster_base::{DeviceId, Digest, Random, Time, Window, ms, wire};
 use muster_link::Transmit;
+use muster_net::Alias;
 use muster_org::{Card, Notice, Notices, Summary};
 
+use super::carriage::Receipts;
 use super::directory::{MAX_FOUND, SHORTEST_TURN};
+use super::parcel::Parcel;
 use super::session::{
-    End, Envelope, Gossip, IntroSession, IntroducerReply, IntroducerRequest, Lookup,
+    End, Envelope, Gossip, IntroSession, IntroducerReply, IntroducerRequest, Lookup, Sighting,
 };
 
 /// The first wait for a reply. That after a knock grows to a third of the silence so far.
@@ -18,6 +21,8 @@ const RETRY: Duration = ms(400);
 const PATIENCE: Duration = ms(20_000);
 /// After so many requests with no reply, the introducer has probably restarted.
 const TRIES: u32 = 4;
+/// A carrier is asked at least this often, since a NAT commonly keeps a hole open for 30 s.
+const KEEP_OPEN: Duration = ms(20_000);
 
 pub struct Client {
     pub address: SocketAddr,
@@ -25,6 +30,7 @@ pub struct Client {
     pub is_chosen: bool,
     /// What it last said.
     pub found: Vec<SocketAddr>,
+    pub apart: Vec<Sighting>,
     shares_channel: Option<bool>,
     line: Option<Introducer>,
     due: Time,
@@ -38,18 +44,25 @@ struct Introducer {
     introducer: Option<DeviceId>,
     theirs: Summary,
     /// One past the last request's number, and the first number whose reply would be news.
-    next: u32,
-    open_from: u32,
+    next: u64,
+    open_from: u64,
     unanswered: u32,
+    asked_at: Time,
+    round_trip: Duration,
+    /// Where it sees us, if it carries.
+    outside: Option<SocketAddr>,
+    receipts: Receipts,
+    parcels: Box<Window>,
 }
 
 impl Client {
     pub fn new(address: SocketAddr, is_chosen: bool) -> Self {
-        let (found, shares_channel, line, due, waiting_since) = Default::default();
+        let (found, apart, shares_channel, line, due, waiting_since) = Default::default();
         Self {
             address,
             is_chosen,
             found,
+            apart,
             shares_channel,
             line,
             due,
@@ -95,7 +108,7 @@ impl Client {
     pub fn ask(
         &mut self,
         now: Time,
-        number: u32,
+        number: u64,
         question: &Lookup,
         card: &Card,
         notices: &Notices,
@@ -112,7 +125,7 @@ impl Client {
             }
         };
         let bytes = line.session.seal(number, &request);
-        (line.next, line.unanswered) = (number + 1, line.unanswered + 1);
+        (line.next, line.unanswered, line.asked_at) = (number + 1, line.unanswered + 1, now);
         self.due = now + RETRY * line.unanswered;
         Some(Transmit { to: self.address, bytes })
     }
@@ -122,7 +135,21 @@ impl Client {
         let offer = wire::decode(payload).filter(|_| self.line.is_none())?;
         let session = IntroSession::new(End::Client, &offer, binding);
         let (introducer, theirs, next, open_from, unanswered) = Default::default();
-        self.line = Some(Introducer { session, introducer, theirs, next, open_from, unanswered });
+        let (asked_at, round_trip, outside, receipts) = Default::default();
+        let parcels = Window::new(0).into();
+        self.line = Some(Introducer {
+            session,
+            introducer,
+            theirs,
+            next,
+            open_from,
+            unanswered,
+            asked_at,
+            round_trip,
+            outside,
+            receipts,
+            parcels,
+        });
         self.due = now;
         Some(())
     }
@@ -145,20 +172,75 @@ impl Client {
                 line.introducer = Some(line.session.check(&proof, card, notices)?);
                 (Duration::ZERO, None)
             }
-            (
-                IntroducerReply::Found { addresses, shares_channel, again_in_s, gossip },
-                Some(device),
-            ) if !notices.revokes(&device) => {
-                self.found = addresses.into_iter().take(MAX_FOUND).collect();
+            (IntroducerReply::Found { findings, again_in_s, gossip }, Some(device))
+                if !notices.revokes(&device) =>
+            {
+                self.found = findings.addresses.into_iter().take(MAX_FOUND).collect();
+                self.apart = findings.apart.into_iter().take(MAX_FOUND).collect();
+                line.outside = findings.carrier.as_ref().map(|carrier| carrier.outside);
+                if let Some(carrier) = findings.carrier {
+                    let aliases = self.apart.iter().map(|it| it.who).chain(carrier.named);
+                    self.found.extend(aliases.take(2 * MAX_FOUND).map(Alias::address));
+                }
                 self.turn = Duration::from_secs(again_in_s.into()).max(SHORTEST_TURN);
-                (line.theirs, self.shares_channel) = (gossip.held, Some(shares_channel));
+                (line.theirs, self.shares_channel) = (gossip.held, Some(findings.shares_channel));
                 // Devices that were switched on together drift apart.
-                (self.turn * (500 + random.below(1_000) as u32) / 1_000, gossip.notice)
+                let wait = self.turn * (500 + random.below(1_000) as u32) / 1_000;
+                (line.outside.map_or(wait, |_| wait.min(KEEP_OPEN)), gossip.notice)
             }
             _ => return None,
         };
+        if envelope.number + 1 == line.next {
+            line.round_trip = now - line.asked_at;
+        }
+        line.receipts.hear(now);
         (line.open_from, line.unanswered) = (line.next, 0);
         (self.due, self.waiting_since) = (now + wait, None);
         Some(notice)
+    }
+
+    /// Asks again within `wait`.
+    pub fn ask_within(&mut self, now: Time, wait: Duration) {
+        self.due = self.due.min(now + wait);
+    }
+
+    /// Where it sees us, if it carries.
+    pub fn outside(&self) -> Option<SocketAddr> {
+        self.line.as_ref()?.outside
+    }
+
+    /// Whether it carries, and has not fallen silent. One that has is asked whether it still knows us.
+    pub fn is_carrying(&mut self, now: Time) -> bool {
+        let Some(line) = self.line.as_ref().filter(|line| line.outside.is_some()) else {
+            return false;
+        };
+        let has_stopped = line.receipts.have_stopped(now, line.round_trip);
+        if has_stopped && self.waiting_since.is_none() {
+            self.due = now;
+        }
+        !has_stopped
+    }
+
+    /// The datagram for this carrier that takes `transmit` to `party`.
+    pub fn wrap(
+        &mut self,
+        now: Time,
+        number: u64,
+        party: Alias,
+        transmit: Transmit,
+    ) -> Option<Transmit> {
+        let (line, is_voice) = (self.line.as_mut()?, transmit.is_voice());
+        let parcel = Parcel::Datagram {
+            party,
+            wants_receipt: line.receipts.ask(now),
+            bytes: transmit.bytes,
+        };
+        Some(Transmit { to: self.address, bytes: parcel.seal(&line.session, number, is_voice) })
+    }
+
+    pub fn unwrap(&mut self, now: Time, envelope: &Envelope) -> Option<Parcel> {
+        let line = self.line.as_mut().filter(|line| line.introducer.is_some())?;
+        Parcel::open(&line.session, envelope, &mut line.parcels)
+            .inspect(|_| line.receipts.hear(now))
     }
 }

@@ -1,5 +1,7 @@
 //! The introducer's part: who has asked lately, from where, and under which tags.
 
+mod carrying;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -7,12 +9,14 @@ use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Random, Time, ms};
 use muster_link::Transmit;
-use muster_net::Knock;
+use muster_net::{Alias, Knock};
 use muster_org::{Card, Notice, Notices};
 
+use self::carrying::Account;
+use super::parcel::alias;
 use super::session::{
-    End, Envelope, Gossip, IntroSession, IntroducerReply, IntroducerRequest, ListingTag, Lookup,
-    SessionId, SessionOffer,
+    CallPrint, CarrierWord, End, Envelope, Findings, Gossip, IntroSession, IntroducerReply,
+    IntroducerRequest, ListingTag, Lookup, SessionId, SessionOffer, Sighting,
 };
 
 /// Clients are told to come back so seldom that all of them together ask this often a second.
@@ -32,9 +36,11 @@ const OF_A_NAME: usize = 8;
 
 #[derive(Default)]
 pub struct Directory {
+    /// Whether its person has agreed to pass datagrams between its clients.
+    pub carries: bool,
     strangers: VecDeque<(SocketAddr, Digest, SessionOffer)>,
     clients: BTreeMap<SessionId, Listing>,
-    sessions: BTreeMap<DeviceId, SessionId>,
+    sessions: BTreeMap<Alias, SessionId>,
     /// Under each tag, whoever has asked last comes first.
     index: BTreeSet<(ListingTag, Reverse<Time>, SessionId)>,
     sweep_at: Time,
@@ -43,13 +49,16 @@ pub struct Directory {
 struct Listing {
     session: IntroSession,
     device: DeviceId,
+    alias: Alias,
     /// Where its knock came from. Only somebody there can have the key.
     address: SocketAddr,
     /// The last request that was answered.
-    number: u32,
+    number: u64,
     asked_at: Time,
     until: Time,
-    tags: Vec<ListingTag>,
+    tags: BTreeMap<ListingTag, Option<CallPrint>>,
+    /// Opened by its first parcel, in or out.
+    account: Option<Box<Account>>,
 }
 
 impl Directory {
@@ -93,15 +102,24 @@ impl Directory {
                 (IntroducerReply::Prove(entry.session.prove(card)), None)
             }
             IntroducerRequest::Ask(question, gossip) => {
-                let addresses = self.find(now, &question, Some(id), notices);
-                let shares_channel = question.shares_channel(own);
-                self.list(now, id, [question.channels, question.names].concat())?;
+                let named =
+                    question.sought.iter().flat_map(|tag| self.under(now, *tag, Some(id), notices));
+                let named = named.take(OF_A_NAME).map(|entry| entry.alias).collect();
+                let findings = Findings {
+                    addresses: self.find(now, &question, Some(id), notices),
+                    shares_channel: question.shares_channel(own),
+                    apart: self.sight(now, &question, id, notices),
+                    carrier: self.carries.then_some(CarrierWord { outside: from, named }),
+                };
+                let names = question.names.into_iter().map(|tag| (tag, None));
+                self.list(
+                    now,
+                    id,
+                    question.channels.into_iter().chain(names).take(MAX_TAGS).collect(),
+                )?;
                 let (again_in_s, ours) =
                     (self.turn().as_secs() as u16, Gossip::new(notices, gossip.held, random));
-                (
-                    IntroducerReply::Found { addresses, shares_channel, again_in_s, gossip: ours },
-                    gossip.notice,
-                )
+                (IntroducerReply::Found { findings, again_in_s, gossip: ours }, gossip.notice)
             }
         };
         let entry = self.clients.get_mut(&id)?;
@@ -118,20 +136,58 @@ impl Directory {
         notices: &Notices,
     ) -> Vec<SocketAddr> {
         let under = |tag: &ListingTag, most| {
-            let first = (*tag, Reverse(now), SessionId::default());
-            let ids = self.index.range(first..).take_while(|(other, ..)| other == tag);
-            let others =
-                ids.filter(|(.., id)| Some(*id) != asker).map(|(.., id)| &self.clients[id]);
-            let present = others.filter(|it| now < it.until && !notices.revokes(&it.device));
-            Vec::from_iter(present.take(most).map(|entry| entry.address))
+            Vec::from_iter(self.under(now, *tag, asker, notices).take(most).map(|it| it.address))
         };
-        let channels = question.channels.iter().take(MAX_TAGS).map(|tag| under(tag, OF_A_CHANNEL));
+        let channels = question.channels.keys().take(MAX_TAGS).map(|tag| under(tag, OF_A_CHANNEL));
         let channels: Vec<_> = channels.collect();
         let by_turns =
             (0..OF_A_CHANNEL).flat_map(|n| channels.iter().filter_map(move |it| it.get(n)));
         let named = question.sought.iter().flat_map(|tag| under(tag, OF_A_NAME));
         let mut seen = BTreeSet::new();
         named.chain(by_turns.copied()).filter(|it| seen.insert(*it)).take(MAX_FOUND).collect()
+    }
+
+    /// For each channel, the latest to ask from another call, and from outside any.
+    fn sight(
+        &self,
+        now: Time,
+        question: &Lookup,
+        asker: SessionId,
+        notices: &Notices,
+    ) -> Vec<Sighting> {
+        let mut sightings = Vec::new();
+        for (channel, ours) in question.channels.iter().take(MAX_TAGS) {
+            for is_seated in [true, false] {
+                let mut all = self
+                    .under(now, *channel, Some(asker), notices)
+                    .map(|it| (it, it.tags[channel]));
+                let other = all
+                    .find(|(_, call)| call.is_some() == is_seated && (!is_seated || call != ours));
+                sightings.extend(other.map(|(it, call)| Sighting {
+                    channel: *channel,
+                    call,
+                    who: it.alias,
+                    age_ms: (now - it.asked_at).as_millis() as u32,
+                }));
+            }
+        }
+        sightings.truncate(MAX_FOUND);
+        sightings
+    }
+
+    /// Those who are listed under `tag`, the latest to ask first.
+    fn under(
+        &self,
+        now: Time,
+        tag: ListingTag,
+        asker: Option<SessionId>,
+        notices: &Notices,
+    ) -> impl Iterator<Item = &Listing> {
+        let first = (tag, Reverse(now), SessionId::default());
+        let ids = self.index.range(first..).take_while(move |(other, ..)| *other == tag);
+        let others =
+            ids.filter(move |(.., id)| Some(*id) != asker).map(|(.., id)| &self.clients[id]);
+        others.filter(move |it| it.is_present(now, notices))
     }
 
     /// Makes a client of a stranger who proves itself. Each knock earns one try.
@@ -149,32 +205,48 @@ impl Directory {
         let IntroducerRequest::Prove(proof) = session.open(envelope)? else { return None };
         self.strangers.remove(at);
         let device = session.check(&proof, card, notices)?;
-        self.sessions.get(&device).copied().and_then(|old| self.forget(old));
-        let (number, until, tags) = (envelope.number, now + self.turn() * TURNS, Vec::new());
-        let entry = Listing { session, device, address: from, number, asked_at: now, until, tags };
+        let alias = alias(card, &device);
+        self.sessions.get(&alias).copied().and_then(|old| self.forget(old));
+        let (number, until) = (envelope.number, now + self.turn() * TURNS);
+        let (tags, account) = Default::default();
+        let entry = Listing {
+            session,
+            device,
+            alias,
+            address: from,
+            number,
+            asked_at: now,
+            until,
+            tags,
+            account,
+        };
         (self.clients.len() < MAX_CLIENTS).then(|| {
-            self.sessions.insert(device, envelope.id);
+            self.sessions.insert(alias, envelope.id);
             self.clients.insert(envelope.id, entry);
         })
     }
 
     /// Replaces the tags that a client is listed under.
-    fn list(&mut self, now: Time, id: SessionId, mut tags: Vec<ListingTag>) -> Option<()> {
+    fn list(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        tags: BTreeMap<ListingTag, Option<CallPrint>>,
+    ) -> Option<()> {
         let until = now + self.turn() * TURNS;
         let entry = self.clients.get_mut(&id)?;
         entry
             .tags
-            .iter()
+            .keys()
             .for_each(|tag| _ = self.index.remove(&(*tag, Reverse(entry.asked_at), id)));
-        tags.truncate(MAX_TAGS);
-        self.index.extend(tags.iter().map(|tag| (*tag, Reverse(now), id)));
+        self.index.extend(tags.keys().map(|tag| (*tag, Reverse(now), id)));
         (entry.tags, entry.asked_at, entry.until) = (tags, now, until);
         Some(())
     }
 
     fn forget(&mut self, id: SessionId) -> Option<SessionId> {
-        self.list(Time::default(), id, Vec::new())?;
-        self.sessions.remove(&self.clients.remove(&id)?.device)
+        self.list(Time::default(), id, BTreeMap::new())?;
+        self.sessions.remove(&self.clients.remove(&id)?.alias)
     }
 
     fn sweep(&mut self, now: Time) {
@@ -187,5 +259,11 @@ impl Directory {
 
     fn turn(&self) -> Duration {
         SHORTEST_TURN.max(Duration::from_secs(self.clients.len() as u64) / PER_SECOND)
+    }
+}
+
+impl Listing {
+    fn is_present(&self, now: Time, notices: &Notices) -> bool {
+        now < self.until && !notices.revokes(&self.device)
     }
 }

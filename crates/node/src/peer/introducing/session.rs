@@ -4,21 +4,27 @@
 //! that knock, so that somebody with the organisation's secret cannot sit between them. The client
 //! signs first, and says what it wants only once the introducer has.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use muster_base::{DeviceId, Digest, Random, Signature, wire};
 use muster_link::Aead;
+use muster_net::{Alias, PARCELS};
 use muster_org::{Card, Notice, Notices, Pass, Summary};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The first byte of these datagrams.
+/// The first byte of requests and replies.
 const KIND: u8 = 0x3b;
+/// The bytes of a number: enough for 890 years at 10,000 a second.
+const NUMBER: usize = 6;
 const PURPOSE: &str = "muster introduction";
 
 /// Stands for a channel or a name. Only those who have a channel's secret can work out its tag.
 pub type ListingTag = [u8; 8];
 pub type SessionId = [u8; 8];
+/// Tells the calls of one channel apart, and says nothing else.
+pub type CallPrint = [u8; 4];
 
 /// The answer to a knock.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,20 +42,50 @@ pub enum IntroducerRequest {
 #[derive(Serialize, Deserialize)]
 pub enum IntroducerReply {
     Prove(CardProof),
-    Found { addresses: Vec<SocketAddr>, shares_channel: bool, again_in_s: u16, gossip: Gossip },
+    Found { findings: Findings, again_in_s: u16, gossip: Gossip },
+}
+
+/// The answer to a [`Lookup`].
+#[derive(Serialize, Deserialize)]
+pub struct Findings {
+    pub addresses: Vec<SocketAddr>,
+    /// Whether the introducer is on one of those channels itself.
+    pub shares_channel: bool,
+    pub apart: Vec<Sighting>,
+    /// Present if it carries.
+    pub carrier: Option<CarrierWord>,
+}
+
+/// Somebody who is on one of the asker's channels, and not in its call.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sighting {
+    pub channel: ListingTag,
+    pub call: Option<CallPrint>,
+    pub who: Alias,
+    /// Since it last asked.
+    pub age_ms: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CarrierWord {
+    /// Where the asker's datagrams come from.
+    pub outside: SocketAddr,
+    /// Those of the name that is sought.
+    pub named: Vec<Alias>,
 }
 
 /// Under what a device wants to be listed, and whom it wants to find.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lookup {
-    pub channels: Vec<ListingTag>,
+    /// Each with its call there, if that has a quorum.
+    pub channels: BTreeMap<ListingTag, Option<CallPrint>>,
     pub names: Vec<ListingTag>,
     pub sought: Option<ListingTag>,
 }
 
 impl Lookup {
     pub fn shares_channel(&self, other: &Self) -> bool {
-        self.channels.iter().any(|tag| other.channels.contains(tag))
+        self.channels.keys().any(|tag| other.channels.contains_key(tag))
     }
 }
 
@@ -85,7 +121,7 @@ pub struct IntroSession {
 /// A datagram of some session, still sealed.
 pub struct Envelope<'a> {
     pub id: SessionId,
-    pub number: u32,
+    pub number: u64,
     header: &'a [u8],
     sealed: &'a [u8],
 }
@@ -96,15 +132,20 @@ impl IntroSession {
     }
 
     /// Each end may use a `number` once.
-    pub fn seal(&self, number: u32, message: &impl Serialize) -> Vec<u8> {
-        let mut datagram = [&[KIND], &self.id[..], &number.to_le_bytes()].concat();
-        self.key.seal(&nonce(self.end, number), &wire::encode(message), &mut datagram);
+    pub fn seal(&self, number: u64, message: &impl Serialize) -> Vec<u8> {
+        self.seal_as(KIND, number, message)
+    }
+
+    /// Each end may use a `number` once for each `kind`.
+    pub fn seal_as(&self, kind: u8, number: u64, message: &impl Serialize) -> Vec<u8> {
+        let mut datagram = [&[kind], &self.id[..], &number.to_le_bytes()[..NUMBER]].concat();
+        self.key.seal(&nonce(self.end, kind, number), &wire::encode(message), &mut datagram);
         datagram
     }
 
     pub fn open<T: DeserializeOwned>(&self, envelope: &Envelope) -> Option<T> {
         let mut plain = vec![0; envelope.sealed.len().checked_sub(Aead::TAG)?];
-        let nonce = nonce(self.other_end(), envelope.number);
+        let nonce = nonce(self.other_end(), envelope.header[0], envelope.number);
         let opened = self.key.open(&nonce, envelope.header, envelope.sealed, &mut plain);
         opened.then(|| wire::decode(&plain))?
     }
@@ -133,10 +174,22 @@ impl IntroSession {
 
 impl<'a> Envelope<'a> {
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
-        let (id, rest) = datagram.strip_prefix(&[KIND])?.split_first_chunk()?;
-        let (number, sealed) = rest.split_first_chunk()?;
+        let (_, rest) =
+            datagram.split_first().filter(|(it, _)| **it == KIND || PARCELS.contains(it))?;
+        let (id, rest) = rest.split_first_chunk()?;
+        let (short, sealed) = rest.split_first_chunk::<NUMBER>()?;
+        let mut number = [0; 8];
+        number[..NUMBER].copy_from_slice(short);
         let header = &datagram[..datagram.len() - sealed.len()];
-        Some(Self { id: *id, number: u32::from_le_bytes(*number), header, sealed })
+        Some(Self { id: *id, number: u64::from_le_bytes(number), header, sealed })
+    }
+
+    pub fn is_parcel(&self) -> bool {
+        self.header[0] != KIND
+    }
+
+    pub fn is_voice(&self) -> bool {
+        self.header[0] == PARCELS[1]
     }
 }
 
@@ -157,9 +210,10 @@ pub fn prefix<const N: usize>(digest: Digest) -> [u8; N] {
     *digest.0.first_chunk().expect("a digest is longer")
 }
 
-fn nonce(sender: End, number: u32) -> [u8; 12] {
+fn nonce(sender: End, kind: u8, number: u64) -> [u8; 12] {
     let mut nonce = [sender as u8; 12];
-    nonce[..4].copy_from_slice(&number.to_le_bytes());
+    nonce[..8].copy_from_slice(&number.to_le_bytes());
+    nonce[8] = kind;
     nonce
 }
 

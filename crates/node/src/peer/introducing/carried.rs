@@ -1,0 +1,76 @@
+//! Where datagrams enter and leave carriers. To a call or a ring, an [`Alias`] is one more address.
+
+use std::net::SocketAddr;
+
+use muster_base::Time;
+use muster_link::Transmit;
+use muster_net::Alias;
+
+use super::parcel::Parcel;
+use super::session::Envelope;
+use crate::{Action, Peer};
+
+impl Peer {
+    /// Agrees to pass datagrams between the card holders who ask this peer for introductions.
+    /// Returns false if it has no card.
+    pub fn carry(&mut self) -> bool {
+        self.introducing.as_mut().map(|it| it.directory.carries = true).is_some()
+    }
+
+    /// The introducers who carry for this peer.
+    pub fn carriers(&self) -> Vec<SocketAddr> {
+        let clients = self.introducing.iter().flat_map(|it| &it.clients);
+        clients.filter(|it| it.outside().is_some()).map(|it| it.address).collect()
+    }
+
+    /// The carrier by which datagrams go to `address`, if that is an alias.
+    pub fn carrier_of(&self, address: SocketAddr) -> Option<SocketAddr> {
+        self.introducing.as_ref()?.carriage.carrier_of(Alias::at(address)?)
+    }
+
+    /// What goes onto the network for `transmit`. Nothing does for an alias that nobody carries to.
+    pub(in crate::peer) fn dispatch(&mut self, now: Time, transmit: Transmit) -> Option<Transmit> {
+        let Some(party) = Alias::at(transmit.to) else { return Some(transmit) };
+        let it = self.introducing.as_deref_mut()?;
+        let working =
+            it.clients.iter_mut().filter_map(|it| it.is_carrying(now).then_some(it.address));
+        let mut working = Vec::from_iter(working);
+        // If all seem to have failed, the fault may be ours, and brief.
+        if working.is_empty() {
+            working.extend(it.clients.iter().filter_map(|it| it.outside().and(Some(it.address))));
+        }
+        let carrier = it.carriage.choose(now, party, &working)?;
+        it.parcels += 1;
+        let client = it.clients.iter_mut().find(|client| client.address == carrier)?;
+        client.wrap(now, it.parcels, party, transmit)
+    }
+
+    /// Returns whether it is a parcel of one of our sessions.
+    pub(super) fn handle_parcel(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        envelope: &Envelope,
+    ) -> bool {
+        let Some(it) = self.introducing.as_deref_mut() else { return false };
+        let Some(client) = it.clients.iter_mut().find(|client| client.awaits(envelope)) else {
+            let sends = it.directory.carry(now, from, envelope, &self.notices);
+            let is_taken = sends.is_some();
+            self.actions.extend(sends.into_iter().flatten().flatten().map(Action::Send));
+            return is_taken;
+        };
+        match client.unwrap(now, envelope) {
+            // A parcel in a parcel would have a carrier's client carry in turn.
+            Some(Parcel::Datagram { party, mut bytes, .. })
+                if Envelope::parse(&bytes).is_none() =>
+            {
+                it.carriage.handle_datagram(now, (party, it.alias), client.address);
+                self.handle_datagram(now, party.address(), &mut bytes);
+            }
+            Some(Parcel::Unknown(party)) => it.carriage.handle_unknown(now, party, client.address),
+            Some(_) => {}
+            None => return false,
+        }
+        true
+    }
+}

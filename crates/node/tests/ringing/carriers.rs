@@ -1,0 +1,184 @@
+//! Two sites behind NATs that cannot be punched, and card holders in the open.
+
+use muster_node::*;
+
+use crate::introductions::{enrol, revoke, together, via};
+use crate::lan::{Lan, address};
+
+const BASES: [usize; 2] = [0, 1];
+const TEAM: [usize; 6] = [2, 3, 4, 5, 6, 7];
+/// One at each site.
+const ANA: usize = 2;
+const BEN: usize = 5;
+
+/// The first `carriers` of the bases have agreed to carry.
+fn sites(seed: u8, carriers: usize, channels: &[&str]) -> Lan {
+    let mut lan = Lan::of(&[], seed);
+    lan.loss = 1;
+    for base in BASES {
+        enrol(&mut lan, "Base", &[]);
+        if base < carriers {
+            assert!(lan.act(base, |peer, _| peer.carry()));
+        }
+    }
+    for who in TEAM {
+        enrol(&mut lan, "Ana", channels);
+        lan.nats.insert(who, u8::from(who >= BEN));
+        BASES.into_iter().for_each(|base| via(&mut lan, who, base));
+    }
+    lan
+}
+
+fn one_call(seed: u8, carriers: usize) -> Lan {
+    let mut lan = sites(seed, carriers, &["MED"]);
+    lan.within(10_000, |lan| together(lan, &TEAM));
+    lan.advance(3_000);
+    lan
+}
+
+/// The longest gap of any pair in the next while, in milliseconds.
+fn longest_gap(lan: &mut Lan, fault: impl FnOnce(&mut Lan), millis: u64) -> u32 {
+    lan.devices.iter_mut().for_each(|device| device.heard.clear());
+    lan.advance(300);
+    assert!(TEAM.iter().all(|who| lan.devices[*who].heard.len() == TEAM.len() - 1));
+    fault(lan);
+    lan.advance(millis);
+    let spoken = (lan.now.as_micros() / 20_000) as u32;
+    let pairs = TEAM.iter().flat_map(|who| lan.devices[*who].heard.values());
+    pairs.map(|(last, gap)| 20 * (spoken - last).max(*gap)).max().unwrap()
+}
+
+fn route(lan: &Lan, from: usize, to: usize) -> Route {
+    let (peer, other) = (&lan.devices[from].peer, lan.devices[to].peer.device());
+    peer.routes(lan.calls(from)[0]).into_iter().find(|it| it.device == other).unwrap()
+}
+
+fn carrier(lan: &Lan, from: usize, to: usize) -> Option<usize> {
+    let carrier = lan.devices[from].peer.carrier_of(route(lan, from, to).health.address?)?;
+    BASES.into_iter().find(|base| address(*base) == carrier)
+}
+
+fn is_apart(lan: &Lan, who: usize) -> bool {
+    lan.calls(who).iter().any(|call| lan.devices[who].peer.is_apart(lan.now, *call))
+}
+
+#[test]
+fn two_sites_share_one_call_through_a_carrier_that_hears_nothing() {
+    for seed in 0..8 {
+        let mut lan = one_call(seed, 1);
+        assert!(longest_gap(&mut lan, |_| {}, 2_000) <= 200, "seed {seed}");
+        assert_eq!((carrier(&lan, ANA, BEN), carrier(&lan, ANA, ANA + 1)), (Some(0), None));
+        assert_eq!(lan.devices[0].frames, 0);
+        assert!(!TEAM.iter().any(|who| is_apart(&lan, *who)));
+    }
+}
+
+#[test]
+fn a_second_carrier_takes_over_within_half_a_second() {
+    for seed in 0..8 {
+        let mut lan = one_call(seed, 2);
+        let seats = |lan: &Lan| lan.devices[ANA].peer.newest_views().next().unwrap().seats.clone();
+        let (first, before) = (carrier(&lan, ANA, BEN).unwrap(), seats(&lan));
+        let gap = longest_gap(&mut lan, |lan| _ = lan.unplugged.insert(first), 4_000);
+        assert!(gap <= 400, "seed {seed}: {gap} ms");
+        assert_eq!(carrier(&lan, ANA, BEN), Some(1 - first));
+        assert!(seats(&lan) == before, "seed {seed}");
+    }
+}
+
+#[test]
+fn so_it_does_if_only_one_site_stops_hearing_the_first() {
+    for seed in 0..8 {
+        let mut lan = one_call(seed, 2);
+        let first = carrier(&lan, ANA, BEN).unwrap();
+        let cut = |lan: &mut Lan| lan.cuts.extend(TEAM[3..].iter().map(|who| (first, *who)));
+        let gap = longest_gap(&mut lan, cut, 4_000);
+        assert!(gap <= 500, "seed {seed}: {gap} ms");
+    }
+}
+
+#[test]
+fn with_no_carrier_both_sites_are_told_until_one_agrees() {
+    for seed in 0..4 {
+        let mut lan = sites(seed, 0, &["MED"]);
+        lan.within(30_000, |lan| TEAM.iter().all(|who| is_apart(lan, *who)));
+        assert!(together(&lan, &TEAM[..3]) && together(&lan, &TEAM[3..]));
+        assert!(lan.sent.iter().all(|(.., bytes)| !PARCELS.contains(&bytes[0])));
+        lan.act(0, |peer, _| peer.carry());
+        lan.within(20_000, |lan| together(lan, &TEAM));
+        lan.within(20_000, |lan| !TEAM.iter().any(|who| is_apart(lan, *who)));
+    }
+}
+
+#[test]
+fn nobody_is_told_of_a_member_who_has_died_or_of_newcomers() {
+    let mut lan = sites(0, 0, &["MED"]);
+    lan.nats.clear();
+    lan.within(10_000, |lan| together(lan, &TEAM));
+    lan.unplugged.insert(BEN);
+    for tenth in 0..400 {
+        if tenth % 100 == 0 {
+            let newcomer = enrol(&mut lan, "Cy", &["MED"]);
+            via(&mut lan, newcomer, 0);
+        }
+        lan.advance(100);
+        assert!(!TEAM.iter().any(|who| *who != BEN && is_apart(&lan, *who)));
+    }
+}
+
+#[test]
+fn a_ring_crosses_two_nats() {
+    for seed in 0..8 {
+        let mut lan = sites(seed, 1, &[]);
+        lan.advance(2_000);
+        lan.ring_up(ANA, BEN);
+        lan.answer(ANA, BEN);
+    }
+}
+
+#[test]
+fn nothing_is_carried_for_or_to_a_revoked_card() {
+    let mut lan = one_call(0, 1);
+    revoke(&mut lan, BEN, 0);
+    lan.advance(100);
+    let since = lan.sent.len();
+    lan.advance(3_000);
+    assert!(
+        !lan.sent[since..].iter().any(|it| (it.0, it.1) == (0, BEN) && PARCELS.contains(&it.2[0]))
+    );
+}
+
+#[test]
+fn a_recorded_parcel_is_not_carried_again() {
+    let mut lan = one_call(0, 1);
+    lan.unplugged.extend(TEAM);
+    lan.advance(100);
+    let is_parcel = |it: &&(usize, usize, Vec<u8>)| it.0 == ANA && PARCELS.contains(&it.2[0]);
+    let mut recorded = lan.sent.iter().filter(is_parcel).nth(20).unwrap().2.clone();
+    let before = lan.bytes_from(0);
+    lan.act(0, |peer, now| peer.handle_datagram(now, address(ANA), &mut recorded));
+    lan.advance(1);
+    assert_eq!(lan.bytes_from(0), before);
+}
+
+#[test]
+fn one_client_gets_two_megabits_a_second_at_most() {
+    let mut lan = one_call(0, 1);
+    let (call, since) = (lan.calls(ANA)[0], lan.sent.len());
+    lan.unplugged.extend([3, 4]);
+    for sequence in 0..3_000 {
+        let frame = Frame { sequence: 1 << 20 | sequence, payload: vec![0; 1_000] };
+        lan.act(ANA, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
+        lan.advance(1);
+    }
+    let long = |from| {
+        let sent = lan.sent[since..].iter().filter(|it| it.0 == from && it.2.len() > 1_000);
+        sent.filter(|it| PARCELS.contains(&it.2[0])).map(|it| it.2.len()).sum::<usize>()
+    };
+    assert!(
+        long(ANA) > 1_500_000 && (250_000..1_000_000).contains(&long(0)),
+        "{} {}",
+        long(ANA),
+        long(0)
+    );
+}
