@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use muster_node::files::{create_new, id_at, id_of, write_at};
-use muster_node::{Disk, Folder};
+use muster_node::{CallId, Disk, Folder};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,7 @@ pub struct OpenLog {
 
 impl OpenLog {
     /// Goes on in the newest file if that is sound and has room, or else starts the next.
-    pub fn open(home: &Path) -> io::Result<Self> {
+    pub fn open(home: &Path, held: &[CallId]) -> io::Result<Self> {
         let mut folder = Folder::open(home.join(FOLDER))?;
         let files = numbered(folder.path(), KIND)?;
         let ends = numbered(folder.path(), ends::KIND)?;
@@ -62,7 +62,7 @@ impl OpenLog {
             return Ok(tail);
         }
         // One that cannot be deleted is no reason to stop logging. The next file tries again.
-        let _ = turn_over(&mut folder, &files);
+        let _ = turn_over(&mut folder, &files, held);
         let path = path_of(folder.path(), last.unwrap_or(0) + 1);
         let file = create_new(&path)?;
         folder.sync_folder()?;
@@ -138,7 +138,7 @@ impl OpenLog {
 }
 
 /// Deletes the oldest of `files` to make room for another, once what outlasts them is on the disk.
-fn turn_over(folder: &mut Folder, files: &[(u64, PathBuf)]) -> io::Result<()> {
+fn turn_over(folder: &mut Folder, files: &[(u64, PathBuf)], held: &[CallId]) -> io::Result<()> {
     // Only full files push others out, so no fault that starts new ones can erase the log.
     let is_full = |file: &PathBuf| file.metadata().is_ok_and(|it| it.len() >= FILE_BYTES);
     let full = Vec::from_iter(files.iter().rev().filter(|(_, file)| is_full(file)));
@@ -149,7 +149,7 @@ fn turn_over(folder: &mut Folder, files: &[(u64, PathBuf)]) -> io::Result<()> {
     let name = format!("{through:08}.{KEPT}");
     if parts.range(..=through).any(|(_, file)| !file.ends_with(&name)) {
         // An error in reading may pass. It is waited out until the log is twice its size.
-        let text = distilled(&parts, through, full.len() < 2 * FILES)?;
+        let text = distilled(&parts, through, full.len() < 2 * FILES, held)?;
         // Under one name, tries that fail leave one unfinished file between them.
         folder.replace(KEPT, &text)?;
         folder.rename(KEPT, &name)?;
@@ -166,7 +166,12 @@ fn turn_over(folder: &mut Folder, files: &[(u64, PathBuf)]) -> io::Result<()> {
 }
 
 /// The file that is to stand for the `parts` up to number `through`. Rows of later ones may need it too.
-fn distilled(parts: &BTreeMap<u64, PathBuf>, through: u64, can_wait: bool) -> io::Result<Vec<u8>> {
+fn distilled(
+    parts: &BTreeMap<u64, PathBuf>,
+    through: u64,
+    can_wait: bool,
+    held: &[CallId],
+) -> io::Result<Vec<u8>> {
     let (mut reading, mut doomed) = (Reading::default(), 0);
     for (number, file) in parts {
         if let Err(error) = reading.read(file, Source::Home) {
@@ -185,7 +190,7 @@ fn distilled(parts: &BTreeMap<u64, PathBuf>, through: u64, can_wait: bool) -> io
         }
     }
     let mut text = Vec::new();
-    write_versions(&kept::distil(&reading.lines, doomed), stored, &mut text).map(|()| text)
+    write_versions(&kept::distil(&reading.lines, doomed, held), stored, &mut text).map(|()| text)
 }
 
 /// The files that make up the log, by number, with those that are known to be lost.

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
+use muster_node::CallId;
 
 use super::chain::Auditor;
 use super::story::{Happening, Row, Stories, tell};
@@ -23,20 +24,18 @@ const ABSENTEES: usize = 1 << 20;
 type Place<'a> = (usize, bool, &'a str);
 type Excerpt<'a> = BTreeMap<Place<'a>, LogEntry>;
 
-/// The lines that are to stand for the first `doomed` of the whole log's `lines`.
-pub fn distil(lines: &[LogLine], doomed: usize) -> Vec<LogLine> {
+/// The lines that are to stand for the first `doomed` of the whole log's `lines`. The calls that the peer
+/// has `held` since an earlier life may have no later line yet.
+pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine> {
     let stories = tell(lines, false);
     let log = Index::new(lines, &stories);
     let mut rows = Vec::from_iter(stories.values().flat_map(|story| &story.rows));
     rows.sort_by_key(|row| Reverse(row.line));
     let of = |event| rows.iter().filter(move |row| row.event == event);
-    // A saved call may not have reached a later file yet, if its peer has only just started.
-    let has_ended = |call: &str| of(Happening::Ended).any(|row| row.call == call);
-    let goes_on =
-        |(call, links): &(&&str, &Vec<usize>)| links.last() >= Some(&doomed) || !has_ended(call);
-    let mut going_on = Vec::from_iter(log.links.iter().filter(goes_on));
-    going_on.sort_by_key(|(_, links)| Reverse(links.last()));
-    let absentees = going_on.into_iter().filter_map(|(call, _)| {
+    let is_held = |call: &str| held.iter().any(|it| it.to_string() == call);
+    let going_on =
+        log.links.iter().filter(|(call, links)| links.last() >= Some(&doomed) || is_held(call));
+    let absentees = going_on.filter_map(|(call, _)| {
         Some(log.papers(call, stories.get(*call)?.unbarred.iter().map(ToString::to_string)))
     });
 
@@ -222,9 +221,13 @@ mod tests {
         let mut versions = BTreeSet::new();
         for home in homes(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved")) {
             let lines = files::Reading::of_home(&home).unwrap().lines;
-            let kept = distil(&lines, lines.len());
+            let kept = distil(&lines, lines.len(), &[]);
             assert_eq!(alarms(&kept), alarms(&lines), "{home:?}");
-            assert_eq!(files::text(&distil(&kept, kept.len())), files::text(&kept), "{home:?}");
+            assert_eq!(
+                files::text(&distil(&kept, kept.len(), &[])),
+                files::text(&kept),
+                "{home:?}"
+            );
             versions.extend(kept.iter().map(|line| line.version));
         }
         assert!(versions.is_superset(&[1, 2].into()), "{versions:?}");

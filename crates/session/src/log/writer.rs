@@ -193,9 +193,10 @@ impl LogWriter {
 
     fn write(&mut self) -> io::Result<()> {
         if !self.unwritten.is_empty() {
+            let held = || Vec::from_iter(self.saved.keys().chain(self.views.keys()).copied());
             let tail = match &mut self.tail {
                 Some(tail) => tail,
-                none => none.insert(OpenLog::open(&self.home)?),
+                none => none.insert(OpenLog::open(&self.home, &held())?),
             };
             tail.add(&self.unwritten)?;
             self.unwritten = String::new();

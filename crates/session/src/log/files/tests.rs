@@ -9,7 +9,7 @@ fn line(number: usize) -> LogLine {
 fn the_log_stays_bounded_and_keeps_the_newest() {
     let home = tempfile::tempdir().unwrap();
     for number in 0..300 {
-        OpenLog::open(home.path()).unwrap().add(&stored(&line(number))).unwrap();
+        OpenLog::open(home.path(), &[]).unwrap().add(&stored(&line(number))).unwrap();
     }
     let files = numbered(&home.path().join(FOLDER), KIND).unwrap();
     let bytes: u64 = files.iter().map(|(_, file)| file.metadata().unwrap().len()).sum();
@@ -26,7 +26,7 @@ fn a_flipped_byte_is_noticed_or_harmless() {
         entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234, speaker: None },
         ..line(1)
     };
-    OpenLog::open(home.path()).unwrap().add(&stored(&spoke)).unwrap();
+    OpenLog::open(home.path(), &[]).unwrap().add(&stored(&spoke)).unwrap();
     let (_, path) = numbered(&home.path().join(FOLDER), KIND).unwrap().remove(0);
     let whole = fs::read(&path).unwrap();
     for bit in 0..8 * whole.len() {
@@ -48,7 +48,9 @@ fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
         ..line(1)
     };
     let lines = [1_234, 5_678].map(spoke);
-    lines.iter().for_each(|line| OpenLog::open(home.path()).unwrap().add(&stored(line)).unwrap());
+    lines
+        .iter()
+        .for_each(|line| OpenLog::open(home.path(), &[]).unwrap().add(&stored(line)).unwrap());
     let (_, path) = numbered(&home.path().join(FOLDER), KIND).unwrap().remove(0);
     let whole = fs::read(&path).unwrap();
     for length in header(VERSION).len()..whole.len() {
@@ -69,10 +71,10 @@ fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
 #[test]
 fn a_line_that_a_crash_tore_is_dropped() {
     let home = tempfile::tempdir().unwrap();
-    let mut tail = OpenLog::open(home.path()).unwrap();
+    let mut tail = OpenLog::open(home.path(), &[]).unwrap();
     tail.add(&stored(&line(1))).unwrap();
     tail.add("{\"time\":\"20").unwrap();
-    OpenLog::open(home.path()).unwrap().add(&stored(&line(2))).unwrap();
+    OpenLog::open(home.path(), &[]).unwrap().add(&stored(&line(2))).unwrap();
     let Reading { lines, damaged } = Reading::of_home(home.path()).unwrap();
     assert_eq!((lines.len(), damaged.len()), (2, 0));
 }
@@ -80,7 +82,8 @@ fn a_line_that_a_crash_tore_is_dropped() {
 #[test]
 fn a_bad_file_is_named_and_neither_hides_the_others_nor_ends_logging() {
     let home = tempfile::tempdir().unwrap();
-    let add = |number| OpenLog::open(home.path()).unwrap().add(&stored(&line(number))).unwrap();
+    let add =
+        |number| OpenLog::open(home.path(), &[]).unwrap().add(&stored(&line(number))).unwrap();
     (0..12).for_each(add);
     let file = |number: u32| home.path().join(format!("log/{number:08}.jsonl"));
     File::options().write(true).open(file(1)).unwrap().write_all(b"z").unwrap();
@@ -95,10 +98,10 @@ fn a_bad_file_is_named_and_neither_hides_the_others_nor_ends_logging() {
 #[test]
 fn files_that_go_bad_one_after_another_push_nothing_out() {
     let home = tempfile::tempdir().unwrap();
-    OpenLog::open(home.path()).unwrap().add(&stored(&line(1))).unwrap();
+    OpenLog::open(home.path(), &[]).unwrap().add(&stored(&line(1))).unwrap();
     for number in 2..3 * FILES {
         fs::write(home.path().join(format!("log/{number:08}.jsonl")), "junk\n").unwrap();
-        OpenLog::open(home.path()).unwrap();
+        OpenLog::open(home.path(), &[]).unwrap();
     }
     assert_eq!(Reading::of_home(home.path()).unwrap().lines.len(), 1);
 }
@@ -114,7 +117,7 @@ fn what_was_synced_is_missed_when_it_is_lost_and_still_after_more_is_logged() {
     for harm in harms {
         let home = tempfile::tempdir().unwrap();
         let add = |number| {
-            let mut tail = OpenLog::open(home.path()).unwrap();
+            let mut tail = OpenLog::open(home.path(), &[]).unwrap();
             tail.add(&stored(&line(number))).and_then(|()| tail.sync()).unwrap();
             Reading::of_home(home.path()).unwrap()
         };
@@ -146,7 +149,7 @@ fn pressers(home: &Path) -> Vec<usize> {
 }
 
 fn add(home: &Path, lines: &str) {
-    OpenLog::open(home).unwrap().add(lines).unwrap();
+    OpenLog::open(home, &[]).unwrap().add(lines).unwrap();
 }
 
 fn add_routine_files(home: &Path, count: usize) {
