@@ -181,6 +181,22 @@ fn guests_are_warned_of_a_revoked_member_and_not_heard_by_it_whatever_they_answe
     });
 }
 
+#[test]
+fn guests_warn_a_later_guest_when_no_card_holder_is_left() {
+    for_seeds(0..4, |seed| {
+        let mut call = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        let ticket = call.issue_cards("0-1", &[]).start(0, false);
+        call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).advance(5_000).listen();
+        revoke(&mut call, 0, 1);
+        call.advance(1_000).command(0, Peer::leave).unwrap();
+        let ticket = call.advance(3_000).command(2, |peer, now, id| peer.invite(now, id)).unwrap();
+        call.join("5", &ticket).within(2_000, |it| it.all_hear("2-5"));
+        is_deaf_to(call.advance(100), 1, &[2, 3, 4, 5], 2_000);
+        call.restart("3", "intact").within(2_000, |it| it.all_hear("2-5"));
+        is_deaf_to(call.advance(100), 1, &[2, 3, 4, 5], 2_000);
+    });
+}
+
 /// Only person 0 knows of the bar, and has asked in vain. Its disk is lost, and persons 2 and 3 are dropped
 /// before the call closes.
 #[test]

@@ -20,7 +20,7 @@ use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers};
 use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_EVERY};
-use crate::{Motion, Output, Refusal, Standing, View};
+use crate::{Motion, Output, Refusal, Standing, View, ViewNumber};
 
 /// A paper is often the first word on its link, and with the proof of that counts as so many tries.
 const PAPER_TRIES: u8 = 4;
@@ -29,6 +29,8 @@ pub(super) struct Enrolment {
     notices: Notices,
     /// Those of other organisations, with which members have warned us of a device in the call.
     warnings: Notices,
+    /// The seats that have had those from us, or were there to have them from our source.
+    passed_to: Vec<(Incarnation, ViewNumber)>,
     /// The notices about members that we have brought into the call, and have yet to tell its guests.
     news: Vec<Notice>,
     acquaintances: Acquaintances,
@@ -40,10 +42,11 @@ pub(super) struct Enrolment {
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
-        let (notices, warnings, news, twin, due) = Default::default();
+        let (notices, warnings, passed_to, news, twin, due) = Default::default();
         Self {
             notices,
             warnings,
+            passed_to,
             news,
             acquaintances: Acquaintances::new(me),
             twin,
@@ -110,6 +113,7 @@ impl Membership {
 
     /// Does what a card calls for. Nothing here is urgent, so it looks only now and then.
     pub(super) fn tend_papers(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        self.pass_warnings_on(now, net, view);
         if self.who.card.is_some() && view.seat(&self.me.0).is_some() {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
@@ -129,6 +133,30 @@ impl Membership {
             // In a settled call, beats and bulletins wake us often enough.
             if self.enrolment.due < now + SHOW_AFTER / 2 || is_new {
                 self.wake_by(self.enrolment.due);
+            }
+        }
+    }
+
+    /// Warns later comers as we were warned, since no card holder may be left to do it.
+    fn pass_warnings_on(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let Enrolment { warnings, passed_to, .. } = &mut self.enrolment;
+        if warnings.summary().count == 0 {
+            return;
+        }
+        let seated =
+            Vec::from_iter(view.seats.iter().filter_map(|it| warnings.get(&it.device).cloned()));
+        passed_to.retain(|(life, _)| view.seats.iter().any(|seat| seat.incarnation == *life));
+        let due = view.seats.iter().zip(self.presence.seats()).filter(|(seat, reach)| {
+            reach.has_taken_seat
+                && seat.device != self.me.0
+                && !warnings.revokes(&seat.device)
+                && !passed_to.contains(&(seat.incarnation, seat.since))
+        });
+        let due = Vec::from_iter(due.map(|(seat, _)| (seat.incarnation, seat.since)));
+        passed_to.extend(&due);
+        for (to, _) in due {
+            for notice in &seated {
+                self.send(now, net, to, Message::Papers(Papers::Warn(notice.clone().into())));
             }
         }
     }
@@ -282,6 +310,8 @@ impl Membership {
             && notice.is_from(notice.organisation)
         {
             self.enrolment.warnings.insert(notice);
+            let seats = self.view().into_iter().flat_map(|view| &view.seats);
+            self.enrolment.passed_to = seats.map(|seat| (seat.incarnation, seat.since)).collect();
         }
     }
 

@@ -77,12 +77,14 @@ fn two_sites_share_one_call_through_a_carrier_that_hears_nothing() {
 fn a_second_carrier_takes_over_within_half_a_second() {
     for seed in 0..8 {
         let mut lan = one_call(seed, 2);
-        let seats = |lan: &Lan| lan.devices[ANA].peer.newest_views().next().unwrap().seats.clone();
+        let seats = |lan: &Lan| {
+            lan.devices[ANA].peer.status(lan.now)[0].view.clone().unwrap().seats.clone()
+        };
         let (first, before) = (carrier(&lan, ANA, BEN).unwrap(), seats(&lan));
         let gap = longest_gap(&mut lan, |lan| _ = lan.unplugged.insert(first), 4_000);
         assert!(gap <= 400, "seed {seed}: {gap} ms");
         assert_eq!(carrier(&lan, ANA, BEN), Some(1 - first));
-        assert!(seats(&lan) == before, "seed {seed}");
+        assert_eq!(seats(&lan), before, "seed {seed}");
     }
 }
 
