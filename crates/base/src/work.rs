@@ -19,7 +19,9 @@ pub enum Work {
     Agree,
     /// Making a BLS signature.
     Share,
-    /// Unpacking one, and adding it to a weighted sum.
+    /// Unpacking one.
+    UnpackShare,
+    /// Adding one to a weighted sum.
     AddShare,
     /// Unpacking a BLS key.
     UnpackKey,

@@ -45,6 +45,8 @@ pub(crate) struct Pool<T> {
 struct ShareEntry<T> {
     says: T,
     share: Share,
+    /// It is unpacked as it comes, so that little is left to do after the last.
+    point: Option<Point>,
     checked: bool,
 }
 
@@ -128,7 +130,9 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
         {
             return false;
         }
-        let entry = ShareEntry { says, share, checked: !summable || held.is_some() };
+        Work::UnpackShare.note(summable.into());
+        let entry =
+            ShareEntry { says, share, point: share.point(), checked: !summable || held.is_some() };
         let good = !entry.checked || entry.is_signed(view, seat, self.topic);
         if good {
             self.entries.insert(seat, entry);
@@ -178,7 +182,8 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
         let signers = groups.values().flat_map(|seats| seats.iter());
         let proof = if is_summed(view) && !seats.is_empty() {
             Work::AddShare.note(seats.len());
-            let points: Vec<_> = signers.map(|it| share(it).point()).collect::<Option<_>>()?;
+            let points: Vec<_> =
+                signers.map(|it| self.entries[&it].point).collect::<Option<_>>()?;
             let weights: Vec<_> = groups.values().flat_map(|seats| weights(view, *seats)).collect();
             Proof::Sum(points.mult(&weights, WEIGHT_BITS).to_signature().compress())
         } else {
@@ -195,7 +200,7 @@ impl<T: Serialize> ShareEntry<T> {
             Share::Single(signature) => key.single.signed(statement, &signature),
             Share::Summable(_) => {
                 Work::Pairing.note(1);
-                self.share.point().zip(key.point()).is_some_and(|(share, key)| {
+                self.point.zip(key.point()).is_some_and(|(share, key)| {
                     share.verify(true, &wire::encode(&statement), SUITE, &[], &key, true)
                         == BLST_ERROR::BLST_SUCCESS
                 })
