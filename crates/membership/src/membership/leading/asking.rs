@@ -4,14 +4,14 @@
 
 use std::time::Duration;
 
-use muster_base::{Incarnation, Time, ms, wire};
+use muster_base::{Time, ms, wire};
 use muster_consensus::Seats;
 use muster_net::{Delivery, Fact, Net, Work};
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;
 use crate::message::{Flag, Message, Paxos};
-use crate::{Standing, View};
+use crate::{Seat, Standing, View};
 
 /// The wait for answers beyond two round trips, at first and in the end.
 const REPEAT_AFTER: [Duration; 2] = [ms(120), ms(1_500)];
@@ -39,8 +39,10 @@ impl Membership {
         for ((reach, seat), index) in self.presence.seats().iter().zip(&view.seats).zip(0..) {
             // A stand-in still sends audio to those whom it has yet to hear, and may have lost half.
             let may_hear = reach.in_touch || view.seats.len() <= 2 * FEW;
-            // One who has restarted has no vote, and its guide shows it the step that seats it.
-            let is_idle = reach.standing != Standing::Sure && is_seated_by(message, reach.voice);
+            // One who has restarted has no vote, and its guide shows it the step that seats it. Its
+            // last life would lose the shards that it is given to carry. If that is a twin, it gets a repeat.
+            let is_idle =
+                answered.is_empty() && view.seats.len() > FEW && has_restarted(message, seat);
             if !answered.contains(index) && reach.voice != self.me.1 && may_hear && !is_idle {
                 to.push(reach.voice);
                 // An entrant's key is on its way, and it keeps what comes before that.
@@ -113,7 +115,9 @@ impl Membership {
     }
 }
 
-fn is_seated_by(message: &Message, peer: Incarnation) -> bool {
+/// Whether `message` proposes to give `seat` to another life of its device.
+fn has_restarted(message: &Message, seat: &Seat) -> bool {
     let Message::Paxos(_, Paxos::Propose(proposed)) = message else { return false };
-    proposed.proposal.step().requests().any(|request| request.claim.incarnation == peer)
+    let mut claims = proposed.proposal.step().requests().map(|request| &request.claim);
+    claims.any(|claim| claim.device == seat.device && claim.incarnation != seat.incarnation)
 }
