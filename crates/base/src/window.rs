@@ -3,6 +3,7 @@
 const WORDS: u64 = 16;
 
 /// A replay window. Numbers too far behind to be remembered count as seen.
+#[derive(Default)]
 pub struct Window {
     ring: [u64; WORDS as usize],
     floor: u64,

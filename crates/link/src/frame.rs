@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// A challenge's random value.
 pub(crate) type Nonce = [u8; 4];
 /// The start of an incarnation: enough for a relay to tell its members apart.
-pub(crate) type Prefix = [u8; 8];
+pub(crate) type Prefix = [u8; 4];
 
 /// One item of a sealed datagram. The order of the variants is part of the wire format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -22,10 +22,12 @@ pub(crate) enum LinkFrame<'a> {
     },
     Pulse(#[serde(borrow)] Pulse<'a>),
     /// Asks for an echo by the same path. `moved`: the sender knew us at another address.
+    /// `routed`: this path is its route, and no mere try.
     Challenge {
         nonce: Nonce,
         moved: bool,
         worry: Worry,
+        routed: bool,
     },
     /// Comes first in its datagram, because it vouches for the rest.
     Echo(Nonce),
@@ -36,11 +38,11 @@ pub(crate) enum LinkFrame<'a> {
         #[serde(with = "serde_bytes")]
         held: &'a [u8],
     },
-    /// To a relay: a datagram sealed for one of its members. `if_talking`: only if the relay hears
-    /// that member steadily.
+    /// To a relay: a datagram sealed for one of its members. `origin`: from a relay too, who
+    /// had it from this member.
     Forward {
         to: Prefix,
-        if_talking: bool,
+        origin: Option<Prefix>,
         #[serde(with = "serde_bytes")]
         datagram: &'a [u8],
     },
@@ -73,10 +75,42 @@ pub(crate) enum LinkFrame<'a> {
         #[serde(with = "serde_bytes")]
         datagram: &'a [u8],
     },
-    /// [`Self::HasMulticast`], with no answer unless it is no.
-    LacksMulticast(u64, u32),
     /// By multicast: this member has said that it does not get the sender's.
     Deaf(Prefix),
+    /// With multicast media: every listener owes one receipt for this call.
+    Call(u8),
+    Receipt,
+    /// With multicast media: the talk is young, and has made no call.
+    Begins,
+    /// The same: this member has begun to talk too.
+    Talks(Prefix),
+    Lost(Lost),
+    /// The sender is a way to this member. If it has just had its multicast, it can repeat that, and
+    /// says how far the counter has come.
+    Reaches {
+        name: Prefix,
+        multicasts: Option<u64>,
+    },
+    /// The receiver is to repeat all multicast for a while. This member's has been missed.
+    Lease(Prefix),
+    /// By multicast: the sender does, and says whether its lease is running out.
+    Repeats(bool),
+    /// By multicast: the sender has left its address for the one that this comes from.
+    Moved,
+}
+
+/// A member to whom the sender seeks a bridge.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lost {
+    pub name: Prefix,
+    /// For how long the sender has not heard it.
+    pub silence_ms: u16,
+    /// How far the sender has seen the counter of its multicast come.
+    pub multicasts: u64,
+    /// It may have had nothing to say, so one who has not heard it either should try.
+    pub blind: bool,
+    /// Only one member may be a bridge, so none should leave it to the others.
+    pub everybody: bool,
 }
 
 /// The reply to a mark. Times are in microseconds.
@@ -102,8 +136,6 @@ pub(crate) struct Late {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Worry {
     None,
-    /// It waits for a reply, perhaps only because our media has stopped.
-    Waiting,
     /// It has given up on its route.
     Failing,
 }

@@ -83,6 +83,10 @@ impl Table {
         self.by_peer.keys().copied()
     }
 
+    pub fn links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.slots.iter_mut().flatten().map(|link| &mut **link)
+    }
+
     pub fn len(&self) -> usize {
         self.by_peer.len()
     }

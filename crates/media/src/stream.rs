@@ -56,6 +56,8 @@ pub struct Stream {
     jitter: Duration,
     /// When to report a stall, and how often this one has been.
     stall: Option<(Time, u32)>,
+    /// When the next bundle is overdue, which the links are told however patient we are.
+    lapse: Option<Time>,
     quality: f32,
     /// The same for a person, who is not helped by its recovering between outages.
     share: f32,
@@ -82,6 +84,7 @@ impl Stream {
             beat,
             jitter,
             stall,
+            lapse: None,
             quality,
             share: quality,
             lapsed_at: None,
@@ -151,9 +154,11 @@ impl Stream {
         let next = PERIOD * u32::from(talk.next) * (1 + u32::from(talk.repeats));
         // What is missed behind a queue is still in it, or its sender is letting it drain.
         let patience = if self.wait > LONG_WAIT { patience.max(DRAIN) } else { patience };
-        let overdue_at = (soonest + self.jitter).max(came_at) + next + MARGIN + patience;
+        let due_at = (soonest + self.jitter).max(came_at) + next + MARGIN;
+        let overdue_at = due_at + patience;
         // On a full radio everybody misses everything, and saying so would make it fuller.
         self.stall = (talk.next > 0 && !talk.troubled).then_some((overdue_at, 0));
+        self.lapse = self.stall.map(|_| if self.wait > LONG_WAIT { overdue_at } else { due_at });
         // Behind a queue, everybody else would seem to have begun later than we did.
         let ago = PERIOD * talk.lasted + self.wait.max(came_at - soonest);
         self.began = Time::from_micros(came_at.as_micros().saturating_sub(ago.as_micros() as u64));
@@ -168,6 +173,7 @@ impl Stream {
         let next = PERIOD * u32::from(talk.next) + self.jitter + MARGIN;
         let stall = self.stall.filter(|_| talk.next > 0);
         self.stall = stall.map(|(at, reports)| (at.max(now + next), reports.min(1)));
+        self.lapse = self.stall.map(|_| now + next);
     }
 
     pub fn is_talking(&self, now: Time) -> bool {
@@ -187,14 +193,12 @@ impl Stream {
     }
 
     pub fn stall_due(&self) -> Option<Time> {
-        self.stall.map(|(at, _)| at)
+        self.stall.map(|(at, _)| at).into_iter().chain(self.lapse).min()
     }
 
-    /// Whether a bundle that the speaker itself sends us alone has just become overdue.
-    pub fn is_lapsing(&self, now: Time) -> bool {
-        self.stall.is_some_and(|(at, reports)| now >= at && reports == 0)
-            && self.first_hand
-            && self.multicast_by.is_none()
+    /// Whether a bundle has just become overdue.
+    pub fn poll_lapse(&mut self, now: Time) -> bool {
+        self.lapse.take_if(|at| now >= *at).is_some()
     }
 
     /// How often this stall has been reported before, if a report is due.

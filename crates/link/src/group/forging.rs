@@ -37,7 +37,7 @@ impl Forgery {
         (group.keys[0].seat, group.counter) = (Some(self.seat), self.counter - 1);
         group.camping.handle_heard(now, self.site);
         group
-            .seal(now, Default::default(), self.cargo, &self.payload)
+            .seal(now, Default::default(), self.cargo, (&self.payload, &[]))
             .expect("it has a key and a seat")
     }
 

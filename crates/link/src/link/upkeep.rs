@@ -118,8 +118,8 @@ impl Link {
     fn keep_alive_at(&self, common: &Common) -> Option<Time> {
         let present_since = self.present_since.filter(|_| self.is_member())?;
         if self.paths.relay().is_some() {
-            let asked_at = self.asked_at.unwrap_or(present_since);
-            let most = if self.media_sent_at > Some(asked_at) { IN_USE } else { KEEP_ALIVE };
+            let asked_at = self.asked_at.unwrap_or(present_since).max(self.paths.relayed_since);
+            let most = if self.streamed_at > Some(asked_at) { IN_USE } else { KEEP_ALIVE };
             let punching = common.nat_since.map(|_| self.punching_gap(common));
             return Some(asked_at + punching.map_or(most, |gap| gap.min(most)));
         }

@@ -21,7 +21,8 @@ impl Links {
     /// Like [`Self::probe`], but sends one datagram, and thinks nothing of it if no reply comes,
     /// unless another link is known to be cut.
     pub fn ask(&mut self, now: Time, peer: &Incarnation) {
-        if self.common.bridge(now).is_some() && self.common.has_room(now) {
+        let is_cut = self.common.bridge(now).is_some() && self.common.has_room(now);
+        if is_cut || self.is_bridged(now) {
             return self.seek(now, peer);
         }
         self.with_link(now, peer, |link| link.ask_everywhere(now));

@@ -44,12 +44,13 @@ impl Links {
         self.survey_whereabouts(now);
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
         let first = self.common.random.below(self.table.bound() + 1);
+        let mut lost = Vec::new();
         for slot in (first..self.table.bound()).chain(0..first) {
             let Some(link) = self.table.get_mut(slot) else { continue };
-            if let Some(relays) = link.handle_timeout(now, &mut self.common) {
-                self.search(now, slot, relays);
-            }
+            link.handle_timeout(now, &mut self.common);
+            lost.extend(link.poll_search(now, &self.common).map(|search| (slot, search)));
             self.settle(now, slot);
         }
+        self.search(now, lost);
     }
 }

@@ -82,15 +82,24 @@ impl Listening {
             return;
         }
         let now = cx.now;
+        for (speaker, stream) in self.streams.iter_mut() {
+            let source = stream.multicast_by;
+            // Anybody can forge a multicast that we cannot open, and none explains a stall of unicast.
+            if stream.poll_lapse(now)
+                && stream.first_hand
+                && !self.on_hook
+                && !source.is_some_and(|it| cx.links.is_locked_out(now, &it))
+            {
+                cx.links.miss_talk(now, speaker, source.is_some());
+            }
+        }
         let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
             let before = stream.poll_stall(now)?;
             let answered = stream.heard_at > stream.reported_at;
-            let way = (stream.multicast_by, stream.first_hand, stream.talk.repeats);
+            let way = (stream.multicast_by, stream.talk.repeats);
             Some((*speaker, way, before, answered, stream.report(now, true)))
         });
-        for (speaker, (envoy, first_hand, repeats), before, answered, report) in
-            stalled.collect::<Vec<_>>()
-        {
+        for (speaker, (envoy, repeats), before, answered, report) in stalled.collect::<Vec<_>>() {
             cx.keys.companions.handle_stranger(now, cx.links, &speaker);
             let link = cx
                 .links
@@ -102,13 +111,6 @@ impl Listening {
                 continue;
             }
             let locked_out = cx.links.is_locked_out(now, &envoy.unwrap_or(speaker));
-            // The path itself may have broken. Two tries are made, once no lost packet explains it.
-            let first = u32::from(envoy.is_none() || is_sentinel(cx, &speaker));
-            let unexplained = (first..first + 2).contains(&before) && (before == 0 || !answered);
-            // Anybody can forge a multicast that we cannot open, and none explains a stall of unicast.
-            if unexplained && !self.on_hook && !(locked_out && envoy.is_some()) && first_hand {
-                cx.links.handle_stall(now, &speaker);
-            }
             // A talker that has died would get every report from every listener, four times over.
             // So most speak up once if there is room, and else only while it lives, or if they may be
             // deaf to all multicast.
@@ -145,7 +147,7 @@ impl Listening {
         for speaker in still.collect::<Vec<_>>() {
             self.complain(cx, speaker, ListenerReport { poor: true, ..NOTHING });
             if !cx.links.is_locked_out(cx.now, speaker) {
-                cx.links.seek_path(cx.now, speaker);
+                cx.links.miss_talk(cx.now, speaker, cx.links.in_earshot(cx.now, speaker));
             }
         }
         self.complaints = (self.complaints - 2.0).max(0.0);

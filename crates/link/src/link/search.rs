@@ -1,0 +1,109 @@
+//! When a peer who is lost is named in the device's [search](crate::links) for a bridge.
+//!
+//! Every gap is twice the last, and the schedule ends by itself.
+
+use std::time::Duration;
+
+use muster_base::{Time, ms};
+
+use super::{Common, Link, STALL};
+
+/// For how long after somebody last waited for a peer it is looked for.
+pub(super) const PERSIST: Duration = ms(1_500);
+/// The least and the longest time between two rounds.
+const GAP: [Duration; 2] = [ms(60), ms(1_000)];
+/// Rounds that fall due this close together are one.
+const TOGETHER: Duration = ms(15);
+
+/// What we lack of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// Its multicast. Whoever still hears that knows so without trying.
+    Multicast,
+    /// Its talk, which came by unicast.
+    Talk,
+    /// Its receipt for our talk.
+    Receipt,
+    /// Its reply.
+    Reply,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Search {
+    pub need: Need,
+    /// How many rounds have named the peer.
+    pub round: u32,
+    at: Time,
+    until: Time,
+}
+
+impl Search {
+    pub fn new(need: Need, at: Time) -> Self {
+        Self { need, round: 0, at, until: at + PERSIST }
+    }
+
+    /// Somebody still waits.
+    pub fn renew(&mut self, now: Time) {
+        self.until = self.until.max(now + PERSIST);
+    }
+
+    fn timeout(&self) -> Option<Time> {
+        Some(self.at).filter(|at| *at < self.until)
+    }
+
+    /// Counts a round that takes a round `trip`.
+    pub fn advance(&mut self, now: Time, trip: Duration) {
+        let gap = (trip + GAP[0] / 2).max(GAP[0]) * (1 << self.round.saturating_sub(1).min(4));
+        (self.at, self.round) = (now + gap.min(GAP[1]), self.round + 1);
+    }
+}
+
+impl Link {
+    /// Has the peer looked for from `at` on, until it is heard.
+    pub fn miss(&mut self, need: Need, at: Time) {
+        if self.missed.is_none_or(|search| search.timeout().is_none()) {
+            self.missed = Some(Search::new(need, at));
+        }
+    }
+
+    /// Whether something that we wait for has failed to come.
+    pub fn is_lost(&self, now: Time) -> bool {
+        self.missed.is_some_and(|search| search.round > 0 && now < search.until)
+            || self.is_failing(now)
+    }
+
+    /// Whether it has only just been lost.
+    pub fn is_newly_lost(&self) -> bool {
+        let mut searches = self.missed.iter().chain(self.doubt.as_ref().map(|doubt| &doubt.search));
+        searches.next().is_some_and(|search| (1..=2).contains(&search.round))
+    }
+
+    /// Behind a queue, or where every path is poor, a bridge is no way round anything.
+    pub fn is_search_futile(&self, now: Time, common: &Common) -> bool {
+        common.is_queued(now) || self.is_no_worse_than_others(now, common)
+    }
+
+    /// The search as it stood, if a round of it is due.
+    pub fn poll_search(&mut self, now: Time, common: &Common) -> Option<Search> {
+        let (is_sought, trip) = (self.is_sought(), common.round_trip().mean);
+        self.missed.take_if(|search| now >= search.until);
+        let is_futile = self.search_timeout().is_some() && self.is_search_futile(now, common);
+        let doubted = self.doubt.as_mut().map(|doubt| &mut doubt.search);
+        let due = self.missed.iter_mut().chain(doubted).filter_map(|search| {
+            let before = *search;
+            search.timeout().filter(|at| is_sought && *at <= now + TOGETHER)?;
+            if is_futile {
+                search.at = now + STALL;
+                return None;
+            }
+            search.advance(now, trip);
+            Some(before)
+        });
+        due.reduce(|first, _| first)
+    }
+
+    pub(super) fn search_timeout(&self) -> Option<Time> {
+        let searches = self.missed.iter().chain(self.doubt.as_ref().map(|doubt| &doubt.search));
+        searches.filter_map(Search::timeout).min().filter(|_| self.is_sought())
+    }
+}

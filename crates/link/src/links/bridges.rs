@@ -1,0 +1,394 @@
+//! The device's one search for *bridges*: members who reach those whom it has lost.
+//!
+//! A round names all who are lost in one datagram, which is multicast where it can be. Whoever reads
+//! that sends at most one small datagram for each name that it hears, and one for all the rest:
+//!
+//! | It hears | It tells | Who then |
+//! | --- | --- | --- |
+//! | the multicast that is missed | the searcher | has it [repeat](super::repeating) all multicast |
+//! | anything else, or nothing | the lost peer | writes through it, which proves all four directions |
+//!
+//! So the dead draw no replies. A round asks everybody only on a sign that many paths are cut, since
+//! otherwise nearly anybody is a bridge. One that is found is tried for all the other links.
+
+use std::time::Duration;
+
+use muster_base::{Bucket, Incarnation, Time, ms, wire};
+use muster_net::{Past, Pressure};
+
+use super::Links;
+use super::earshot::FLOWING;
+use super::multicast::Came;
+use crate::frame::{LinkFrame, Lost, Prefix};
+use crate::link::{FEW, Link, Need, SLOW, STALL, Search};
+use crate::table::Slot;
+
+/// So many names share a datagram.
+const NAMES: usize = 16;
+/// So many who are lost at once have not died.
+const MANY: usize = 3;
+/// A round that is not for everybody is sent to so many, or answered by about the second.
+const SOME: [usize; 2] = [2, 8];
+/// Those who miss one multicast speak up within this long, few of them early. So a talker's death
+/// draws a few rounds from its whole camp, and one who alone misses it first sees if that was chance.
+const STAGGER: Duration = ms(110);
+/// An older multicast may have been missed by chance, or before a cut healed.
+const RECENT: Duration = ms(1_000);
+/// So many multicasts in a row are seldom lost by chance.
+const BEHIND: u64 = 4;
+/// On a link that loses less, one bundle that is missing is already a sign.
+const CLEAN: f32 = 0.02;
+
+#[derive(Default)]
+pub(super) struct Searching {
+    /// Each round begins with other members.
+    turn: usize,
+    /// Who was asked for a reply with the last round, and when.
+    sounded: Option<(Slot, Time)>,
+    /// Whose round we last heard by multicast, and when.
+    overheard: Option<(Slot, Time)>,
+    /// Who last offered to be a bridge, and for trying others. Where many offer, the fault is likely
+    /// our own uplink's.
+    offered_by: Option<Slot>,
+    offers: Bucket<6, 12>,
+    /// For offers to repeat, which a whole camp may make at once.
+    answers: Bucket<4, 1>,
+    /// For rounds that ask every member of a large call.
+    sweeps: Bucket<4, 1>,
+    /// For members whom nobody is known to reach. Most of those are gone.
+    long_shots: Bucket<4, 6>,
+}
+
+impl Links {
+    /// A bundle of the peer's is overdue, which came by `multicast` or not.
+    pub fn miss_talk(&mut self, now: Time, peer: &Incarnation, multicast: bool) {
+        let Some(slot) = self.table.find(peer) else { return };
+        let missed =
+            self.links().filter(|(_, it)| it.missed.is_some_and(|it| it.round == 0)).count();
+        let (link, size) = (&self.table[slot], self.table.len());
+        let is_likely = link.paths.relay().is_some()
+            || missed >= (size / 4).max(MANY)
+            || (size <= FEW && link.loss() < CLEAN);
+        let wait = if multicast {
+            let ranks = self.table.len() + 1;
+            let rank = 1 + self.common.random.below(ranks);
+            STAGGER.mul_f32((rank as f32).log(ranks as f32))
+        } else if self.common.round_trip().mean > SLOW && self.common.has_room(now) && is_likely {
+            // There is no time to see first whether a complaint helps.
+            Duration::ZERO
+        } else {
+            STALL
+        };
+        self.table[slot].miss(if multicast { Need::Multicast } else { Need::Talk }, now + wait);
+        self.settle(now, slot);
+    }
+
+    /// Our talk goes on after a pause, in which no listener would have noticed a cut.
+    pub fn resume_talk(&mut self, now: Time) {
+        self.common.resumed_at = now;
+    }
+
+    /// The next peer whose audio has just begun to take a relay. What went before was most likely lost.
+    pub fn poll_detour(&mut self, now: Time) -> Option<Incarnation> {
+        let mut detours = std::iter::from_fn(|| self.common.detours.pop());
+        detours.find(|(_, at)| now - *at < STALL).map(|(peer, _)| peer)
+    }
+
+    /// Like [`Self::ask`], and seeks a bridge if no reply comes. A member who seems absent may only be
+    /// out of our own reach, so that is looked for too, once for each question at most.
+    pub(crate) fn seek(&mut self, now: Time, peer: &Incarnation) {
+        let Some(slot) = self.table.find(peer) else { return };
+        let is_worth_a_try = self.common.has_room(now) || self.is_bridged(now);
+        let link = &mut self.table[slot];
+        // The hub is asked only once it is late.
+        if is_worth_a_try && (link.is_in_doubt() || link.beats()) {
+            link.try_bridge(now, &self.common);
+        }
+        link.ask_everywhere(now);
+        link.expect_reply(now, &self.common);
+        let is_absent = link.is_member() && !link.is_sought() && link.is_failing(now);
+        if is_absent
+            && !link.is_search_futile(now, &self.common)
+            && self.search.long_shots.take(now, 1)
+        {
+            self.search(now, vec![(slot, Search::new(Need::Reply, now))]);
+        }
+        self.settle(now, slot);
+    }
+
+    /// Makes one round for the links that are `lost`.
+    pub(super) fn search(&mut self, now: Time, mut lost: Vec<(Slot, Search)>) {
+        // If three rounds have found nobody who has it, the talk is over.
+        lost.retain(|(slot, search)| {
+            let is_locked_out = self.is_locked_out(now, &self.table[*slot].peer);
+            search.need != Need::Multicast || (search.round < 3 && !is_locked_out)
+        });
+        // In a camp, those who live come by themselves to whom they miss, the hub above all.
+        if self.pressure(now).shared && self.size(now) > FEW {
+            let Self { table, search, .. } = self;
+            lost.retain(|&(slot, _)| {
+                let link = &table[slot];
+                link.holds_up_audio(now) || link.beats() || search.long_shots.take(now, 2)
+            });
+        }
+        if lost.is_empty() {
+            return;
+        }
+        self.common.random.shuffle(&mut lost);
+        lost.truncate(NAMES);
+        let everybody = self.is_for_everybody(now, &lost);
+        let is_few = self.size(now) <= FEW;
+        let name = |&(slot, search): &(Slot, Search)| {
+            let link = &self.table[slot];
+            let silence_ms =
+                u16::try_from((now - link.last_heard()).as_millis()).unwrap_or(u16::MAX);
+            let blind = match search.need {
+                Need::Multicast => false,
+                Need::Talk => is_few && self.common.has_room(now),
+                Need::Receipt | Need::Reply => true,
+            };
+            wire::encode(&LinkFrame::Lost(Lost {
+                name: link.prefix(),
+                silence_ms,
+                multicasts: link.reception.heard.next(),
+                blind,
+                everybody,
+            }))
+        };
+        let names = lost.iter().flat_map(name).collect::<Vec<_>>();
+        // It also shows our address to one who has moved with us.
+        let aloud = lost.iter().any(|(slot, search)| {
+            search.need == Need::Multicast
+                || (self.is_near(&self.table[*slot].peer) && (everybody || is_few))
+                || self.table[*slot].beats()
+        });
+        if aloud {
+            self.say_aloud(now, &names);
+        }
+        // Those who have no way to answer a multicast in time are asked one by one.
+        let is_served = |search: &Search| search.need == Need::Multicast && search.round < 2;
+        if lost.iter().all(|(_, search)| is_served(search)) && self.camp_mates().len() > FEW {
+            return;
+        }
+        let mut helpers = self.helpers(now, everybody);
+        if aloud && everybody && self.size(now) > FEW {
+            helpers.retain(|&slot| !self.in_earshot(now, &self.table[slot].peer));
+        }
+        let is_urgent = lost.iter().any(|(slot, _)| self.table[*slot].holds_up_audio(now));
+        let count = match everybody {
+            true if self.common.has_room(now) => helpers.len(),
+            true => SOME[1],
+            false if is_urgent => SOME[0],
+            false => 1,
+        };
+        // Each listener's first is the next by name, so that among them they ask everybody.
+        let is_first = lost.iter().all(|(_, it)| it.need == Need::Talk && it.round == 0);
+        let next = (!helpers.is_empty() && is_first).then(|| helpers.remove(0));
+        if let Some(next) = next.filter(|_| !is_few && self.common.has_room(now)) {
+            self.table[next].ask();
+            self.search.sounded = Some((next, now));
+        }
+        let turn = self.search.turn % helpers.len().max(1);
+        helpers.rotate_left(turn);
+        helpers.truncate(count.saturating_sub(next.iter().len()));
+        self.search.turn += helpers.len() + usize::from(is_first) * self.common.random.below(64);
+        let bridge =
+            self.common.bridge(now).filter(|it| !helpers.contains(it) && Some(*it) != next);
+        let bridge = bridge.filter(|&it| self.table.get(it).is_some_and(|it| !it.is_lost(now)));
+        for slot in next.into_iter().chain(helpers).chain(bridge) {
+            self.send_encoded(now, slot, &names);
+        }
+        let is_worth_a_try = self.common.has_room(now) || self.is_bridged(now);
+        for (slot, _) in
+            lost.into_iter().filter(|it| is_worth_a_try && it.1.need != Need::Multicast)
+        {
+            self.table[slot].try_bridge(now, &self.common);
+            self.settle(now, slot);
+        }
+    }
+
+    /// Whether this round asks every member, since only one may bridge the cut.
+    fn is_for_everybody(&mut self, now: Time, lost: &[(Slot, Search)]) -> bool {
+        let (has_room, is_few) = (self.common.has_room(now), self.size(now) <= FEW);
+        let Pressure { past, shared, .. } = self.pressure(now);
+        let is_slow = self.common.round_trip().mean > SLOW;
+        let newly_lost = self.links().filter(|(_, it)| it.is_newly_lost()).count();
+        let are_many = newly_lost >= MANY.max(self.table.len() / 6);
+        // A member who does not answer, just as a talker falls silent, has not died with it.
+        let is_parted = self.search.sounded.is_some_and(|(slot, at)| {
+            now - at < 8 * STALL && self.table.get(slot).is_some_and(|it| it.heard_at() < Some(at))
+        });
+        let calls_for_all = |&(slot, Search { need, round, .. }): &(Slot, Search)| {
+            let (is_urgent, is_hub) =
+                (self.table[slot].holds_up_audio(now), self.common.uplink.is_hub);
+            match need {
+                Need::Multicast => round > 0,
+                _ if !self.table[slot].is_sought() || round > 3 => false,
+                _ if is_few && has_room => round > 0 || is_slow || are_many,
+                Need::Talk => are_many || (round > 0 && (is_parted || is_few)),
+                _ if has_room => are_many || (round > 0 && (is_urgent || is_hub)),
+                _ if shared && !is_few && !is_urgent => round > 0 && self.table[slot].beats(),
+                _ => (are_many && round < 2) || (round == 1 && (is_few || past == Past::Calm)),
+            }
+        };
+        let is_free = is_few || lost.iter().all(|(_, it)| it.need == Need::Multicast);
+        let cost = if has_room || are_many { 1 } else { 3 };
+        lost.iter().any(calls_for_all) && (is_free || self.search.sweeps.take(now, cost))
+    }
+
+    /// Those who might be bridges, in the order of their names from ours on. One who is itself behind
+    /// a relay counts only among `everybody`.
+    fn helpers(&self, now: Time, everybody: bool) -> Vec<Slot> {
+        let helps = |link: &Link| {
+            link.is_sought() && !link.is_lost(now) && (everybody || link.paths.relay().is_none())
+        };
+        let mut helpers: Vec<_> = self.links().filter(|it| helps(it.1)).map(|it| it.0).collect();
+        let me = self.incarnation();
+        helpers.sort_by_key(|&it| (self.table[it].peer < me, self.table[it].peer));
+        helpers
+    }
+
+    /// Answers a round of the member in `from`, which came `aloud` or for us alone.
+    pub(super) fn handle_lost(&mut self, now: Time, from: Slot, lost: &[Lost], aloud: bool) {
+        let Some(&Lost { everybody, .. }) = lost.first() else { return };
+        let (trip, me) = (self.common.round_trip().mean, self.own_prefix());
+        // Two who search at once are no chance either.
+        let overheard = aloud.then(|| self.search.overheard.replace((from, now))).flatten();
+        let is_chosen = !aloud
+            || everybody
+            || overheard.is_some_and(|(other, at)| other != from && now - at < 2 * STAGGER)
+            || self.common.random.below(self.table.len()) < SOME[1];
+        let answers = is_chosen
+            && !self.common.is_queued(now)
+            && (!aloud || self.search.answers.level(now) > 0);
+        let (mut unheard, mut has_offered) = (Vec::new(), false);
+        for it in lost {
+            if it.name == me {
+                self.table[from].show_ourselves();
+                self.settle(now, from);
+            }
+            let Some(slot) = self.member_named(&it.name) else { continue };
+            let link = &mut self.table[slot];
+            // Its round stands for ours.
+            let is_same = |ours: &&mut Search| {
+                aloud && ours.need == Need::Multicast && (ours.round > 0) == everybody
+            };
+            link.missed.iter_mut().filter(is_same).for_each(|ours| ours.advance(now, trip));
+            let is_direct = link.paths.relay().is_none();
+            if !answers || link.is_lost(now) || !(is_direct || everybody) {
+                continue;
+            }
+            let least = if it.blind { 1 } else { BEHIND };
+            let is_ahead = link.reception.heard.next() >= it.multicasts.saturating_add(least)
+                && now - link.reception.heard_at < if it.blind { RECENT } else { FLOWING };
+            let is_newer = |at: Time| now - at < ms(it.silence_ms.into()).min(10 * STALL) * 3 / 4;
+            if is_ahead && self.is_near(&self.table[from].peer) {
+                // One offer is enough, since a bridge repeats everything.
+                if !std::mem::replace(&mut has_offered, true) {
+                    self.search.answers.take(now, 1);
+                    self.introduce(now, from, slot);
+                }
+            } else if self.table[slot].seen_at.is_some_and(is_newer) {
+                let (to, other) = if is_direct { (slot, from) } else { (from, slot) };
+                self.introduce(now, to, other);
+            } else if it.blind && is_direct && (!aloud || (everybody && self.is_talking(now, from)))
+            {
+                unheard.push(slot);
+            }
+        }
+        if aloud && !unheard.is_empty() {
+            // One multicast reaches them all, and is not tried four times over for the dead.
+            self.search.answers.take(now, 1);
+            let offer = self.offer(now, from);
+            self.say_aloud(now, &wire::encode(&offer));
+        } else if !unheard.is_empty() {
+            let slot = unheard[self.common.random.below(unheard.len())];
+            self.introduce(now, slot, from);
+        }
+    }
+
+    /// Tells the member in `to` that we are a way to the one in `other`.
+    fn introduce(&mut self, now: Time, to: Slot, other: Slot) {
+        if self.table[to].paths.relay().is_none() {
+            self.send_frame(now, to, self.offer(now, other));
+        }
+    }
+
+    fn is_talking(&self, now: Time, slot: Slot) -> bool {
+        now - self.table[slot].reception.media_at < FLOWING
+    }
+
+    fn offer(&self, now: Time, slot: Slot) -> LinkFrame<'static> {
+        let link = &self.table[slot];
+        let is_fresh = now - link.reception.heard_at < RECENT && self.may_repeat(now);
+        let multicasts = is_fresh.then(|| link.reception.heard.next());
+        LinkFrame::Reaches { name: link.prefix(), multicasts }
+    }
+
+    /// The member in `bridge` reaches the one of this `name`, and has had so many of its `multicasts`.
+    pub(super) fn handle_reaches(
+        &mut self,
+        now: Time,
+        (bridge, came): (Slot, Came),
+        name: Prefix,
+        multicasts: Option<u64>,
+    ) {
+        let Some(slot) = self.member_named(&name).filter(|slot| *slot != bridge) else { return };
+        let is_near = self.is_near(&self.table[slot].peer);
+        let is_locked_out = self.is_locked_out(now, &self.table[slot].peer);
+        let is_jammed = self.common.is_queued(now);
+        let link = &mut self.table[slot];
+        let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
+        if is_near
+            && came != Came::SecondHand
+            && !is_locked_out
+            && behind >= if link.is_failing(now) { 1 } else { BEHIND }
+        {
+            self.lease(now, bridge, slot);
+        } else if came == Came::Sealed
+            && (link.missed.is_none_or(|it| it.need != Need::Multicast) || multicasts.is_none())
+        {
+            let is_known = self.search.offered_by == Some(bridge);
+            if is_jammed || !(is_known || self.search.offers.take(now, 1)) {
+                return;
+            }
+            self.search.offered_by = Some(bridge);
+            link.handle_offer(now, bridge, &mut self.common);
+            // Two who have lost each other are no chance, and its word of the others may go astray.
+            if link.is_lost(now) && link.missed.is_some() && self.common.note_cut(now, bridge) {
+                self.try_for_all(now, bridge);
+            }
+        }
+        self.settle(now, slot);
+    }
+
+    /// If the link in `slot` has just found a new bridge, every link that is lost tries it at once.
+    pub(super) fn note_relay(&mut self, now: Time, slot: Slot) {
+        let Some(relay) = self.table[slot].paths.new_relay.take() else { return };
+        if self.common.note_cut(now, relay) {
+            self.try_for_all(now, relay);
+        }
+    }
+
+    fn try_for_all(&mut self, now: Time, bridge: Slot) {
+        let is_lost = |link: &Link| link.is_sought() && link.is_lost(now);
+        for slot in Vec::from_iter(self.links().filter(|it| is_lost(it.1)).map(|it| it.0)) {
+            self.table[slot].handle_offer(now, bridge, &mut self.common);
+            self.settle(now, slot);
+        }
+    }
+
+    /// The size of the call, for a search. Guests and past lives relay nothing, but take a shared radio's air.
+    pub(super) fn size(&self, now: Time) -> usize {
+        let shared = self.pressure(now).shared;
+        self.links().filter(|(_, link)| shared || link.is_member()).count()
+    }
+
+    pub(super) fn links(&self) -> impl Iterator<Item = (Slot, &Link)> {
+        (0..self.table.bound()).filter_map(|slot| Some((slot, self.table.get(slot)?)))
+    }
+
+    pub(super) fn own_prefix(&self) -> Prefix {
+        *self.incarnation().0.first_chunk().expect("a prefix is shorter")
+    }
+}
