@@ -246,7 +246,8 @@ impl Net {
         let mut recent = peer.events.iter().rev().take_while(|(at, _)| self.now - *at < ms(80));
         let last = recent.find(|it| matches!(it.1, LinkEvent::Media(from, _) if from == id));
         if last.is_some_and(|(at, _)| self.now - *at >= ms(60)) {
-            peer.links.handle_stall(self.now, &id);
+            peer.links.send_media(self.now, &id, b"complaint");
+            peer.links.miss_talk(self.now, &id, false);
             self.drain(listener);
         }
     }
