@@ -98,9 +98,7 @@ fn a_one_way_cut_among_seven_who_talk_on_links_of_40_ms_is_bridged_in_time() {
         let mut call = seven_who_talk(seed, "delay_ms = 40, loss_percent = 1.5");
         gap_at_a_cut(call.advance(2_000 + 7 * seed), 1, 2 + seed as usize % 5)
     }));
-    muster_known::issue("A bridge is found late", "the gaps are", || {
-        assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
-    });
+    assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
 }
 
 #[test]
