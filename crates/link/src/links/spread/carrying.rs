@@ -34,6 +34,11 @@ impl Links {
         if !self.take_listeners(now, &mut share).is_empty() {
             self.queue_multicast(now, shard);
         }
+        self.fan_out(now, shard, share);
+    }
+
+    /// Sends a shard to a few, or to the first of many who can bring it to the rest.
+    pub(super) fn fan_out(&mut self, now: Time, shard: Shard, mut share: Vec<Slot>) {
         let able = share.iter().copied().filter(|&slot| self.table[slot].can_carry(now));
         let crew = if share.len() > FEW + 1 { share.len().isqrt() } else { 0 };
         let carriers: Vec<_> = able.take(crew).collect();

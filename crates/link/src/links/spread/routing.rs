@@ -26,6 +26,9 @@ const MIN_CARRIERS: usize = 3;
 const MAX_COPIES: usize = 6_000;
 /// The share of shards that dead and slow carriers are assumed to cost.
 const CARRIER_LOSS: f32 = 0.03;
+/// A tree's shards may come late and in any order, so whoever lacks one waits long to ask, and a
+/// newcomer waits for it. That weighs so many times as much as a loss of multicast.
+const STRAGGLERS: usize = 16;
 /// Loss is taken to be at least this by unicast, and by multicast, which no radio retries.
 const LEAST_LOSS: [f32; 2] = [0.01, 0.05];
 /// One who is short of shards asks for them. That costs about as much as four more would by unicast,
@@ -261,16 +264,22 @@ impl Links {
         let Some(body) = cut.body(message).filter(|_| carriers.len() >= MIN_CARRIERS) else {
             return false;
         };
-        let shards =
-            enough(body.shape, 3.0 * self.usual_loss(to) + CARRIER_LOSS, to.len(), to.len());
-        let shards = shards.min(body.shape.total);
+        let loss = 3.0 * self.usual_loss(to) + CARRIER_LOSS;
+        let shards = enough(body.shape, loss, to.len(), STRAGGLERS * to.len());
+        // If we can serve every crew ourselves in less time than a hop takes, that hop is spared.
+        let bytes = shards * crew * (cut.shard(&body, 0, 0).bytes.len() + 100);
+        let is_short = self.common.uplink.time_to_send(bytes) < self.usual_trip() / 2;
         let mut turns = carriers.iter().copied().cycle();
         for index in 0..shards {
             let crew: Vec<_> = turns.by_ref().take(crew.min(carriers.len())).collect();
             let rest = to.iter().filter(|slot| !crew.contains(slot));
             let share: Vec<_> = crew[1..].iter().chain(rest).copied().collect();
             // They come in any order.
-            self.queue_shard(now, crew[0], cut.shard(&body, index, shards), &share);
+            let shard = cut.shard(&body, index, shards);
+            match is_short {
+                true => self.fan_out(now, shard, [&share[..], &crew[..1]].concat()),
+                false => self.queue_shard(now, crew[0], shard, &share),
+            }
         }
         true
     }
