@@ -13,6 +13,7 @@ mod networks;
 mod notes;
 mod organisation;
 mod page;
+mod replay;
 mod restarts;
 mod rings;
 mod saved_homes;

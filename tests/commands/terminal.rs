@@ -104,6 +104,35 @@ fn pasted_text_is_not_taken_as_keys() {
 }
 
 #[test]
+fn alerts_texts_and_the_roll_call_have_keys_and_a_stale_key_acknowledges_nothing() {
+    let mut window = Window::open("");
+    window.devices[0].ask(&["text", "north \x1b[2Jbridge"]);
+    window.shows("north \u{fffd}[2Jbridge");
+    window.shows("k1: ok");
+    window.stall();
+    window.devices[0].ask(&["alert"]);
+    window.types_unseen("k1");
+    assert_eq!(window.devices[1].ask(&["status"])["calls"][0]["alerts"][0]["answered"], false);
+    window.types("\x1b");
+    window.shows("k2: acknowledge");
+    window.types("k2");
+    window.anns.until("alert", |it| it["state"] == "acknowledged");
+
+    window.types("t");
+    window.shows("Text to Ann's call");
+    window.types("on my way\r");
+    assert_eq!(window.anns.next("text")["text"], "on my way");
+    window.shows("1 of 1");
+    window.types("ey");
+    window.anns.until("alert", |it| it["name"] == "Bob");
+    window.types("wy");
+    window.anns.until("alert", |it| it["state"] == "cancelled");
+    window.types("bl");
+    window.shows("0 of 1 have answered");
+    window.shows("Ann: in touch");
+}
+
+#[test]
 fn a_stalled_terminal_holds_up_neither_the_button_nor_any_way_to_hang_up() {
     let ways: [fn(&mut Window); 3] = [
         |window| window.bobs.signal(Signal::SIGTERM),

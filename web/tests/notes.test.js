@@ -98,6 +98,8 @@ test("a transmission is played again, and said again to whoever missed it", asyn
   const [speaker, listener] = await Promise.all([ana.page(), ben.page()]);
   await sees(speaker, "3 in the call.");
   await sees(listener, "Hold to talk");
+  const bens = ben.ask("status").device;
+  await eventually("Ben listens", () => ana.ask("status").calls[0].listeners.includes(bens));
   cy.child?.kill("SIGSTOP");
   await hold(speaker);
   await sleep(3000);

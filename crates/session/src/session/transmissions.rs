@@ -157,6 +157,9 @@ impl Transmission {
         me: DeviceId,
         name: &dyn Fn(&DeviceId, Option<&Name>) -> Somebody,
     ) -> TransmissionReport {
+        let mut missed_by =
+            Vec::from_iter(self.reach.iter().flat_map(Reach::missed_by).map(|it| name(it, None)));
+        crate::names::sort(&mut missed_by, |it| &it.name);
         TransmissionReport {
             number,
             who: name(&self.speaker, None),
@@ -164,12 +167,7 @@ impl Transmission {
             seconds: (self.length().as_millis() / 100) as f64 / 10.0,
             urgent: self.is_urgent,
             mine: self.speaker == me,
-            missed_by: self
-                .reach
-                .iter()
-                .flat_map(Reach::missed_by)
-                .map(|it| name(it, None))
-                .collect(),
+            missed_by,
             call: call.to_string(),
         }
     }

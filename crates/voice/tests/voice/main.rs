@@ -1,5 +1,6 @@
 //! Sound in at one end and out at the other, on a virtual clock.
 
+mod again;
 mod files;
 mod listening;
 mod messages;
