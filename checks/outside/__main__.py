@@ -3,11 +3,13 @@
 import sys
 from multiprocessing import Pool
 
+import alerts
 import channels
 import copies
 import crashes
 import decisions
 import earshot
+import field
 import figures
 import floods
 import guests
@@ -21,6 +23,7 @@ import splits
 import tablets
 import unattended
 import upgrade
+from notes import NOTE_JUDGES
 from running import Story, parse, play
 from verdict import EVERYWHERE, judge
 
@@ -49,6 +52,9 @@ SHARING: list[Story] = [
     splits.even_split,
     tablets.lost_tablet,
     sound.real_sound,
+    alerts.alerts_and_bad_disks,
+    alerts.alert_with_nobody_near,
+    alerts.notes_and_the_dead,
     channels.morning,
     channels.halves,
     copies.every_home_copied,
@@ -56,6 +62,8 @@ SHARING: list[Story] = [
     unattended.gateway_after_a_crash,
     unattended.recording_through_a_stall,
     channels.two_calls,
+    alerts.alerts_in_a_merge,
+    alerts.notes_and_the_expelled,
     rings.staying_up,
     rings.staying_muted,
     paperwork.full_disk,
@@ -74,6 +82,7 @@ SHARING: list[Story] = [
     paperwork.secrets,
 ]
 ALONE: list[Story] = [
+    field.three_sites,
     crashes.storms,
     crashes.crowds_die,
     splits.wide_relay,
@@ -103,7 +112,7 @@ def main() -> int:
         jobs = [(story, options.muster, out, options.seed) for story in stories if story in wanted]
         with Pool(at_once, maxtasksperchild=1) as pool:
             pool.starmap(play, jobs, chunksize=1)
-    return judge(out, set(EVERYWHERE) if wanted >= set(SHARING) else set())
+    return judge(out, {*EVERYWHERE, *NOTE_JUDGES} if wanted >= set(SHARING) else set())
 
 
 if __name__ == "__main__":

@@ -59,16 +59,20 @@ class Air(Segment):
                 frame = os.read(source, 2048)
                 # A hardware address ends with the host's number, counted from 1.
                 for tap in taps if frame[0] & 1 else taps[frame[5] - 1 : frame[5]]:
-                    if tap != source and self._arrives(source, tap, frame[ETHERNET_BYTES:]):
-                        due = time.monotonic() + self.delay_s
+                    way = self._taps[source], self._taps[tap], frame[ETHERNET_BYTES:]
+                    if tap != source and self._arrives(*way) and (delay := self._delay(*way)) >= 0:
+                        due = time.monotonic() + delay
                         heapq.heappush(under_way, (due, next(order), tap, frame))
             while under_way and under_way[0][0] <= time.monotonic():
                 os.write(*heapq.heappop(under_way)[2:])
         for tap in taps:
             os.close(tap)
 
-    def _arrives(self, source: int, tap: int, packet: bytes) -> bool:
-        sender, receiver = self._taps[source], self._taps[tap]
+    def _delay(self, sender: Peer, receiver: Peer, packet: bytes) -> float:
+        """Negative if a queue has no room for it."""
+        return self.delay_s
+
+    def _arrives(self, sender: Peer, receiver: Peer, packet: bytes) -> bool:
         return (
             (sender in self._side) == (receiver in self._side)
             and self.passes(sender, receiver, packet)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import joint
 import judges
 import logbook
+import notes
 from history import History
 from judges import Judge
 from record import Entry, Json, in_order
@@ -308,6 +309,25 @@ def eager_ring(history: History) -> None:
         hearing.at -= 2.5
 
 
+def text_for_a_stranger(history: History) -> None:
+    text = history.all("text")[0]
+    history.entries.append(Entry(text.at, "stranger", "text", text.data))
+
+
+def text_twice(history: History) -> None:
+    history.entries += copy.deepcopy(history.all("text")[-3:])
+
+
+def texts_swapped(history: History) -> None:
+    last = history.all("text")[-1]
+    own = [t for t in history.all("text", last.who) if t.data["device"] == last.data["device"]]
+    own[-2].data, last.data = last.data, own[-2].data
+
+
+def text_withheld(history: History) -> None:
+    history.entries.remove(history.all("text")[-1])
+
+
 FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.same_list, two_lists),
     (judges.majority_was_there, view_from_the_dead),
@@ -338,6 +358,10 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (logbook.no_change_is_missing, lost_rows),
     (logbook.talk_adds_up, long_speech),
     (logbook.talk_adds_up, speech_through_silence),
+    (notes.only_its_readers_get_a_text, text_for_a_stranger),
+    (notes.no_text_is_doubled, text_twice),
+    (notes.no_text_is_doubled, texts_swapped),
+    (notes.no_text_is_lost, text_withheld),
     (joint.the_settled_hear_each_other, deaf_member),
     (joint.seated_in_time, never_seated),
     (joint.the_revoked_stay_out, tablet_hears),

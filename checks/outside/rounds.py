@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from air import Air, is_multicast
 from channels import back_up, leader, revive
+from notes import alert_stands, raise_alert, settle, writing
 from office import CHANNEL, Office, on_channel
 from peer import Peer
 from scene import Scene, wait
@@ -242,11 +243,22 @@ def play_rounds(scene: Scene, is_channel: bool, has_multicast: bool) -> None:
                 back_up(scene, member)
         else:
             scene.form(team.members)
-        for fault in scene.random.sample(ROUNDS, len(ROUNDS)):
-            scene.record.add("", "round", {"name": fault.__name__})
-            fault(team)
-            if not team.whole(f"everybody is in one call after `{fault.__name__}`"):
-                return
+        with writing(scene, team.members):
+            is_whole = all(play_round(team, it) for it in scene.random.sample(ROUNDS, len(ROUNDS)))
+        if is_whole:
+            settle(scene)
+
+
+def play_round(team: Team, fault: Callable[[Team], None]) -> bool:
+    """Somebody raises an alert just before the fault."""
+    scene, author = team.scene, team.dice.choice(team.members)
+    scene.record.add("", "round", {"name": fault.__name__})
+    raise_alert(scene, author)
+    fault(team)
+    is_whole = team.whole(f"everybody is in one call after `{fault.__name__}`")
+    if is_whole:
+        alert_stands(scene, author, team.members)
+    return is_whole
 
 
 def ticket_rounds(scene: Scene) -> None:

@@ -66,8 +66,10 @@ class Scene:
     ) -> bool:
         return self.claim(topic, text, wait(test, limit), f"waited up to {limit} s")
 
-    def whole(self, topic: str, text: str, members: list[Peer]) -> bool:
-        """Claims that one view soon seats just these, and that each hears all the others."""
+    def whole(
+        self, topic: str, text: str, members: list[Peer], talkers: list[Peer] | None = None
+    ) -> bool:
+        """Claims that one view soon seats just these, and that each hears all, or the `talkers`."""
         since = time.monotonic()
 
         def amiss() -> list[str]:
@@ -78,7 +80,7 @@ class Scene:
                 if member.last("view") != view
                 or member.seated != devices
                 or member.last("phase").get("phase") != "live"
-                or not member.hears(members, since)
+                or not member.hears(talkers or members, since)
             ]
 
         # Hearing is told once a second, about the second before.

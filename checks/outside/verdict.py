@@ -10,6 +10,7 @@ from forgeries import FORGERIES, Forgery, is_caught
 from history import History
 from judges import JUDGES, Judge, gaps, never_back, no_crash, no_false_alarm, same_list
 from logbook import LOG_JUDGES, a_majority_signed
+from notes import NOTE_JUDGES
 from record import Entry, load
 from stalls import near
 
@@ -26,7 +27,7 @@ Failures = dict[tuple[str, str], list[str]]
 def judge(out: Path, proven: set[Judge], unmade: Collection[Forgery] = ()) -> int:
     """Returns the exit status: 0 if everything held, else 1."""
     histories = {p.parent.name: History(load(p)) for p in sorted(out.glob("*/record.jsonl"))}
-    return verdict(histories, EVERYWHERE, proven, unmade)
+    return verdict(histories, EVERYWHERE | NOTE_JUDGES, proven, unmade)
 
 
 def verdict(
