@@ -725,3 +725,18 @@ and the moves between crates change no assertion.
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | `b2063303` | A test compares the lost tablet's tallies, where it wanted an empty list; another opens its channel before the second person starts | **As strict.** No count may move, and the second lost only a race that it did not assert |
+| `952b54d2` | A bar counts against a lane's first frames only if it was known 0.1 ms before their recorded time | **Looser by 0.1 ms, and justified:** the record rounds those times up by as much. Frames after that instant are judged as before |
+| `952b54d2` | An empty seat excuses a freeze only if its home had a bad, slow or full disk, or had left. The barred device must hear nothing of a mover | **Stricter.** It restores two of the four above, the first only in part: one such deed excuses that home for the rest of the run |
+| `a7164637`, `504a3720` | Two cuts among seven lose their marks | **Stricter:** the same seeds and limit |
+| `a1bbf768` | Three late tellings lose their marks | **Stricter.** The hanging disk's test names the refusal, and demands that a regroup works |
+| `a1bbf768` | A newcomer on whom the people are voting is told `stalled`, where it was told nothing | **As strict: that is the new rule,** and its words name the vote. It still demands no seat for 30 s, and now that no member is told |
+| `7c18494e` | The session's test of when a refusal is shown moves to the simulator | **As strict:** the delay that it tested is gone |
+| `5e6c1691` | A join's transcript has its download two trips sooner | **Stricter,** and still exact |
+| `5e6c1691` | The test of mangled knocks leaves out those that differ only in their unsigned hints | **Looser, and justified:** such a knock holds the true signed request, which may be seated. But nothing now feeds mangled hints to a member |
+| `c9dac3d2` | In the closing roll call a device talks in one call at a time | **Lighter, and justified:** no uplink carries sixteen channels, and no person talks on them. Everybody must still be heard in each call, and the roll is not over while one waits. A comparison with 0.3.0 gains by it wherever a device is in several calls |
+| `a65b231b` | From seed 1,000,000,000 the search draws sites, deep queues and token buckets | **Stricter.** Each draw has dice of its own, and none is made for a lower seed |
+| `74c6d009` | The links' test network reports a stall by a message and `miss_talk`, where it called `handle_stall` | **As strict:** that call is gone, and no assertion changed |
+| `14b68787`, `b65fb002` | The lab gives each peer on a radio its site's label, unless the radio has `router = false` | **Easier for every older scenario with a radio,** and true of a host that has a router. When it was judged no test set `router = false` |
+| `bdac8cca`, `80e42b9b`, `a19db4e6`, `c869b725`, `a1f31310`, `c1784689`, `c8905da3` | New arguments, fields and prices in tests and their helpers | **As strict.** The first also demands one `origin` |
+
+A mark sees only the first ten violations of each promise in a call, as it always has. So beside a marked issue that has ten, an eleventh of another kind or time passes.
