@@ -35,6 +35,14 @@ impl Link {
         }
     }
 
+    /// Races a carrier against the route, which stays if it answers first.
+    pub(super) fn try_carrier(&mut self, now: Time, common: &Common) {
+        if let Some(path) = self.paths.spare_carriage() {
+            self.probe(now, common);
+            self.add_errand(path, None);
+        }
+    }
+
     /// Sends our audio through `relay` as well, until it is clear which way works.
     pub(super) fn copy_through(&mut self, now: Time, relay: Slot, common: &mut Common) {
         let Pressure { jam, thin, .. } = common.uplink.pressure(now);

@@ -1,4 +1,4 @@
-//! Getting two members behind NATs off their relay.
+//! Getting two members behind NATs off their relay or carrier.
 //!
 //! Everybody asks the others where they reach it, and again after each challenge. While a link is
 //! relayed, each end names its addresses through the relay, in turn, and challenges those that the
@@ -25,6 +25,8 @@ pub(crate) struct Whereabouts {
     own: Vec<SocketAddr>,
     /// Where members reach us, that is no address of our own: the outside of a NAT.
     mapped: Vec<SocketAddr>,
+    /// Where a carrier sees us. Members who are carried cannot tell us.
+    pub outside: Option<SocketAddr>,
     changed_at: Time,
 }
 
@@ -51,7 +53,7 @@ impl Whereabouts {
     /// Takes the addresses at which members now reach us.
     pub fn survey(&mut self, now: Time, reached_at: impl Iterator<Item = SocketAddr>) {
         let mut mapped = Vec::new();
-        for address in reached_at.filter(|address| !self.own.contains(address)) {
+        for address in reached_at.chain(self.outside).filter(|it| !self.own.contains(it)) {
             if mapped.len() < MAX_MAPPED && !mapped.contains(&address) {
                 mapped.push(address);
             }
@@ -77,7 +79,7 @@ pub(super) struct Punching {
 impl Link {
     /// Where the peer reaches us directly, if it does.
     pub fn reaches_us_at(&self, now: Time) -> Option<SocketAddr> {
-        self.known_at.filter(|_| self.can_relay(now))
+        self.known_at.filter(|_| self.can_relay(now) && !self.paths.is_carried())
     }
 
     /// Without our own addresses to compare it with, the answer would tell us nothing.
@@ -97,9 +99,9 @@ impl Link {
     }
 
     /// Adds to a pulse along the route: the peer's address if it has asked, or one of ours if the
-    /// route is relayed.
+    /// route is roundabout.
     pub(super) fn append_address(&mut self, now: Time, limit: usize, common: &mut Common) {
-        if self.paths.relay().is_none() {
+        if !self.paths.is_roundabout() {
             self.punching = None;
             if let Some(to) =
                 self.paths.direct().filter(|_| self.vitals.flags & Pulse::CURIOUS != 0)

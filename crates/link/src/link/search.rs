@@ -99,7 +99,7 @@ impl Link {
             search.advance(now, trip);
             Some(before)
         });
-        due.reduce(|first, _| first)
+        due.reduce(|first, _| first).inspect(|_| self.try_carrier(now, common))
     }
 
     pub(super) fn search_timeout(&self) -> Option<Time> {

@@ -46,7 +46,7 @@ impl Link {
 
     pub(super) fn owe_beat(&mut self, now: Time, common: &Common) {
         let stale = self.vitals.pulse_heard_at().is_none_or(|at| now - at > REFRESH);
-        let curious = self.is_curious(common) && self.paths.relay().is_none();
+        let curious = self.is_curious(common) && !self.paths.is_roundabout();
         self.pulse = Some(self.pulse == Some(true) || stale || curious || self.doubt.is_some());
         self.doubt.iter_mut().for_each(|doubt| doubt.renew(now));
         self.try_alternatives(now);
@@ -117,6 +117,9 @@ impl Link {
 
     fn keep_alive_at(&self, common: &Common) -> Option<Time> {
         let present_since = self.present_since.filter(|_| self.is_member())?;
+        if self.paths.is_carried() {
+            return Some(self.asked_at.unwrap_or(present_since) + self.punching_gap(common));
+        }
         if self.paths.relay().is_some() {
             let asked_at = self.asked_at.unwrap_or(present_since).max(self.paths.relayed_since);
             let most = if self.streamed_at > Some(asked_at) { IN_USE } else { KEEP_ALIVE };

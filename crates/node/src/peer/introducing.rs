@@ -27,6 +27,7 @@ use self::client::Client;
 use self::directory::Directory;
 use self::session::{Envelope, ListingTag, Lookup};
 use super::{Action, Peer, RingState, ringing};
+use crate::ViewNumber;
 
 /// How many of those who ask us are asked in turn. With that it does not matter which of two
 /// devices was given the other's address.
@@ -52,6 +53,8 @@ pub(super) struct Introducing {
     /// The same for parcels.
     parcels: u64,
     carriage: Carriage,
+    /// What the calls' links last knew of carriers: our outside address, and whose aliases.
+    offered: (Option<SocketAddr>, Vec<(CallId, ViewNumber)>),
     apart: Apart,
     /// What [`Self::question`] was made from.
     interest: (Vec<Standing>, Option<Name>),
@@ -68,7 +71,7 @@ impl Introducing {
         let handles = ringing::handles(card.credential());
         let names = handles.iter().map(|handle| name_tag(&card, handle)).collect();
         let question = Lookup { names, ..Lookup::default() };
-        let (directory, clients, requests, parcels, carriage, apart, interest, stirred) =
+        let (directory, clients, requests, parcels, carriage, offered, apart, interest, stirred) =
             Default::default();
         Self {
             alias: parcel::alias(&card, &card.identity().device()),
@@ -81,6 +84,7 @@ impl Introducing {
             requests,
             parcels,
             carriage,
+            offered,
             apart,
             interest,
             question,
@@ -279,6 +283,7 @@ impl Peer {
         if news {
             self.share_neighbours();
         }
+        self.offer_carriage(now);
         news
     }
 

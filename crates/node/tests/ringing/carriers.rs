@@ -100,6 +100,20 @@ fn so_it_does_if_only_one_site_stops_hearing_the_first() {
 }
 
 #[test]
+fn a_direct_way_is_taken_when_it_opens_and_the_carrier_again_when_it_closes() {
+    for seed in 0..8 {
+        let mut lan = one_call(seed, 1);
+        let gap = longest_gap(&mut lan, |lan| lan.can_punch = true, 20_000);
+        assert!(gap <= 200, "seed {seed}: {gap} ms");
+        let way = route(&lan, ANA, BEN).health;
+        assert_eq!((way.direct, way.address), (true, Some(address(BEN))), "seed {seed}");
+        let gap = longest_gap(&mut lan, |lan| lan.can_punch = false, 4_000);
+        assert!(gap <= 500, "seed {seed}: {gap} ms");
+        assert_eq!(carrier(&lan, ANA, BEN), Some(0), "seed {seed}");
+    }
+}
+
+#[test]
 fn with_no_carrier_both_sites_are_told_until_one_agrees() {
     for seed in 0..4 {
         let mut lan = sites(seed, 0, &["MED"]);

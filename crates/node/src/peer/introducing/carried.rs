@@ -6,7 +6,7 @@ use muster_base::Time;
 use muster_link::Transmit;
 use muster_net::Alias;
 
-use super::parcel::Parcel;
+use super::parcel::{self, Parcel};
 use super::session::Envelope;
 use crate::{Action, Peer};
 
@@ -26,6 +26,25 @@ impl Peer {
     /// The carrier by which datagrams go to `address`, if that is an alias.
     pub fn carrier_of(&self, address: SocketAddr) -> Option<SocketAddr> {
         self.introducing.as_ref()?.carriage.carrier_of(Alias::at(address)?)
+    }
+
+    /// Gives each member's link its alias, for when no other way works.
+    pub(super) fn offer_carriage(&mut self, now: Time) {
+        let Some(it) = self.introducing.as_deref_mut() else { return };
+        let outside = it.clients.iter().find_map(|client| client.outside());
+        let views = self.calls.iter().filter(|_| outside.is_some());
+        let views = views.filter_map(|call| Some((call.id(), call.membership.view()?.number)));
+        if outside == it.offered.0 && views.clone().eq(it.offered.1.iter().copied()) {
+            return;
+        }
+        it.offered = (outside, views.collect());
+        for call in self.calls.iter_mut() {
+            let seats = call.membership.view().into_iter().flat_map(|view| view.seats.iter());
+            let aliases = seats
+                .filter(|_| outside.is_some())
+                .map(|seat| (seat.incarnation, parcel::alias(&it.card, &seat.device).address()));
+            call.links.set_carriage(now, outside, aliases);
+        }
     }
 
     /// What goes onto the network for `transmit`. Nothing does for an alias that nobody carries to.
