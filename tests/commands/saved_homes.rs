@@ -237,7 +237,9 @@ fn a_log_of_format_4_verifies_as_its_own_release_had_it() {
         "{words}"
     );
     assert!(words.contains("Ivy (I1) was expelled, upheld by the devices of"), "{words}");
-    assert_eq!(table.lines().filter(|row| row.ends_with(",unknown")).count(), 2);
+    let mut table = csv::Reader::from_reader(table.as_bytes());
+    let cause = table.headers().unwrap().iter().position(|it| it == "cause").unwrap();
+    assert_eq!(table.records().filter(|row| &row.as_ref().unwrap()[cause] == "unknown").count(), 2);
 
     // A damaged step, or a damaged first line, costs no other row.
     let file = ann.home.join("log/00000001.jsonl");
@@ -279,7 +281,8 @@ fn a_message_is_no_press_so_a_device_that_waits_for_one_refuses_it() {
     lous.next("unverified");
     let file = lou.home.with_file_name("in.wav");
     crate::sound::save_tune(&file);
-    assert!(lou.run(&["say", text(&file)]).fails(3, "not_possible").contains("muster talk"));
+    let refusal = lou.run(&["say", text(&file)]).fails(3, "not_possible");
+    assert!(refusal.contains("muster talk"), "{refusal}");
 }
 
 #[test]
