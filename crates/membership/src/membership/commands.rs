@@ -193,13 +193,20 @@ impl Membership {
         }
     }
 
-    /// Members repeat only their own answers, and a restart can forget those. So some may lack one.
+    /// Members repeat only their own answers, and those may die or forget them. So some may lack one.
     fn show_mandate(&mut self, now: Time, net: &mut dyn Net, view: &View, question: &Question) {
         let mandate = self.polls.mandates(view).into_iter().find(|it| it.question == *question);
         let Some(message) = mandate.map(|it| Message::Mandate(view.number, it)) else { return };
         let leader = view.seat(&view.leader).filter(|it| it.device != self.me.0);
         if view.seats.len() <= FEW {
             self.send_to_members(now, net, &message);
+        } else if !self.has_quorum() {
+            // No leader will act on it, so each must keep the verdict for itself.
+            let present = self.presence.seats().iter().filter(|it| it.in_touch);
+            let mut to = Vec::from_iter(present.map(|it| it.voice));
+            self.random.shuffle(&mut to);
+            to.truncate(if to.len() <= FEW { FEW } else { 2 });
+            net.send(now, &to, Delivery::Reliable, &wire::encode(&message));
         } else if let Some(leader) = leader.filter(|_| self.random.below(view.seats.len()) < FEW) {
             self.send(now, net, leader.incarnation, message);
         }
