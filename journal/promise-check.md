@@ -6,6 +6,26 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The check at `159ea551`
+
+This is midway through the redesigns of 0.4.0: sites, bridges, the proposer's entry, notes and carriers are in. **One view, secrecy, the disk and the minority held, and so did the brief's three failures.
+Time broke for a site that only two members reach, and for two on one LAN who went through a carrier.**
+
+The checker was a model that wrote none of the product. Every peer was its own process, on four cores of a shared 32-core virtual machine, or eight for the calls of 50 and 60. Its load was 20 to 85.
+
+| Part | What ran | Result |
+| --- | --- | --- |
+| 61 stories | Seed 590000001, once, in four parts. Five are new, and the four of random faults now send texts and alerts | All held. The longest gaps were 225 ms among 50, 387 ms among 60, and 429 ms as multicast failed |
+| `three_sites`, new | The same seed | Blocked links, restarts and dead listeners held. The round with two bridges broke B11 and M4 |
+| Carriers | 12 runs of restarts, a blackout, pauses, a guest, a move, a revoked carrier and 15 who talk | M99 broke |
+| Notes | Six trials of full and damaged disks, hang-ups, a revoked member and odd texts | Nothing was lost unreported, doubled or leaked |
+| The testers' scripts | 14 of them, once | 12 passed. `enrol` does not warn of a channel with more people than seats. One looks for an `urgent` event, and passes once it looks for the `alert` that now comes |
+
+| Row | What broke |
+| --- | --- |
+| B11, M4, M101 | A site of four reached only two members of another site. The cut cost 1.2 s, and a later gap 3.3 s. When one of the two died, three of the four were dropped, and gaps reached 8.3 s. In the simulator 0.3.0 breaks `time` there too |
+| M99, B9 | In five runs of six, some pair on one LAN was still carried after 14 s. When the carriers stopped, one such pair lost 859 ms |
+
 ## The check at `ddb55104`
 
 This is 0.3.0 with the fixes of lost data and wrong answers, before the redesigns of 0.4.0. **One view, the disk and the minority held. Time broke once, in a call of 60 on eight cores.
