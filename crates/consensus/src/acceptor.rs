@@ -14,9 +14,6 @@ pub struct Acceptor {
     promised: Option<Ballot>,
     /// Its ballot is never above `promised`.
     accepted: Option<Accepted>,
-    /// Its votes [ahead](crate::Ahead), each with the hash of the view that holds it. Each of those
-    /// views but the first is what the vote before is for.
-    ahead: Vec<(Digest, Accepted)>,
 }
 
 /// A vote that was cast.
@@ -41,28 +38,6 @@ impl Acceptor {
     /// Its last vote.
     pub fn accepted(&self) -> Option<&Accepted> {
         self.accepted.as_ref()
-    }
-
-    /// Its votes ahead, the nearest first.
-    pub fn ahead(&self) -> impl Iterator<Item = &Accepted> {
-        self.ahead.iter().map(|(_, vote)| vote)
-    }
-
-    /// The view on top of which it may next vote ahead, and how many votes are ahead already.
-    pub(crate) fn tip(&self) -> Option<(Digest, usize)> {
-        Some((self.ahead().last().or(self.accepted())?.view, self.ahead.len()))
-    }
-
-    pub(crate) fn accept_ahead(&mut self, within: Digest, vote: Accepted) {
-        self.ahead.push((within, vote));
-    }
-
-    /// Moves on to the view with this hash. What was cast ahead in it is our vote there.
-    pub fn enter(&mut self, view: Digest) {
-        let mut ahead = std::mem::take(self).ahead.into_iter().skip_while(|it| it.0 != view);
-        self.accepted = ahead.next().map(|(_, vote)| vote);
-        self.promised = self.accepted.as_ref().map(|vote| vote.ballot);
-        self.ahead = ahead.collect();
     }
 
     /// Those whom our last vote would expel. That vote may have won, so their word is not taken.

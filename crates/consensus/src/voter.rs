@@ -14,8 +14,8 @@ use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
 use crate::seat_key::SeatSecret;
 use crate::{
-    Accepted, Acceptor, Ahead, Ballot, BallotPromise, Handover, MAX_AHEAD, Proposal, Query,
-    SeatIndex, SeatKey, Seats, Step, Testimony, View, ViewNumber, Vote, Warrant, Warranted,
+    Accepted, Acceptor, Ballot, BallotPromise, Handover, Proposal, Query, SeatIndex, SeatKey,
+    Seats, Step, Testimony, View, ViewNumber, Vote, Warrant, Warranted,
 };
 
 /// Promises, votes and proposes in one view at a time, and never goes back to one that it has left.
@@ -56,21 +56,10 @@ impl Voter {
         else {
             return;
         };
-        let signed = self.spent.take().or(self.acceptor.promised()).is_some();
-        let ahead = self.acceptor.ahead().count() as u32;
-        self.acceptor.enter(view.hash());
-        // Unless we take those votes along, or have seen their views lose, we must never enter them.
-        let is_accounted_for = view.previous == old.hash() || self.acceptor.accepted().is_some();
-        if signed {
-            let last = old.number.0 + ahead;
-            let last =
-                ViewNumber(if is_accounted_for { last.min(view.number.0 - 1) } else { last });
+        if self.spent.take().or(std::mem::take(&mut self.acceptor).promised()).is_some() {
             let same_call = self.left.filter(|(call, _)| *call == old.call());
-            self.left = same_call.max(Some((old.call(), last)));
+            self.left = same_call.max(Some((old.call(), old.number)));
         }
-        // If it was cast for a proposal of our own, that ballot is used.
-        self.spent = self.acceptor.promised();
-        self.spent.take_if(|ballot| view.index(&self.device) != Some(ballot.proposer));
     }
 
     /// Starts in `view` with what an earlier incarnation saved there. Its last vote can then be
@@ -120,39 +109,6 @@ impl Voter {
         let vote = Vote(self.answer(view, seat, vote_topic(next, *ballot), ()));
         let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
         self.acceptor.accept(accepted).then_some(vote)
-    }
-
-    /// Votes in `within`, which our last vote is for, before that is known to be chosen.
-    pub fn vote_ahead(&mut self, within: &View, ahead: &Ahead) -> Option<Vote> {
-        let Warranted { ballot, step, next } = &ahead.proposal;
-        let seat =
-            self.seat_ahead(within, ahead.depth).filter(|_| next.previous == within.hash())?;
-        let vote = Vote(self.answer(within, seat, vote_topic(next, *ballot), ()));
-        let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
-        self.acceptor.accept_ahead(within.hash(), accepted);
-        Some(vote)
-    }
-
-    /// Makes the one proposal of round 0 in the last of `open`, which we lead, and votes for it.
-    pub fn propose_ahead(
-        &mut self,
-        open: &[(&View, &Step)],
-        step: Arc<Step>,
-    ) -> Option<(Proposal, Vote)> {
-        let (within, _) = open.last().filter(|(view, _)| view.leader == self.device)?;
-        let (ballot, next) =
-            (Ballot::zero(self.seat_ahead(within, open.len())?), step.apply(within)?);
-        let proposal = Proposal::new(&self.secret, (ballot, Warrant::Leader), step.clone(), &next);
-        let ahead = Ahead::new(open, Warranted { ballot, step, next: Arc::new(next) })?;
-        Some((proposal, self.vote_ahead(within, &ahead)?))
-    }
-
-    /// Our seat in `within`, if that is so deep, and where we may next vote ahead.
-    fn seat_ahead(&self, within: &View, depth: usize) -> Option<SeatIndex> {
-        let (tip, cast) = self.place().and(self.acceptor.tip())?;
-        let seat = within.index(&self.device).filter(|_| tip == within.hash())?;
-        let is_ours = within.seats[usize::from(seat)].key == self.secret.key;
-        (is_ours && depth == cast + 1 && depth <= MAX_AHEAD).then_some(seat)
     }
 
     /// Whether `ballot` is ours, and unused. Only a seated incarnation has any, because only it

@@ -30,9 +30,9 @@ pub(crate) struct TreeKey {
     current: Option<(ViewNumber, Epoch)>,
     /// Since when a newer view has been certified, and no commit has brought us closer to its key.
     stalled_since: Option<Time>,
-    /// Epochs of proposals for the next views, by number and hash. Our own are among them, because a
+    /// Epochs of proposals for the next view, by its hash. Our own are among them, because a
     /// member cannot process its own commit if somebody else finishes the ballot.
-    staged: Vec<((ViewNumber, Digest), Epoch)>,
+    staged: Vec<(Digest, Epoch)>,
     /// Public material of recent and proposed views, oldest first.
     shelf: VecDeque<Shelved>,
     /// The leaves of the last tree that we had when we asked for a seat, or lost the key.
@@ -99,7 +99,7 @@ impl TreeKey {
     ) -> Option<(Epoch, Keying)> {
         let others = entrants.iter().filter(|entrant| entrant.request.claim.device != self.me.0);
         let adds: Vec<&[u8]> = others.map(|entrant| entrant.key_package.as_slice()).collect();
-        match self.staged(view).or(self.epoch_of(view.number)) {
+        match self.epoch_of(view.number) {
             Some(epoch) => {
                 let gone = epoch.holders().into_iter().filter(|holder| !stay.contains(holder));
                 epoch.commit(&gone.map(|(device, _)| device).collect::<Vec<_>>(), &adds).ok()
@@ -157,7 +157,7 @@ impl TreeKey {
 
     fn keep_staged(&mut self, next: &View, epoch: Epoch) {
         self.staged.drain(..self.staged.len().saturating_sub(MAX_STAGED - 1));
-        self.staged.push(((next.number, next.hash()), epoch));
+        self.staged.push((next.hash(), epoch));
     }
 
     /// Notes the leaves of our tree, which the next Welcome may then leave out.
@@ -173,14 +173,12 @@ impl TreeKey {
     }
 
     fn staged(&self, next: &View) -> Option<&Epoch> {
-        self.staged.iter().find(|((_, hash), _)| *hash == next.hash()).map(|(_, epoch)| epoch)
+        self.staged.iter().find(|(hash, _)| *hash == next.hash()).map(|(_, epoch)| epoch)
     }
 
     /// Takes a certified view. Gives its secret if it was staged, and wipes the losers.
     pub fn handle_view(&mut self, view: &View) -> Option<EpochSecret> {
-        let decided = self.staged.extract_if(.., |((number, _), _)| *number <= view.number);
-        let winner =
-            Vec::from_iter(decided).into_iter().find(|((_, hash), _)| *hash == view.hash());
+        let winner = self.staged.drain(..).find(|(hash, _)| *hash == view.hash());
         if view.seat_of(self.me).is_none() {
             self.forget();
         }

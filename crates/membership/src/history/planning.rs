@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use muster_base::wire;
-use muster_consensus::MAX_AHEAD;
 use serde::{Deserialize, Serialize};
 
 use super::{BLIND_STEPS, Certified, Chain, History};
@@ -79,17 +78,12 @@ pub(crate) fn continues(later: &View, known: &View) -> bool {
 
 /// Whether a majority of `known` has voted on top of `base` in the first of `steps`. Anybody can make
 /// a chain among keys of their own, so only a certificate that claims a new voter of ours is checked.
-/// The first few may have been cast [ahead](muster_consensus::Ahead), with `base` not yet chosen.
 pub(crate) fn is_endorsed(base: &View, steps: &[Arc<Certified>], known: &View) -> bool {
     let (mut reached, mut voters) = (None, Seats::NONE);
-    let steps = steps.iter().take(BATCH_STEPS).take_while(|_| continues(base, known));
-    for (at, certified) in steps.enumerate() {
+    for certified in steps.iter().take(BATCH_STEPS).take_while(|_| continues(base, known)) {
         let view = reached.as_ref().unwrap_or(base);
         let Some(next) = certified.step.apply(view) else { break };
-        let new = match at < MAX_AHEAD && view.allows_ahead() {
-            true => Seats::NONE,
-            false => certified.certificate.endorsers(view, known) - voters,
-        };
+        let new = certified.certificate.endorsers(view, known) - voters;
         if !new.is_empty() && !certified.certificate.certifies(view, &next) {
             break;
         }
@@ -137,8 +131,7 @@ impl History {
         until: ViewNumber,
     ) -> Option<Chain> {
         let end = self.position(until)?;
-        let ahead = if self.entries[end].view.allows_ahead() { MAX_AHEAD } else { 0 };
-        let proof = if believed { 0 } else { BLIND_STEPS + ahead };
+        let proof = if believed { 0 } else { BLIND_STEPS };
         let start = self.last_base(needed, end).min(end.saturating_sub(proof));
         Some(self.chain(start, self.batch_end(start, end), true))
     }
@@ -183,19 +176,10 @@ impl History {
                 known.is_majority(gathered)
             });
             if let Some(steps) = enough {
-                return Some((
-                    self.vouched_for(base, steps + 1).filter(|it| *it >= start)?,
-                    base + steps + 1,
-                ));
+                return Some((base, base + steps + 1));
             }
         }
         None
-    }
-
-    /// The last position that the votes in so many `views` from position `first` on show to be chosen.
-    fn vouched_for(&self, first: usize, views: usize) -> Option<usize> {
-        let mut deciders = self.entries.range(first..).take(views.min(MAX_AHEAD));
-        first.checked_sub(if deciders.any(|it| it.view.allows_ahead()) { MAX_AHEAD } else { 0 })
     }
 
     /// The last position from which steps lead through every view from `needed` on.
