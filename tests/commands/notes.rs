@@ -57,8 +57,14 @@ fn an_urgent_press_raises_an_alert_that_a_member_gets_after_a_dead_spot() {
     let press = devices[0].run(&["talk", "--urgent"]);
     alert(&mut ann, "raised");
     drop(press);
+    ann.until("microphone", |event| event["open"] == false);
+    ann.next("hearing");
     cy.signal(Signal::SIGCONT);
     assert_eq!(alert(&mut cy, "raised")["name"], "Ann");
+    assert_eq!(cy.next("urgent")["late"], true);
+    eventually(|| {
+        devices[2].words(&["log"]).contains("(earlier) Ann made an URGENT").then_some(())
+    });
 }
 
 #[test]

@@ -13,4 +13,4 @@ mod note;
 
 pub use board::{Board, Held, News, NoteError, Page, Writer};
 pub use courier::{Courier, Scope};
-pub use note::{Body, MAX_TEXT, Note, NoteId, Position};
+pub use note::{Alert, Body, MAX_TEXT, Note, NoteId, Position};

@@ -54,7 +54,7 @@ pub struct Content<D = Devices> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     /// Its author needs help. It stands until it is ended, and a person answers it.
-    Alert(Option<Position>),
+    Alert(Alert),
     /// Everybody is asked to answer. It stands likewise.
     RollCall,
     /// Nothing but [`Content::ends`].
@@ -70,6 +70,15 @@ pub enum Body {
     },
     /// Where the author is. Only the latest counts, so it is neither saved nor acknowledged.
     Position(Position),
+}
+
+/// What goes with an alert.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alert {
+    /// Where its author is, if that is turned on.
+    pub position: Option<Position>,
+    /// Whether an urgent press has raised it.
+    pub is_pressed: bool,
 }
 
 /// A place on WGS 84.
@@ -153,8 +162,7 @@ impl Content {
     fn is_sound(&self) -> bool {
         let body = match &self.body {
             Body::Text(text) => text.chars().count() <= MAX_TEXT,
-            Body::Alert(Some(position)) | Body::Position(position) => position.is_sound(),
-            Body::Alert(None) | Body::RollCall | Body::End | Body::Missed { .. } => true,
+            other => other.position().is_none_or(|position| position.is_sound()),
         };
         body && self.ends.len() <= MAX_ENDED
             && self.readers.len().max(self.readers().count()) <= MAX_READERS
@@ -171,6 +179,23 @@ impl<D> Content<D> {
 }
 
 impl Body {
+    /// An alert with nothing to it.
+    pub const ALERT: Self = Self::alert(None, false);
+
+    /// An alert.
+    pub const fn alert(position: Option<Position>, is_pressed: bool) -> Self {
+        Self::Alert(Alert { position, is_pressed })
+    }
+
+    /// The position that it bears.
+    pub fn position(&self) -> Option<Position> {
+        match *self {
+            Self::Alert(alert) => alert.position,
+            Self::Position(position) => Some(position),
+            _ => None,
+        }
+    }
+
     /// Whether its author repeats it to whoever comes, until it is ended.
     pub fn can_stand(&self) -> bool {
         matches!(self, Self::Alert(_) | Self::RollCall)

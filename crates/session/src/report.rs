@@ -100,6 +100,9 @@ pub enum Report {
         device: String,
         /// As the call's list shows that device.
         subject: String,
+        /// This device did not hear it, and knows of it by its alert.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        late: bool,
         call: String,
     },
     Alert(StandingReport<AlertChange>),

@@ -97,7 +97,7 @@ impl Board {
             Body::Text(text) if text.chars().count() > MAX_TEXT => {
                 return Err(NoteError::TooLong(text.chars().count()));
             }
-            Body::Alert(Some(place)) | Body::Position(place) if !place.is_sound() => {
+            _ if body.position().is_some_and(|place| !place.is_sound()) => {
                 return Err(NoteError::Nowhere);
             }
             Body::Alert(_) => {

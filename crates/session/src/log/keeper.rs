@@ -13,7 +13,7 @@ use muster_node::{CallId, DeviceId, Event, Name, Note, Peer, Phase, Time, View};
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
 use super::{LogEntry, Moment, Speaker};
 use crate::names::label;
-use crate::report::{Report, Somebody};
+use crate::report::Report;
 use crate::sound::lock;
 
 /// A silence this long ends a stretch of talk.
@@ -192,41 +192,37 @@ impl LogKeeper {
         self.talking.entry(talker).or_insert_with(fresh).last = now;
     }
 
-    pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId) {
+    pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId, late: bool) {
         let urgent = LogEntry::Urgent {
+            late,
             device: speaker.to_string(),
             speaker: self.introduced.get(&(call, speaker)).cloned(),
         };
         self.note(Moment::now(), call, LogNews::Entry(urgent));
     }
 
-    /// Writes the `report` of a text or an alert. If `view` does not seat its author, the line names it.
-    pub fn handle_note(
-        &mut self,
-        call: CallId,
-        note: &Note,
-        view: Option<&View>,
-        title: Option<Name>,
-        report: &Report,
-    ) {
-        let (device, name) = (note.author.to_string(), note.name.clone());
-        let is_seated =
-            view.is_some_and(|view| view.call() == call && view.seat(&note.author).is_some());
-        let speaker = |who: &Somebody| {
-            let (call_name, tagged) = (title.filter(|_| !is_seated)?, who.name != name.as_str());
-            Some(Speaker { name, call_name, tagged, guest: false })
-        };
+    /// Names the author of a note, whom no view of this device's seats.
+    pub fn introduce_author(&mut self, call: CallId, call_name: Name, note: &Note, tagged: bool) {
+        let speaker = Speaker { name: note.name.clone(), call_name, tagged, guest: false };
+        self.introduced.entry((call, note.author)).or_insert(speaker);
+    }
+
+    /// Writes the `report` of a text or an alert.
+    pub fn handle_note(&mut self, call: CallId, author: DeviceId, report: &Report) {
+        let (device, speaker) = (author.to_string(), self.introduced.get(&(call, author)).cloned());
         let entry = match report {
-            Report::Alert(alert) => LogEntry::Alert {
-                device,
-                state: alert.state,
-                by: alert.by.as_ref().map(|by| by.subject.clone()),
-                position: alert.position,
-                speaker: speaker(&alert.who),
-            },
-            Report::Text(it) => {
-                LogEntry::Text { device, text: it.text.clone(), speaker: speaker(&it.who) }
+            Report::Alert(alert) => {
+                let by = alert.by.as_ref().map(|by| by.subject.clone());
+                LogEntry::Alert {
+                    device,
+                    state: alert.state,
+                    by,
+                    position: alert.position,
+                    speaker,
+                }
             }
+            Report::Text(it) => LogEntry::Text { device, text: it.text.clone(), speaker },
+            Report::Urgent { late, .. } => return self.handle_urgent(call, author, *late),
             _ => return,
         };
         self.note(Moment::now(), call, LogNews::Entry(entry));

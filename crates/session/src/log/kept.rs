@@ -126,7 +126,7 @@ impl<'a> Index<'a> {
                 position: row.position,
                 speaker,
             },
-            None => LogEntry::Urgent { device, speaker },
+            None => LogEntry::Urgent { device, late: row.late, speaker },
         };
         excerpt.insert((row.line, true, &row.call), entry);
         excerpt

@@ -68,6 +68,9 @@ enum LogEntry {
     /// That device has begun an urgent press.
     Urgent {
         device: String,
+        /// The device did not hear it, and has learnt of it by its alert.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        late: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
     },
@@ -117,7 +120,7 @@ impl LogEntry {
     fn speaker(&self) -> Option<(&str, &Speaker)> {
         match self {
             Self::Spoke { device, speaker, .. }
-            | Self::Urgent { device, speaker }
+            | Self::Urgent { device, speaker, .. }
             | Self::Alert { device, speaker, .. }
             | Self::Text { device, speaker, .. } => Some((device, speaker.as_ref()?)),
             _ => None,

@@ -351,7 +351,10 @@ impl Story {
         Row {
             event,
             time: line.at.time,
-            late: matches!(line.entry, LogEntry::Link { late: true, .. }),
+            late: matches!(
+                line.entry,
+                LogEntry::Link { late: true, .. } | LogEntry::Urgent { late: true, .. }
+            ),
             call: line.call.clone(),
             call_name: self.name.clone(),
             view: self.chain.number(),

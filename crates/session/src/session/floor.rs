@@ -32,7 +32,7 @@ impl Session {
         // No frame may have come since the last press, to end it.
         cx.peer.set_urgent(id, false);
         // It fails only if the call has just ended.
-        let _ = self.raise_alert(cx, id);
+        let _ = self.raise_alert(cx, id, true);
     }
 
     /// Whether this peer's own urgent press is under way.
@@ -103,8 +103,8 @@ impl Session {
         let Some((name, subject)) = self.cite(cx, id, speaker) else { return };
         let (device, call) = (speaker.to_string(), id.to_string());
         let seated_in = self.logged_call(cx, id, speaker);
-        self.log.handle_urgent(seated_in, speaker);
-        self.audience.tell(id, Report::Urgent { name, device, subject, call });
+        self.log.handle_urgent(seated_in, speaker, false);
+        self.audience.tell(id, Report::Urgent { name, device, subject, late: false, call });
     }
 
     /// A speaker's label, and its name for a sentence.

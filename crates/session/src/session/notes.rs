@@ -34,6 +34,8 @@ pub struct Notes {
     /// What came before there was anybody to tell.
     early: Vec<(Origin, NoteNews)>,
     waiters: Vec<NoteWaiter>,
+    /// The alerts of urgent presses that may yet be heard, and until when.
+    presses: Vec<(Time, std::sync::Arc<Note>)>,
     /// Why the disk last refused them.
     refusal: String,
     /// When the siren last sounded, and when the last alert came.
@@ -71,6 +73,7 @@ impl Session {
         }
         let dues = [
             self.release_texts(cx),
+            self.tell_unheard_presses(cx),
             self.sound_alarms(cx),
             self.review_transmissions(cx, statuses),
             self.review_positions(cx, statuses),

@@ -74,7 +74,7 @@ impl Session {
             CallRequest::Talk | CallRequest::Urgent => {
                 if status.view.is_none() && status.regroup_offer.is_none() {
                     let is_urgent = matches!(order, CallRequest::Urgent);
-                    return Err(match is_urgent && self.raise_alert(cx, call).is_ok() {
+                    return Err(match is_urgent && self.raise_alert(cx, call, true).is_ok() {
                         true => Reason::NotPossible.because(ALERT_WAITS),
                         false => CommandError::NotSeated.into(),
                     });

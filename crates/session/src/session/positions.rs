@@ -226,7 +226,7 @@ impl Session {
             Report::Alert(alert) if alert.state == AlertChange::Cancelled => Marker::Cancelled,
             _ => return,
         };
-        if let Body::Position(position) | Body::Alert(Some(position)) = note.body
+        if let Some(position) = note.body.position()
             && self.standby.positions.since(note).is_none_or(|_| marker == Marker::Person)
         {
             let known = (position, time_of(note), note.name.clone());
@@ -240,12 +240,12 @@ impl Session {
         else {
             return;
         };
-        let first = if let Body::Alert(position) = note.body { position } else { None };
         let people = self.notes.people.get(&note.origin);
         let callsign = people.and_then(|people| people.callsign(&note.author)).map(Name::to_string);
         let callsign = callsign
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
-        let position = self.standby.positions.of(note.origin, &note.author).or(first);
+        let position =
+            self.standby.positions.of(note.origin, &note.author).or(note.body.position());
         let title = self.calls.get(&call).map_or("", |call| call.title());
         map.show(cot::event(marker, &note.author, &callsign, title, position, Timestamp::now()));
     }

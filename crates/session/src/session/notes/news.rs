@@ -15,6 +15,9 @@ use crate::session::Session;
 /// How long `text` waits for its receipts.
 pub(super) const RECEIPTS: Duration = Duration::from_secs(1);
 
+/// How long after its alert an urgent press may yet be heard.
+const FRAMES_FOLLOW: Duration = Duration::from_secs(2);
+
 /// What has become of a note that can stand.
 #[derive(Clone, Copy)]
 pub(super) enum Change<'a> {
@@ -53,13 +56,47 @@ impl Session {
             return self.audience.announce(report);
         }
         self.next_review = Some(cx.now);
-        let view = self.notes.people.get(&origin).and_then(|people| people.view());
-        let title = self.calls[&call].title().parse().ok();
-        self.log.handle_note(call, note, view.map(|it| &**it), title, &report);
+        self.log_note(cx, call, note, &report);
+        if let (Body::Alert(alert), Change::Came) = (&note.body, change)
+            && alert.is_pressed
+            && note.author != self.device
+        {
+            self.notes.presses.push((cx.now + FRAMES_FOLLOW, note.clone()));
+        }
         if self.calls[&call].is_played() {
             self.sound_note(cx.now, note, change);
         }
         self.audience.announce(report);
+    }
+
+    /// Like talk, it is logged in the call that seats its author.
+    fn log_note(&mut self, cx: &Context, call: CallId, note: &Note, report: &Report) {
+        let seated_in = self.logged_call(cx, call, note.author);
+        let is_seated =
+            self.view_of(call, &note.author).is_some_and(|it| it.seat(&note.author).is_some());
+        if let Some(title) = self.calls[&call].title().parse().ok().filter(|_| !is_seated) {
+            let label = self.somebody(note.origin, &note.author, Some(&note.name)).name;
+            self.log.introduce_author(seated_in, title, note, label != note.name.as_str());
+        }
+        self.log.handle_note(seated_in, note.author, report);
+    }
+
+    /// Tells of each urgent press of which only the alert has come. Gives when the next is due.
+    pub(super) fn tell_unheard_presses(&mut self, cx: &Context) -> Option<Time> {
+        for (_, note) in
+            Vec::from_iter(self.notes.presses.extract_if(.., |(due, _)| *due <= cx.now))
+        {
+            let Some(call) = self.call_of(note.origin) else { continue };
+            if self.calls[&call].hearing.urgent(cx.now).all(|(speaker, _)| speaker != note.author) {
+                let Somebody { name, device, subject } =
+                    self.somebody(note.origin, &note.author, Some(&note.name));
+                let report =
+                    Report::Urgent { name, device, subject, late: true, call: call.to_string() };
+                self.log_note(cx, call, &note, &report);
+                self.audience.announce(report);
+            }
+        }
+        self.notes.presses.iter().map(|(due, _)| *due).min()
     }
 
     fn sound_note(&mut self, now: Time, note: &Note, change: Change) {
@@ -88,7 +125,8 @@ impl Session {
             Change::Over => (2, None),
         };
         Some(match &note.body {
-            &Body::Alert(position) => {
+            Body::Alert(alert) => {
+                let position = alert.position;
                 let state =
                     [AlertChange::Raised, AlertChange::Acknowledged, AlertChange::Cancelled][at];
                 Report::Alert(StandingReport { who, state, by, id, time, position, call })

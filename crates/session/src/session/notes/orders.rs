@@ -55,11 +55,11 @@ impl Session {
         request: NoteRequest,
         sink: Subscriber,
     ) -> Result<(), Failure> {
-        let (alert, roll_call) = (Body::Alert(None), Body::RollCall);
+        let (alert, roll_call) = (Body::ALERT, Body::RollCall);
         match request {
             NoteRequest::Alert => {
                 for call in self.calls_to_alert(cx, name)? {
-                    let note = self.raise_alert(cx, call)?;
+                    let note = self.raise_alert(cx, call, false)?;
                     self.wait_for(call, &note, note.id(), Change::Came, &sink);
                 }
             }
@@ -94,11 +94,12 @@ impl Session {
         &mut self,
         cx: &mut Context,
         call: CallId,
+        is_pressed: bool,
     ) -> Result<Arc<Note>, NoteError> {
         cx.peer.write_note(
             cx.now,
             call,
-            (Body::Alert(self.standby.positions.own(cx.now)), stamp()),
+            (Body::alert(self.standby.positions.own(cx.now), is_pressed), stamp()),
             None,
         )
     }

@@ -63,7 +63,7 @@ impl Session {
             self.notes.people.get(&note.origin).filter(|_| mine && note.body == Body::RollCall);
         let (got, of) = held.count();
         let position = match note.body {
-            Body::Alert(first) => self.standby.positions.since(note).or(first),
+            Body::Alert(first) => self.standby.positions.since(note).or(first.position),
             _ => None,
         };
         StandingState {
