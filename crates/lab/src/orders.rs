@@ -10,7 +10,7 @@ use muster_node::{
 use serde::{Deserialize, Serialize};
 
 use crate::record::{CallIndex, PeerIndex};
-use crate::scenario::Moment;
+use crate::scenario::{Errand, Moment};
 use crate::{cards, dice};
 
 const NAME_PREFIX: &str = "peer-";
@@ -102,6 +102,8 @@ pub enum Chore {
     Follow(CallId),
     /// Stop at the next of these moments, and at no other.
     Arm(Vec<Moment>),
+    /// Do this about an alert or a text.
+    Errand(Errand),
 }
 
 /// Somebody to listen for.

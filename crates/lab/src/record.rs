@@ -8,6 +8,7 @@ pub(crate) mod entry;
 mod file;
 mod frames;
 mod log;
+pub(crate) mod memo;
 mod recorder;
 
 pub use file::RecordFile;

@@ -182,6 +182,28 @@ pub enum StepAction {
     },
     /// Sets its wall clock off by this many seconds.
     Clock(f64),
+    /// Its person does this.
+    Errand(Errand),
+}
+
+/// What a person does about alerts and texts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// Raises an alert.
+    Alert,
+    /// Cancels it.
+    Cancel,
+    /// Acknowledges every alert that sounds.
+    Acknowledge,
+    /// Sends texts.
+    Text {
+        /// How many, in one instant.
+        count: usize,
+        /// The length of each.
+        characters: usize,
+    },
+    /// Sends the last of them again, to those who were away.
+    Resend,
 }
 
 /// Whom a step hits.

@@ -6,6 +6,7 @@ mod findings;
 mod former;
 mod invent;
 mod lasting;
+mod notes;
 mod setting;
 mod sites;
 mod watchdog;

@@ -62,6 +62,10 @@ impl Director {
                 self.note(Deed::Other);
                 self.command(Directive::Clock(peer, *offset));
             }
+            Errand(errand) => {
+                self.note(Deed::Other);
+                self.order(call(), peer, Chore::Errand(*errand));
+            }
             Split { .. } | Heal | Radio(..) => unreachable!("the step hits no one peer"),
         }
     }

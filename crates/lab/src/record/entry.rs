@@ -3,9 +3,10 @@
 //! Nearly all entries are frames, so those take four to six bytes. They name a stream or lane that
 //! an earlier entry opened, and count from its last frame.
 
-use muster_node::{Ballot, CallId, DeviceId, Digest, Refusal};
+use muster_node::{Ballot, CallId, DeviceId, Digest, NoteId, Refusal};
 use serde::{Deserialize, Serialize};
 
+use super::memo::Memo;
 use super::{CallIndex, PeerIndex};
 
 /// Frames' delays are rounded up to this many microseconds.
@@ -50,6 +51,8 @@ pub(crate) enum RecordEntry<'a> {
     Note(CallSlot, Note),
     /// A rare path ran.
     Rare(&'a str),
+    /// Something about an alert or a text.
+    Memo(CallIndex, NoteId, Memo),
 }
 
 /// A view's number and hash.

@@ -1,13 +1,14 @@
 //! Turns what one life of one peer does into entries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use muster_node::{
-    Action, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, Phase, Sealed, Time,
-    Trace, Transmit, View,
+    Action, Board, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, NoteId, Origin,
+    Phase, Sealed, Time, Trace, Transmit, View, Write,
 };
 
 use super::entry::{Act, CallSlot, DELAY_UNIT_US, Header, Note, RecordEntry, ViewId, fingerprint};
+use super::memo::{Memo, notes_in};
 use super::{CallIndex, PeerIndex, Sink, capture_time, frames};
 
 /// Traffic is summed over this long, which is the most of it that a kill can hide.
@@ -33,6 +34,8 @@ pub struct Recorder<S> {
     streams: usize,
     lanes: usize,
     traffic: Traffic,
+    /// The write of the notes that is under way.
+    page: Vec<u8>,
 }
 
 struct RecordWriter<S> {
@@ -84,6 +87,7 @@ impl<S: Sink> Recorder<S> {
             streams: 0,
             lanes: 0,
             traffic: Traffic::default(),
+            page: Vec::new(),
         }
     }
 
@@ -134,12 +138,43 @@ impl<S: Sink> Recorder<S> {
         }
     }
 
+    /// The same for the last [`Action::SaveNotes`].
+    pub(crate) fn notes_done(&mut self, now: Time, synced: bool) {
+        let page = std::mem::take(&mut self.page);
+        for origin in self.origins().into_iter().filter(|_| synced) {
+            notes_in(&page, origin).for_each(|id| self.memo(now, origin, id, Memo::Synced));
+        }
+    }
+
+    /// Records the notes that this life has found on its disk.
+    pub(crate) fn restored(&mut self, now: Time, board: &Board) {
+        for held in self.origins().into_iter().flat_map(|origin| board.notes(origin)) {
+            let answers = held.answers().iter().map(|(device, _)| *device).collect();
+            let (stands, acknowledged) = (held.stands(), held.is_answered());
+            let memo = Memo::Restored { stands, got: held.count().0, acknowledged, answers };
+            self.memo(now, held.note.origin, held.note.id(), memo);
+        }
+    }
+
+    /// Records something about a note of the call of this origin.
+    pub(crate) fn memo(&mut self, now: Time, origin: Origin, id: NoteId, memo: Memo) {
+        if let Some(call) = self.calls.iter().find(|call| call.id.origin() == origin) {
+            self.out.put_at(now, &RecordEntry::Memo(call.index, id, memo));
+        }
+    }
+
     /// Records an action. Those of a call that is not bound are left out.
     pub fn action(&mut self, now: Time, action: &Action) {
         let call = match action {
             Action::Send(transmit) => return self.sent(now, transmit),
             Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
-            Action::SaveNotes(_) | Action::Note(..) => return,
+            Action::SaveNotes(Write::Append(page) | Write::Replace(page)) => {
+                return self.page.clone_from(page);
+            }
+            Action::Note(origin, news) => {
+                let Some((id, memo)) = Memo::of(news) else { return };
+                return self.memo(now, *origin, id, memo);
+            }
             Action::Save(call, _)
             | Action::Forget(call)
             | Action::Play(call, ..)
@@ -182,6 +217,10 @@ impl<S: Sink> Recorder<S> {
     pub fn finish(mut self) -> S {
         self.flush();
         self.out.sink
+    }
+
+    fn origins(&self) -> BTreeSet<Origin> {
+        self.calls.iter().map(|call| call.id.origin()).collect()
     }
 
     fn slot(&self, id: CallId) -> Option<CallSlot> {

@@ -183,4 +183,8 @@ impl App for LabPeer {
     fn handle_saved(&mut self, cx: &mut Context, call: CallId, result: &io::Result<()>) {
         self.actor.handle_saved(cx.now, call, result.is_ok());
     }
+
+    fn handle_notes_saved(&mut self, cx: &mut Context, result: &io::Result<()>) {
+        self.actor.handle_notes_saved(cx.now, result.is_ok());
+    }
 }

@@ -6,14 +6,15 @@ use super::fields::{Result, TomlField, TomlTable};
 use super::parse::{NETWORK_KEYS, patch};
 use super::radios::{RATE_KEYS, retune};
 use super::{
-    CallIndex, CallSpec, DiskState, Moment, Peers, Radio, StepAction, StepTarget, TimedStep, calls,
+    CallIndex, CallSpec, DiskState, Errand, Moment, Peers, Radio, StepAction, StepTarget,
+    TimedStep, calls,
 };
 
 /// Reads a deed, in a scenario of so many peers.
 type ReadDeed = fn(TomlTable, usize) -> Result<StepAction>;
 
 /// Each `do`, with the keys that only it takes.
-const DEEDS: [(&str, (&[&str], ReadDeed)); 19] = [
+const DEEDS: [(&str, (&[&str], ReadDeed)); 24] = [
     ("join", (&["via", "invite"], join)),
     ("leave", (&[], |_, _| Ok(StepAction::Leave))),
     ("expel", (&["vote_no"], expel)),
@@ -33,6 +34,11 @@ const DEEDS: [(&str, (&[&str], ReadDeed)); 19] = [
     ("move", (&[], |_, _| Ok(StepAction::Move))),
     ("disk", (&["sync_ms", "full"], disk)),
     ("clock", (&["offset_s"], clock)),
+    ("alert", (&[], |_, _| Ok(StepAction::Errand(Errand::Alert)))),
+    ("cancel", (&[], |_, _| Ok(StepAction::Errand(Errand::Cancel)))),
+    ("acknowledge", (&[], |_, _| Ok(StepAction::Errand(Errand::Acknowledge)))),
+    ("text", (&["count", "characters"], text)),
+    ("resend", (&[], |_, _| Ok(StepAction::Errand(Errand::Resend)))),
 ];
 
 const MOMENTS: [(&str, Moment); 3] =
@@ -112,7 +118,7 @@ pub(super) fn step(
                 | StepAction::Expel { .. }
                 | StepAction::Regroup
         )
-        || matches!(deed, StepAction::Open | StepAction::Steal);
+        || matches!(deed, StepAction::Open | StepAction::Steal | StepAction::Errand(_));
     let call = match table.get("call") {
         None if !needs_call => None,
         None if calls.len() == 1 => Some(0),
@@ -201,6 +207,12 @@ fn disk(table: TomlTable, _: usize) -> Result<StepAction> {
         (None, None) => Err(table.error("a `disk` step needs `sync_ms` or `full`")),
         (sync, full) => Ok(StepAction::Disk { sync, full }),
     }
+}
+
+fn text(table: TomlTable, _: usize) -> Result<StepAction> {
+    let count = table.read("count", |field| field.whole(1..=10_000))?.unwrap_or(1) as usize;
+    let characters = table.read("characters", |it| it.whole(1..=10_000))?.unwrap_or(40) as usize;
+    Ok(StepAction::Errand(Errand::Text { count, characters }))
 }
 
 fn clock(table: TomlTable, _: usize) -> Result<StepAction> {

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
 use super::setting::{Setting, multicast_trouble, write_setting};
-use super::{former, lasting, sites};
+use super::{former, lasting, notes, sites};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
 
@@ -32,6 +32,9 @@ const FIRST_COPYING_SEED: u64 = 400_000_000;
 
 /// Seeds below this draw no sites, deep queues or token buckets, so that builds can be compared on them.
 const FIRST_FIELD_SEED: u64 = 1_000_000_000;
+
+/// Seeds below this draw no alerts or texts, for the same reason.
+const FIRST_NOTES_SEED: u64 = 10_000_000_000;
 
 /// A scenario in the making.
 pub(super) struct Sketch {
@@ -93,6 +96,11 @@ pub fn invent(seed: u64) -> String {
     if seed >= FIRST_LASTING_SEED && dice::new(seed, "lasting", 0).random_bool(0.15) {
         draft.now = draft.end + draft.range(1_000..6_000);
         draft.pick(lasting::EPISODES)(&mut draft);
+    }
+    draft.dice = dice::new(seed, "notes", 0);
+    if seed >= FIRST_NOTES_SEED && draft.chance(0.5) {
+        let until = draft.end;
+        notes::scatter(&mut draft, until);
     }
     let Sketch { peers, end, text, .. } = draft;
     format!("seed = {seed}\nduration_s = {}\npeers = {}\n{text}", seconds(end + 100), peers + 1)

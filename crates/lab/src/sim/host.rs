@@ -210,6 +210,7 @@ impl SimHost {
                         actor.handle_saved(now, call, saved);
                         peer.handle_saved(now, call, saved);
                     } else if let DiskJob::SaveNotes(_) = write {
+                        actor.handle_notes_saved(now, saved);
                         peer.handle_notes_saved(now, saved);
                     }
                 }

@@ -5,11 +5,12 @@
 use std::fmt::{Arguments, Write as _};
 use std::sync::Arc;
 
-use muster_node::{Action, CallId, Digest, Event, Poll, Time, Trace, View, Write};
+use muster_node::{Action, CallId, Digest, Event, NoteNews, Poll, Time, Trace, View, Write};
 
 use crate::director::{Directive, Stage};
 use crate::network::Packet;
 use crate::orders::{Chore, Dispatch, News, Order, peer_named};
+use crate::record::memo::Memo;
 use crate::record::{Deed, Log, PeerIndex};
 use crate::say::say;
 use crate::scenario::{Peers, Scenario};
@@ -69,6 +70,7 @@ impl Timeline {
                     Chore::Expel(_) | Chore::Regroup | Chore::StandBy | Chore::Open => {
                         told(format_args!("{task:?}"))
                     }
+                    Chore::Errand(errand) => told(format_args!("{errand:?}")),
                     Chore::Talk(_) if self.tells(Detail::Peers) => told(format_args!("{task:?}")),
                     _ => {}
                 }
@@ -102,7 +104,8 @@ impl Timeline {
         let (detail, call, what) = match action {
             Action::Send(_) | Action::Event(_, Event::Committed(_)) => return,
             Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
-            Action::SaveNotes(_) | Action::Note(..) => return,
+            Action::SaveNotes(_) => return,
+            Action::Note(_, news) => return self.note(now, peer, news),
             Action::Play(..) | Action::Sealed(..) if !self.tells(Detail::Packets) => return,
             Action::Play(call, speaker, frame) => {
                 (Detail::Packets, call, format!("plays frame {} of {speaker:?}", frame.sequence))
@@ -178,6 +181,12 @@ impl Timeline {
 
     fn lab(&self, now: Time, what: Arguments) {
         say!("{} lab        * {what}", self.clock(now));
+    }
+
+    fn note(&self, now: Time, peer: PeerIndex, news: &NoteNews) {
+        if let Some((id, memo)) = Memo::of(news).filter(|_| self.tells(Detail::Peers)) {
+            self.line(now, peer, None, format_args!("note {id}: {memo:?}"));
+        }
     }
 
     fn line(&self, now: Time, peer: PeerIndex, call: Option<&CallId>, what: Arguments) {

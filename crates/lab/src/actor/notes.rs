@@ -1,0 +1,60 @@
+//! The person who raises, acknowledges and cancels alerts, and sends texts.
+
+use muster_node::{Body, CallId, Held, Peer, Time};
+
+use super::Actor;
+use crate::record::Sink;
+use crate::record::memo::{Memo, Wording};
+use crate::scenario::Errand;
+
+impl<S: Sink> Actor<S> {
+    /// Learns that a write of the notes is really synced, or has failed. Call this before telling
+    /// the peer.
+    pub fn handle_notes_saved(&mut self, now: Time, saved: bool) {
+        self.recorder.notes_done(now, saved);
+    }
+
+    pub(super) fn run_errand(&mut self, now: Time, peer: &mut Peer, call: CallId, errand: Errand) {
+        let (me, origin) = (self.device, call.origin());
+        match errand {
+            Errand::Alert => self.write(now, peer, call, Body::ALERT),
+            Errand::Text { count, characters } => {
+                for number in 0..count {
+                    let words = format!("Text {number} of {now:?}, and ça va bien. ");
+                    let text = words.chars().cycle().take(characters).collect();
+                    self.write(now, peer, call, Body::Text(text));
+                }
+            }
+            Errand::Cancel => {
+                if let Ok(end) = peer.withdraw_note(now, call, (Body::ALERT, 0)) {
+                    self.recorder.memo(now, origin, end.id(), Memo::Cancelled);
+                }
+            }
+            Errand::Acknowledge => {
+                let is_open = |it: &&Held| it.stands() && !it.is_answered() && it.note.author != me;
+                let open = peer.board().notes(origin).filter(is_open).map(|it| it.note.id());
+                for id in Vec::from_iter(open) {
+                    peer.answer_note(now, id);
+                    self.recorder.memo(now, origin, id, Memo::Acknowledged);
+                }
+            }
+            Errand::Resend => {
+                let is_own =
+                    |it: &&Held| it.note.author == me && matches!(it.note.body, Body::Text(_));
+                let last = peer.board().notes(origin).rfind(is_own).map(|it| it.note.id());
+                if let Some(id) = last.filter(|id| peer.send_text_again(now, call, *id).is_ok()) {
+                    self.recorder.memo(now, origin, id, Memo::Resent(call));
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, now: Time, peer: &mut Peer, call: CallId, body: Body) {
+        let wording = Wording::of(&self.device, &body);
+        let (id, memo) = match peer.write_note(now, call, (body, 0), None) {
+            Ok(note) => (note.id(), Memo::Wrote(call, wording)),
+            Err(_) => (muster_node::NoteId([0; 8]), Memo::Refused),
+        };
+        self.recorder.memo(now, call.origin(), id, memo);
+    }
+}
