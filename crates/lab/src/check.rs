@@ -24,6 +24,7 @@ mod keys;
 mod left_behind;
 mod left_out;
 mod mute;
+mod notes;
 mod removed;
 mod script;
 mod seating;
@@ -97,6 +98,7 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     removed::check(case, &mut findings);
     audio::check(case, air, &mut findings);
     changes::check(case, air, &mut findings);
+    notes::check(case, &mut findings);
     ending::check(case, &mut findings);
     findings
 }

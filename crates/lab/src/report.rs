@@ -81,6 +81,14 @@ pub struct RunReport {
     pub on_air_samples_ms: Vec<f64>,
     /// Waits that a leave or the end of the run cut short, and so are not in `on_air_ms`.
     pub unfinished_ms: Figure,
+    /// From an alert's raising until each member who was in touch shows it.
+    pub alert_ms: Figure,
+    /// The same for each who comes later, from when it has a seat and reaches the alert's author.
+    pub late_alert_ms: Figure,
+    /// From a text's sending until each member who was in touch shows it.
+    pub text_ms: Figure,
+    /// Alerts and texts that their own peer refused.
+    pub notes_refused: u64,
     /// The largest samples of each timed figure.
     pub slowest: BTreeMap<String, Vec<Slow>>,
     /// What `false_evictions` counted.
@@ -228,6 +236,8 @@ pub struct Checked {
     pub decrypted_by_outsiders: u64,
     /// Joins, leaves, returns and drops that had to complete.
     pub changes: u64,
+    /// Alerts and texts that were followed to every member.
+    pub notes: u64,
 }
 
 impl RunReport {
@@ -307,6 +317,7 @@ impl AddAssign<&Checked> for Checked {
         self.decrypt_attempts_by_expelled += other.decrypt_attempts_by_expelled;
         self.decrypted_by_outsiders += other.decrypted_by_outsiders;
         self.changes += other.changes;
+        self.notes += other.notes;
     }
 }
 

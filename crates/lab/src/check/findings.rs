@@ -29,6 +29,7 @@ pub struct Findings {
     pub frames_mute: u64,
     pub views: u64,
     pub refused: u64,
+    pub notes_refused: u64,
     pub evicted: Vec<String>,
     pub dropped_late: Vec<String>,
     pub checked: Checked,
@@ -58,6 +59,9 @@ pub enum Measure {
     Unfinished,
     /// Any wait to be on the air, with no time left out.
     WholeWait,
+    Alert,
+    LateAlert,
+    Text,
 }
 
 impl Findings {

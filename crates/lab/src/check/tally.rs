@@ -47,6 +47,7 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
         report.frames_played += found.frames_played;
         report.views += found.views;
         report.refused += found.refused;
+        report.notes_refused += found.notes_refused;
         report.checked += &found.checked;
     }
     report.false_evictions = report.evicted.len() as u64;
@@ -73,6 +74,9 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
     }
     report.unfinished_ms =
         figure(samples(calls, &[Measure::Unfinished]).map(|(_, sample)| sample.micros));
+    [report.alert_ms, report.late_alert_ms, report.text_ms] =
+        [Measure::Alert, Measure::LateAlert, Measure::Text]
+            .map(|field| figure(samples(calls, &[field]).map(|(_, sample)| sample.micros)));
     let on_air = samples(calls, &[Measure::Join, Measure::Merge]);
     report.on_air_samples_ms = on_air.map(|(_, sample)| sample.micros as f64 / 1000.0).collect();
     for (kind, times) in &mut report.on_air_by_kind {
@@ -96,6 +100,9 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
         ("frozen_ms", &[Measure::Frozen]),
         ("mute_ms", &[Measure::Mute]),
         ("unfinished_ms", &[Measure::Unfinished]),
+        ("alert_ms", &[Measure::Alert]),
+        ("late_alert_ms", &[Measure::LateAlert]),
+        ("text_ms", &[Measure::Text]),
     ] {
         let mut slowest: Vec<_> =
             samples(calls, fields).filter(|(_, sample)| sample.micros > 0).collect();

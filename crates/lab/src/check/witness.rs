@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
 
-use muster_node::{CallId, DeviceId, Digest, Time};
+use muster_node::{CallId, DeviceId, Digest, NoteId, Time};
 
 use super::script::{Script, Treatment, from_ms, micros};
 use super::spans::Spans;
 use super::{Micros, NEVER};
 use crate::record::entry::{DELAY_UNIT_US, Note, RecordEntry, entries};
+use crate::record::memo::Memo;
 use crate::record::{CallIndex, FRAME_US, LifeRecord, PeerIndex, capture_time, next_sequence};
 
 /// A position in a [`Cast`].
@@ -32,6 +33,8 @@ pub struct Witness<'a> {
     pub part: &'a Treatment<'a>,
     /// In order of time.
     pub notes: Vec<Noted>,
+    /// The same, of alerts and texts.
+    pub memos: Vec<Memoed>,
     /// Each time that its [`Self::home`] changed.
     pub moves: Vec<(Micros, CallId)>,
     /// The lives in which it had each call id.
@@ -62,6 +65,15 @@ pub struct Noted {
     pub note: Note,
 }
 
+pub struct Memoed {
+    pub at: Micros,
+    pub life: usize,
+    /// How many of [`Witness::notes`] came before it.
+    pub notes_before: usize,
+    pub id: NoteId,
+    pub memo: Memo,
+}
+
 #[derive(Clone, Copy)]
 pub struct Play {
     pub sequence: u32,
@@ -87,7 +99,7 @@ pub struct SealedLane<'a> {
 }
 
 /// By another host's clock, a process can seem to be born this long before it was started.
-const CLOCK_ERROR: Micros = 5_000;
+pub const CLOCK_ERROR: Micros = 5_000;
 
 /// One record, and which of its peer's lives it is.
 pub struct Life<'a> {
@@ -286,6 +298,10 @@ impl<'a> Cast<'a> {
                     let noted = |call| Noted { at, life: life.number, call, note };
                     me.notes.extend(call_of(slot).map(noted));
                 }
+                RecordEntry::Memo(call, id, memo) if call == self.call => {
+                    let notes_before = me.notes.len();
+                    me.memos.push(Memoed { at, life: life.number, notes_before, id, memo });
+                }
                 _ => {}
             }
         }
@@ -311,6 +327,7 @@ impl<'a> Witness<'a> {
             device,
             part,
             notes: Vec::new(),
+            memos: Vec::new(),
             moves: Vec::new(),
             bound: Vec::new(),
             recorded_until: BTreeMap::new(),

@@ -98,7 +98,13 @@ impl RunReport {
     fn figures(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:<16} {:>10} {:>9} {:>9} {:>9}", "", "count", "p50", "p99", "max")?;
         let others = [("unfinished_ms", &self.unfinished_ms), ("lab_lag_ms", &self.lab_lag_ms)];
-        for (name, figure) in self.timed.figures().into_iter().chain(others) {
+        let notes = [
+            ("alert_ms", &self.alert_ms),
+            ("late_alert_ms", &self.late_alert_ms),
+            ("text_ms", &self.text_ms),
+        ];
+        let notes = notes.into_iter().filter(|_| self.checked.notes > 0);
+        for (name, figure) in self.timed.figures().into_iter().chain(others).chain(notes) {
             let [p50, p99, max] = [figure.p50, figure.p99, figure.max].map(|ms| number(ms, 1));
             writeln!(f, "{name:<16} {:>10} {p50:>9} {p99:>9} {max:>9}", figure.count)?;
         }

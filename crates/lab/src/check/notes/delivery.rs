@@ -1,0 +1,243 @@
+//! What is owed arrives, within the limit of `progress`: texts and their receipts, alerts, their
+//! acknowledgements and their cancelling. Also times the arrivals.
+
+use std::ops::Range;
+
+use muster_node::{CallId, NoteId};
+
+use super::{Post, Written};
+use crate::check::findings::{Findings, Measure, Timing};
+use crate::check::spans::Spans;
+use crate::check::witness::{CastIndex, Memoed};
+use crate::check::world::Period;
+use crate::check::{Micros, NEVER};
+use crate::record::entry::Note;
+use crate::record::memo::Memo;
+use crate::report::Promise;
+
+struct Round<'a> {
+    post: &'a Post<'a>,
+    /// When each peer said that it had a seat and a key.
+    live: Vec<Spans>,
+}
+
+pub fn check(post: &Post, findings: &mut Findings) {
+    if post.written.is_empty() {
+        return;
+    }
+    let peers = 0..post.case.cast.len();
+    let round = Round { post, live: peers.clone().map(|who| live(post, who)).collect() };
+    for (&id, written) in &post.written {
+        for reader in peers.clone().filter(|who| *who != written.author) {
+            round.time(id, written, reader, findings);
+            match written.wording.is_text {
+                true => round.demand_text(id, written, reader, findings),
+                false => round.demand_alert(id, written, reader, findings),
+            }
+        }
+        if written.wording.is_text {
+            round.demand_count(id, written, findings);
+        }
+    }
+}
+
+impl Round<'_> {
+    /// Any reader who has it must pass it on, if it can keep to the author's order.
+    fn demand_text(&self, id: NoteId, text: &Written, reader: CastIndex, findings: &mut Findings) {
+        let is_named = text.readers.contains(&reader);
+        let since = if is_named { Some(&text.at) } else { text.added.get(&reader) };
+        let Some(&since) = since else { return };
+        let came = self.has(reader, id).iter().next().map_or(NEVER, |span| span.start);
+        // The author's choice to send it again lasts only as its disk does.
+        let is_void = !is_named && !self.keeps_choice(text.author, since);
+        let lacks: Spans = std::iter::once(since..came).collect();
+        if is_void || self.overdue(&lacks).is_none() {
+            return;
+        }
+        let earlier = self.post.written.iter().filter(|(id, it)| {
+            (it.author, it.wording.is_text) == (text.author, true)
+                && it.place < text.place
+                && it.readers.contains(&reader)
+                && self.has(it.author, **id).length() > 0
+        });
+        let from_reader = |holder: CastIndex| {
+            let able = self.has(holder, id).intersect(&self.together(holder, reader));
+            earlier.clone().fold(able, |able, (id, _)| {
+                let either = self.has(holder, *id).into_iter().chain(self.has(reader, *id));
+                able.intersect(&either.collect())
+            })
+        };
+        let passes = is_named && !self.post.is_accused(text.author);
+        let from_readers = text.readers.iter().copied().filter(|_| passes).flat_map(from_reader);
+        let from_author = self.has(text.author, id).intersect(&self.together(text.author, reader));
+        let offered: Spans = from_readers.chain(from_author).collect();
+        self.demand(&offered.intersect(&lacks), reader, "did not get", id, findings);
+    }
+
+    fn demand_alert(&self, id: NoteId, alert: &Written, who: CastIndex, findings: &mut Findings) {
+        let (author, device) = (alert.author, self.post.case.cast[who].device);
+        let together = self.together(author, who);
+        let (stands, shows) = (self.shows(author, id), self.shows(who, id));
+        let owed = stands.intersect(&together);
+        self.demand(&owed.without(&self.has(who, id)), who, "did not get", id, findings);
+
+        let acknowledged = self.after(who, id, |memo| {
+            matches!(memo, Memo::Acknowledged | Memo::Restored { acknowledged: true, .. })
+        });
+        let known = self.after(author, id, |memo| match memo {
+            Memo::Restored { answers, .. } => answers.contains(&device),
+            _ => *memo == Memo::Answered(device),
+        });
+        let untold = owed.intersect(&acknowledged).intersect(&shows).without(&known);
+        self.demand(&untold, who, "was not shown to have acknowledged", id, findings);
+
+        let cancels = |it: &Memoed| match it.memo {
+            Memo::Restored { stands, .. } => it.id == id && !stands,
+            _ => it.memo == Memo::Cancelled && stands.touches(it.at - 1..it.at + 1),
+        };
+        let stale = self.spans(author, cancels, |_| false).intersect(&shows).intersect(&together);
+        self.demand(&stale, who, "was not told of the end of", id, findings);
+    }
+
+    /// The author's last count has all who have long had it on their disks, beside the author.
+    fn demand_count(&self, id: NoteId, text: &Written, findings: &mut Findings) {
+        let Some(has) = self.has(text.author, id).iter().next_back() else { return };
+        let counts = self.post.memos(text.author, id).filter(|it| has.contains(&it.at));
+        let got = counts.filter_map(|it| match it.memo {
+            Memo::Counted(got, _) | Memo::Restored { got, .. } => Some(got),
+            _ => None,
+        });
+        let (got, has) = (got.max().unwrap_or(0), Spans::from_iter([has]));
+        let is_due = |reader: &&CastIndex| {
+            let saved = |memo: &Memo| matches!(memo, Memo::Synced | Memo::Restored { .. });
+            let both = self.after(**reader, id, saved).intersect(&has);
+            self.overdue(&both.intersect(&self.together(text.author, **reader))).is_some()
+        };
+        if got < text.readers.len() && got < text.readers.iter().filter(is_due).count() {
+            let detail = format!("only {got} were counted for {}", self.post.name(id));
+            findings.violate(Promise::Progress, detail);
+        }
+    }
+
+    /// From its writing if the two were in touch throughout, or else from when they last came to be.
+    fn time(&self, id: NoteId, written: &Written, reader: CastIndex, findings: &mut Findings) {
+        for it in self.post.memos(reader, id).filter(|it| matches!(it.memo, Memo::Came(_))) {
+            let Some(near) = self.near(written.author, reader).around(it.at) else { continue };
+            let field = match (written.wording.is_text, near.start <= written.at) {
+                (true, true) if written.readers.contains(&reader) => Measure::Text,
+                (true, _) => continue,
+                (false, true) => Measure::Alert,
+                (false, false) => Measure::LateAlert,
+            };
+            let (at, peer) = (near.start.max(written.at), Some(self.post.case.cast[reader].peer));
+            let detail = self.post.name(id);
+            findings.samples.push(Timing { field, micros: it.at - at, peer, at, detail });
+        }
+    }
+
+    fn demand(
+        &self,
+        owed: &Spans,
+        who: CastIndex,
+        what: &str,
+        id: NoteId,
+        findings: &mut Findings,
+    ) {
+        if let Some(span) = self.overdue(owed) {
+            let (script, peer) = (self.post.case.script, self.post.case.cast[who].peer);
+            let (from, to, name) =
+                (script.clock(span.start), script.clock(span.end), self.post.name(id));
+            findings.violate(
+                Promise::Progress,
+                format!("peer {peer} {what} {name}, from {from} to {to}"),
+            );
+        }
+    }
+
+    /// The first unbroken stretch that is beyond the limit.
+    fn overdue(&self, owed: &Spans) -> Option<Range<Micros>> {
+        let world = self.post.case.world;
+        owed.iter().find(|span| world.overdue(&Spans::from_iter([span.clone()])).is_some())
+    }
+
+    /// Whether a peer has lost nothing that it chose at `time`.
+    fn keeps_choice(&self, who: CastIndex, time: Micros) -> bool {
+        self.post.case.cast[who].part.restarts.last().is_none_or(|(at, _)| *at < time)
+    }
+
+    /// When the two have seats and keys, and reach each other.
+    fn near(&self, a: CastIndex, b: CastIndex) -> Spans {
+        self.when(a, b, |epoch, who| epoch.peers[who].seated || !epoch.healthy)
+    }
+
+    /// When that is so in one healthy call, over links that the promise of progress covers.
+    fn together(&self, a: CastIndex, b: CastIndex) -> Spans {
+        let is_free = !self.post.is_accused(a) && !self.post.is_accused(b);
+        self.when(a, b, |epoch, who| {
+            let state = &epoch.peers[who];
+            is_free && !state.in_doubt && state.home.is_some() && state.home == epoch.peers[a].home
+        })
+    }
+
+    fn when(&self, a: CastIndex, b: CastIndex, is: impl Fn(&Period, CastIndex) -> bool) -> Spans {
+        let holds = |epoch: &Period| {
+            epoch.reach(a, b) && [a, b].iter().all(|&who| epoch.peers[who].wanted && is(epoch, who))
+        };
+        let (script, world) = (self.post.case.script, self.post.case.world);
+        world.when(script.started..NEVER, holds).intersect(&self.live[a]).intersect(&self.live[b])
+    }
+
+    fn has(&self, who: CastIndex, id: NoteId) -> Spans {
+        self.after(who, id, |memo| matches!(memo, Memo::Came(_) | Memo::Restored { .. }))
+    }
+
+    /// When a peer shows that alert as its author's standing one.
+    fn shows(&self, who: CastIndex, id: NoteId) -> Spans {
+        let author = |id: NoteId| {
+            self.post.written.get(&id).filter(|it| !it.wording.is_text).map(|it| it.author)
+        };
+        let begins = |it: &Memoed| {
+            it.id == id && matches!(it.memo, Memo::Came(_) | Memo::Restored { stands: true, .. })
+        };
+        let ends = |it: &Memoed| {
+            matches!(it.memo, Memo::Came(_) | Memo::Over) && author(it.id) == author(id)
+        };
+        self.spans(who, begins, ends)
+    }
+
+    /// From each such memo of that note to the end of its life.
+    fn after(&self, who: CastIndex, id: NoteId, is: impl Fn(&Memo) -> bool) -> Spans {
+        self.spans(who, |it| it.id == id && is(&it.memo), |_| false)
+    }
+
+    fn spans(
+        &self,
+        who: CastIndex,
+        begins: impl Fn(&Memoed) -> bool,
+        ends: impl Fn(&Memoed) -> bool,
+    ) -> Spans {
+        let memos = &self.post.case.cast[who].memos;
+        let span = |(at, first): (usize, &Memoed)| {
+            let last = memos[at + 1..].iter().find(|it| ends(it)).map_or(NEVER, |it| it.at);
+            first.at..last.min(end_of_life(self.post, who, first.life))
+        };
+        memos.iter().enumerate().filter(|(_, it)| begins(it)).map(span).collect()
+    }
+}
+
+fn live(post: &Post, who: CastIndex) -> Spans {
+    let notes = &post.case.cast[who].notes;
+    let ends = |call: CallId, from: usize| {
+        let mut later = notes[from..].iter().filter(|it| it.call == call);
+        later
+            .find(|it| matches!(it.note, Note::Live(false) | Note::Ended))
+            .map_or(NEVER, |it| it.at)
+    };
+    let starts = notes.iter().enumerate().filter(|(_, it)| it.note == Note::Live(true));
+    starts.map(|(at, it)| it.at..ends(it.call, at).min(end_of_life(post, who, it.life))).collect()
+}
+
+/// Just before the next begins, so that no stretch runs through both.
+fn end_of_life(post: &Post, who: CastIndex, life: usize) -> Micros {
+    post.case.cast[who].part.restarts.get(life).map_or(NEVER, |(at, _)| at - 1)
+}

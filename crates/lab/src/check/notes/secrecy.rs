@@ -1,0 +1,70 @@
+//! A note goes only under its sender's newest view, and only its author takes it beyond its readers.
+
+use muster_node::DeviceId;
+
+use super::Post;
+use crate::check::bars::known_bars;
+use crate::check::findings::Findings;
+use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
+use crate::record::entry::ViewId;
+use crate::record::memo::Memo;
+use crate::report::Promise;
+
+pub fn check(post: &Post, findings: &mut Findings) {
+    for (who, witness) in post.case.cast.iter().enumerate() {
+        for it in &witness.memos {
+            let (did, flaw) = match &it.memo {
+                Memo::Sealed(view, openers) => ("sent", leak(post, who, it, *view, openers)),
+                Memo::Came(_) if !was_sent(post, who, it) => {
+                    ("read", Some("which nobody had sent to it".into()))
+                }
+                _ => continue,
+            };
+            if let Some(flaw) = flaw {
+                findings.violate(Promise::Secrecy, post.tell(who, it, did, &flaw));
+            }
+        }
+    }
+}
+
+fn leak(
+    post: &Post,
+    who: CastIndex,
+    it: &Memoed,
+    under: ViewId,
+    openers: &[DeviceId],
+) -> Option<String> {
+    let view = post.case.chain.commits.iter().find(|view| view.id == under);
+    let Some(view) =
+        view.and_then(|view| post.newest(who, it, view.call)).filter(|it| it.id == under)
+    else {
+        return Some(format!("under view {}, which was not its newest", under.number));
+    };
+    let bars = known_bars(post.case, who, it.life);
+    // An alert's author says it again to whoever comes. An ending says nothing but that.
+    let limited = post.written.get(&it.id).filter(|it| it.wording.is_text || it.author != who);
+    openers.iter().find_map(|device| {
+        let opener = post.case.cast.who(device).filter(|it| view.seats.contains_key(it));
+        let Some(opener) = opener else { return Some("to a device with no seat".into()) };
+        let flaw = if bars.get(device).is_some_and(|since| *since < it.at) {
+            "whom it knew to be barred"
+        } else if limited.is_some_and(|written| !written.is_for(opener, it.at)) {
+            "who had no seat when it was written"
+        } else {
+            return None;
+        };
+        Some(format!("so that peer {} could open it, {flaw}", post.case.cast[opener].peer))
+    })
+}
+
+/// Whether the reader is its author, or one of those for whom somebody has sealed it.
+fn was_sent(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
+    let (cast, author) = (post.case.cast, post.written.get(&it.id).map(|it| it.author));
+    let senders = author.into_iter().chain(0..cast.len());
+    let mut earlier =
+        senders.flat_map(|who| post.memos(who, it.id)).filter(|own| own.at <= it.at + CLOCK_ERROR);
+    author == Some(reader)
+        || earlier.any(
+            |own| matches!(&own.memo, Memo::Sealed(_, to) if to.contains(&cast[reader].device)),
+        )
+}

@@ -1,0 +1,119 @@
+//! What a peer says of a note is so: it was written, comes once and in order, is on the disk, and
+//! has been saved, acknowledged or cancelled by those who are said to have.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_node::NoteId;
+
+use super::{Post, Written};
+use crate::check::findings::Findings;
+use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
+use crate::record::memo::Memo;
+use crate::report::Promise;
+
+/// A device lets the oldest go once it holds so many.
+const KEPT: usize = 1_000;
+
+pub fn check(post: &Post, findings: &mut Findings) {
+    for who in (0..post.case.cast.len()).filter(|who| !post.case.cast[*who].memos.is_empty()) {
+        check_lives(post, who, findings);
+        check_order(post, who, findings);
+        for it in &post.case.cast[who].memos {
+            if let Some((did, flaw)) = untruth(post, who, it) {
+                findings.violate(Promise::Integrity, post.tell(who, it, did, &flaw));
+            }
+        }
+    }
+}
+
+/// Follows what is on one peer's disk.
+fn check_lives(post: &Post, who: CastIndex, findings: &mut Findings) {
+    let witness = &post.case.cast[who];
+    let (mut on_disk, mut last_life) = (BTreeSet::<NoteId>::new(), 0);
+    for &life in witness.recorded_until.keys() {
+        if witness.part.restarts[last_life..life].iter().any(|(_, disk)| !disk.is_whole()) {
+            on_disk.clear();
+        }
+        last_life = life;
+        let memos = witness.memos.iter().filter(|it| it.life == life);
+        let restored = memos.clone().filter(|it| matches!(it.memo, Memo::Restored { .. }));
+        let mut had = BTreeSet::from_iter(restored.map(|it| it.id));
+        let has_started = witness.notes.iter().any(|noted| noted.life == life);
+        if let Some(lost) = on_disk.difference(&had).next()
+            && has_started
+            && on_disk.len() < KEPT
+        {
+            let detail = format!("peer {} restarted without {}", witness.peer, post.name(*lost));
+            findings.violate(Promise::Disk, detail);
+        }
+        on_disk.extend(&had);
+        for it in memos {
+            let is_early = !on_disk.contains(&it.id);
+            let (promise, did, flaw) = match it.memo {
+                Memo::Synced => {
+                    on_disk.insert(it.id);
+                    continue;
+                }
+                Memo::Came(_) if !had.insert(it.id) => (Promise::Integrity, "showed", "once more"),
+                // A restart would then double it.
+                Memo::Came(wording)
+                    if wording.is_text
+                        && is_early
+                        && !witness.part.full().touches(0..it.at + 1) =>
+                {
+                    (Promise::Disk, "showed", "before its sync")
+                }
+                Memo::Saved if is_early => (Promise::Disk, "reported as saved", "before its sync"),
+                _ => continue,
+            };
+            findings.violate(promise, post.tell(who, it, did, flaw));
+        }
+    }
+}
+
+fn check_order(post: &Post, who: CastIndex, findings: &mut Findings) {
+    let mut latest = BTreeMap::new();
+    for it in post.case.cast[who].memos.iter().filter(|it| matches!(it.memo, Memo::Came(_))) {
+        let is_due = |it: &&Written| it.wording.is_text && it.readers.contains(&who);
+        let Some(written) = post.written.get(&it.id).filter(is_due) else { continue };
+        let is_excused = post.is_accused(who)
+            || [who, written.author].iter().any(|who| post.has_forgotten(*who, it.at));
+        if latest.insert(written.author, written.place) > Some(written.place) && !is_excused {
+            findings.violate(Promise::Integrity, post.tell(who, it, "showed", "after a later one"));
+        }
+    }
+}
+
+/// What the peer did, and why that was wrong.
+fn untruth(post: &Post, who: CastIndex, it: &Memoed) -> Option<(&'static str, String)> {
+    let (cast, written) = (post.case.cast, post.written.get(&it.id));
+    let has = |who: CastIndex, done: fn(&Memo) -> bool| {
+        post.memos(who, it.id).any(|own| own.at <= it.at + CLOCK_ERROR && done(&own.memo))
+    };
+    match (&it.memo, written) {
+        (Memo::Came(wording), _) if written.is_none_or(|it| it.wording != *wording) => {
+            Some(("showed", "which nobody wrote so".into()))
+        }
+        (&Memo::Counted(got, of), Some(written)) => {
+            let saved = |memo: &Memo| matches!(memo, Memo::Synced | Memo::Restored { .. });
+            let savers = (0..cast.len()).filter(|&other| other != who && has(other, saved)).count();
+            let least = written.readers.iter().filter(|it| !post.is_accused(**it)).count();
+            let most = (0..cast.len()).filter(|&other| written.is_for(other, it.at)).count() - 1;
+            let is_true =
+                got <= savers && (!written.wording.is_text || (least..=most).contains(&of));
+            let flaw = || format!("as {got} of {of}, when {savers} of {most} had saved it");
+            (!is_true).then(|| ("counted", flaw()))
+        }
+        (Memo::Answered(by), _) => {
+            let is_true = cast.who(by).is_some_and(|by| has(by, |it| *it == Memo::Acknowledged));
+            (!is_true).then(|| ("showed as acknowledged", "by somebody who had not".into()))
+        }
+        (Memo::Over, Some(written)) => {
+            let mut later = cast[written.author].memos[written.place..].iter();
+            let is_true =
+                later.any(|own| own.memo == Memo::Cancelled && own.at <= it.at + CLOCK_ERROR);
+            (!is_true).then(|| ("showed as cancelled", "which it was not".into()))
+        }
+        _ => None,
+    }
+}
