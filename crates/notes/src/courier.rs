@@ -6,6 +6,7 @@
 //! reaches everybody, and no fault costs a member more than one copy and one receipt.
 
 mod giving;
+mod pace;
 mod taking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use muster_keys::EpochSecret;
 use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 
 use self::giving::Flight;
+use self::pace::Pace;
 use crate::envelope::{TAG, ViewKey, Word};
 use crate::{Board, Note, NoteId};
 
@@ -40,12 +42,11 @@ pub struct Courier {
     sealed: u64,
     inbox: VecDeque<Arrival>,
     contacts: BTreeMap<DeviceId, Contact>,
-    /// Our own notes whose readers have not been told who lacks them, and since when.
-    untallied: BTreeMap<NoteId, Time>,
+    /// For our own notes, how many receipts their readers have not been told of, and since when.
+    untallied: BTreeMap<NoteId, (usize, Time)>,
     /// Our latest position, until it is sent.
     position: Option<Arc<Note>>,
-    /// No text leaves before this.
-    rests_until: Time,
+    pace: Pace,
     /// The board's, when we last worked.
     revision: u64,
     stirred: bool,
@@ -93,7 +94,7 @@ struct Contact {
     receipts: BTreeMap<NoteId, bool>,
     /// Set if those came to many, who take turns to answer.
     turn: Option<Time>,
-    /// Alerts, other notes and reports, none of which waits for another.
+    /// One for each lane.
     flights: [Flight; 3],
 }
 
@@ -101,7 +102,7 @@ impl Courier {
     /// The courier of this incarnation of a device.
     pub fn new(me: (DeviceId, Incarnation)) -> Self {
         let (newest, keys, sealed, inbox, contacts, untallied) = Default::default();
-        let (position, rests_until, revision, stirred, wake_at, look_at) = Default::default();
+        let (position, pace, revision, stirred, wake_at, look_at) = Default::default();
         Self {
             me,
             newest,
@@ -111,7 +112,7 @@ impl Courier {
             contacts,
             untallied,
             position,
-            rests_until,
+            pace,
             revision,
             stirred,
             wake_at,

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use muster_base::{Buckets, DeviceId, Identity, Incarnation, Name, Origin, Time};
 
-use super::{Board, Held};
+use super::{Board, Held, MAX_HELD};
 use crate::note::{Body, Content, Devices, MAX_ENDED, MAX_READERS, MAX_TEXT, Note, NoteId};
 
 /// What a note costs its author's allowance, besides its bytes.
 const NOTE_COST: usize = 1_000;
+/// The most that an author's allowance holds. It earns one short note a second.
+const BURST: usize = 40_000;
 /// A note costs its call one for each receipt, and at least this.
 const LEAST_RECEIPTS: usize = 30;
 
@@ -62,10 +64,10 @@ pub enum NoteError {
 }
 
 /// What keeps notes from crowding out voice. Every member counts all the notes of a call, so that
-/// many authors together are held to a rate too. One alone is held to half of that.
+/// many authors together are held to a rate too.
 #[derive(Default)]
 pub(super) struct Allowance {
-    own: Buckets<Origin, 40_000, NOTE_COST>,
+    own: Buckets<Origin, BURST, NOTE_COST>,
     receipts: Buckets<Origin, 4_000, 150>,
 }
 
@@ -77,7 +79,9 @@ impl Allowance {
 
     fn spend(&mut self, now: Time, writer: &Writer, body: &Body) -> Result<(), NoteError> {
         let receipts = writer.readers.len().max(LEAST_RECEIPTS);
-        let cost = (NOTE_COST + body.length()).max(NOTE_COST * receipts / 75);
+        // All may write at once, before any has heard of the others' notes. The board must hold those.
+        let share = (BURST * writer.readers.len()).div_ceil(MAX_HELD - MAX_HELD / 10);
+        let cost = (NOTE_COST + body.length()).max(share);
         if self.own.level(now, &writer.origin) < cost {
             return Err(NoteError::TooOften);
         } else if self.receipts.level(now, &writer.origin) < receipts {

@@ -8,14 +8,11 @@ use muster_base::{DeviceId, Retry, Time, ms};
 use muster_consensus::{Seat, View};
 use muster_net::{Delivery, Work};
 
+use super::pace::{ORDINARY, REPORTS, STAGGER, URGENT};
 use super::{Courier, Scope};
 use crate::envelope::{Packed, Word};
 use crate::{Held, News, Note, NoteId};
 
-/// The lanes of [`super::Contact::flights`].
-const URGENT: usize = 0;
-const ORDINARY: usize = 1;
-const REPORTS: usize = 2;
 /// The first wait for an answer in each lane, besides two round trips; and the longest.
 const FIRST_WAITS: [Duration; 3] = [ms(80), ms(500), ms(500)];
 const LONGEST_WAIT: Duration = ms(5_000);
@@ -24,14 +21,17 @@ const WATCH: Duration = ms(100);
 /// How long a reader leaves a note to an author who is in touch, and to one who is not.
 const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
 /// How long an author waits for slow receipts before it says who lacks a note.
-const TALLY_WAIT: Duration = ms(2_500);
+const TALLY_WAIT: Duration = ms(700);
+/// Saying so costs a packet for each reader, and a copy that goes round the ring about this many.
+const RING_PACKETS: usize = 8;
+/// How long a reader waits for an author that is back in touch to give its alert again.
+const REPORT_WAIT: Duration = ms(2_500);
 /// A flight holds notes up to this many bytes, and one at least.
-const FLIGHT_BYTES: usize = 3_000;
+const FLIGHT_BYTES: usize = 1_000;
+/// Texts that go to each reader apart leave in rounds of about this many bytes.
+const ROUND_BYTES: usize = 2_000;
 /// What a note takes besides its text.
 const NOTE_BYTES: usize = 170;
-/// The least time between flights of texts, and the time that each byte adds: 64 kbit/s.
-const REST: Duration = ms(200);
-const REST_PER_BYTE: Duration = Duration::from_micros(125);
 /// So few get a message each.
 const FEW: usize = 3;
 
@@ -121,8 +121,10 @@ impl Courier {
         let mut readers = ring.filter(|(device, _)| held.note.is_for(device));
         let (next, since) = readers.find_map(|(device, (_, since))| Some((*device, (*since)?)))?;
         let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
-        let is_due = held.is_second_hand
-            || cx.now >= held.came_at.max(since) + AUTHORS_TURN[usize::from(is_gone)];
+        // The whole ring must not set out at once.
+        let place = members.range(..self.me.0).count() as u32;
+        let wait = AUTHORS_TURN[usize::from(is_gone)] + STAGGER * place;
+        let is_due = held.is_second_hand || cx.now >= held.came_at.max(since) + wait;
         (is_due && held.owed().contains(&next)).then_some(next)
     }
 
@@ -136,19 +138,21 @@ impl Courier {
         debts: &BTreeMap<DeviceId, Vec<Arc<Note>>>,
     ) {
         if lane == ORDINARY && !debts.is_empty() {
-            let free_at = self.rests_until.max(cx.now + cx.net.pace(cx.now, Work::Bulk));
-            if cx.now < free_at {
+            let bulk_at = cx.now + cx.net.pace(cx.now, Work::Bulk);
+            let held = self.pace.hold(cx.now, cx.net.pressure(cx.now));
+            if let Some(free_at) = held.max(Some(bulk_at)).filter(|at| cx.now < *at) {
                 return self.wake_by(free_at);
             }
         }
         let mut due = Vec::new();
         for (device, notes) in debts {
             let notes = first_of(notes);
-            let ids = notes.iter().map(|note| note.id()).collect();
-            if self.takes_off(cx, members[device], lane, ids) {
-                due.push((members[device].0, notes));
+            if let Some(flight) = self.next_try(cx, members[device], lane, ids(notes)) {
+                due.push((members[device].0, notes, flight));
             }
         }
+        // Those who do not answer must not keep the rest waiting.
+        due.sort_by_key(|(.., flight)| flight.tries);
         // One spread serves all whose notes anybody may overhear.
         let mut open = Vec::<Arc<Note>>::new();
         let wanted = BTreeSet::from_iter(due.iter().flat_map(|it| it.1).map(|note| note.id()));
@@ -159,42 +163,54 @@ impl Courier {
         }
         let open = first_of(&open);
         let is_open = |note: &Arc<Note>| open.iter().any(|it| it.id() == note.id());
-        let (mut many, mut bytes) = (Vec::new(), 0);
-        if due.iter().filter(|(_, notes)| notes.iter().all(is_open)).count() > FEW {
-            many.extend(due.extract_if(.., |(_, notes)| notes.iter().all(is_open)).map(|it| it.0));
+        let (mut sent, mut bytes) = (Vec::new(), 0);
+        if due.iter().filter(|it| it.1.iter().all(is_open)).count() > FEW {
+            sent.extend(due.extract_if(.., |it| it.1.iter().all(is_open)));
+            let many = Vec::from_iter(sent.iter().map(|it| it.0));
             bytes += self.send_notes(cx, view, &many, Delivery::Spread, open);
         }
-        for (seat, notes) in due {
-            bytes += self.send_notes(cx, view, &[seat], Delivery::Reliable, notes);
+        let mut due = due.into_iter().peekable();
+        while let Some(it) = due.next_if(|_| lane == URGENT || bytes < ROUND_BYTES) {
+            bytes += self.send_notes(cx, view, &[it.0], Delivery::Reliable, it.1);
+            sent.push(it);
         }
-        if lane == ORDINARY && bytes > 0 {
-            self.rests_until =
-                cx.now + REST.max(REST_PER_BYTE * bytes.min(8 * FLIGHT_BYTES) as u32);
+        if !sent.is_empty() {
+            self.pace.note_sent(cx.now, lane, sent.len(), bytes);
         }
+        if due.peek().is_some() {
+            self.wake_by(self.pace.end(lane));
+        }
+        sent.into_iter().for_each(|(seat, _, flight)| self.take_off(seat, lane, flight));
     }
 
-    /// Whether `ids` are to be sent now. If so, that counts as a try.
-    fn takes_off(
+    /// The flight of `ids`, if they are to be sent now.
+    fn next_try(
         &mut self,
         cx: &Scope,
         (seat, present_since): (&Seat, Option<Time>),
         lane: usize,
         ids: Vec<NoteId>,
-    ) -> bool {
+    ) -> Option<Flight> {
         let trip = cx.net.health(&seat.incarnation).map(|link| link.round_trip).unwrap_or_default();
         let first = FIRST_WAITS[lane] + 2 * (trip + cx.net.pressure(cx.now).wait.likely);
-        let flight = &mut self.contact(seat).flights[lane];
+        let answered_by = self.pace.end(lane) + trip;
+        let last = &self.contact(seat).flights[lane];
         let is_new =
-            flight.present_since != present_since || ids.iter().any(|id| !flight.ids.contains(id));
-        let is_due = is_new || cx.now >= flight.due_at;
-        if is_due {
-            let tries = if is_new { 0 } else { flight.tries + 1 };
-            let due_at = cx.now + Retry::wait(first, tries).min(LONGEST_WAIT.max(first));
-            *flight = Flight { ids, present_since, tries, due_at };
+            last.present_since != present_since || ids.iter().any(|id| !last.ids.contains(id));
+        let (tries, due_at) = (if is_new { 0 } else { last.tries + 1 }, last.due_at);
+        // Others' flights put ours off only so far.
+        let due_at = answered_by.clamp(due_at, due_at + LONGEST_WAIT);
+        if !is_new && cx.now < due_at {
+            self.wake_by(due_at);
+            return None;
         }
-        let due_at = flight.due_at;
-        self.wake_by(due_at);
-        is_due
+        let due_at = cx.now + Retry::wait(first, tries).min(LONGEST_WAIT.max(first));
+        Some(Flight { ids, present_since, tries, due_at })
+    }
+
+    fn take_off(&mut self, seat: &Seat, lane: usize, flight: Flight) {
+        self.wake_by(flight.due_at);
+        self.contact(seat).flights[lane] = flight;
     }
 
     fn send_notes(
@@ -227,20 +243,29 @@ impl Courier {
                 (Some(known), _) if *known >= answered => {}
                 (_, None) => self.wake_by(cx.now + WATCH),
                 // An author that has restarted gives it to all, which costs less.
-                (None, Some(since)) if !answered && cx.now < since + TALLY_WAIT => {
-                    self.wake_by(since + TALLY_WAIT)
+                (None, Some(since)) if !answered && cx.now < since + REPORT_WAIT => {
+                    self.wake_by(since + REPORT_WAIT)
                 }
                 _ => reports.entry(seat.device).or_default().push((id, answered)),
             }
         }
+        // All may answer many alerts at once, so each report rests for a turn of every seat.
+        let mut reports = Vec::from_iter(reports);
+        reports.sort_by_key(|(author, _)| self.contact(members[author].0).flights[REPORTS].due_at);
         for (author, reports) in reports {
+            if cx.now < self.pace.end(REPORTS) {
+                return self.wake_by(self.pace.end(REPORTS));
+            }
             // An answer is news, though the report before it is not.
             let ids = reports
                 .iter()
                 .map(|(id, answered)| NoteId(id.0.map(|it| it ^ u8::from(*answered))));
-            if self.takes_off(cx, members[&author], REPORTS, ids.collect()) {
+            if let Some(flight) = self.next_try(cx, members[&author], REPORTS, ids.collect()) {
+                let delivery = if flight.tries == 0 { Delivery::Once } else { Delivery::Reliable };
+                self.take_off(members[&author].0, REPORTS, flight);
+                self.pace.note_sent(cx.now, REPORTS, members.len(), 0);
                 let words = reports.into_iter().map(|(id, answered)| Word::Stands(id, answered));
-                self.send(cx, &[members[&author].0], Delivery::Reliable, &Vec::from_iter(words));
+                self.send(cx, &[members[&author].0], delivery, &Vec::from_iter(words));
             }
         }
     }
@@ -249,12 +274,14 @@ impl Courier {
     fn tally(&mut self, cx: &mut Scope, view: &View, members: &Members) {
         let is_present = |device: &DeviceId| members.get(device).is_some_and(|it| it.1.is_some());
         let (mut words, mut readers) = (Vec::new(), BTreeSet::new());
+        self.untallied.retain(|id, _| cx.board.get(*id).is_some());
         let is_complete =
             |id: &NoteId| cx.board.get(*id).is_none_or(|it| !it.owed().iter().any(is_present));
-        let Some(due_at) = self.untallied.values().min().map(|since| *since + TALLY_WAIT) else {
+        let worth = self.untallied.iter().filter(|(_, it)| it.0 * RING_PACKETS > members.len());
+        let Some(due_at) = worth.clone().map(|(_, (_, since))| *since + TALLY_WAIT).min() else {
             return;
         };
-        if cx.now < due_at && !self.untallied.keys().all(is_complete) {
+        if cx.now < due_at && !worth.map(|(id, _)| id).all(is_complete) {
             return self.wake_by(due_at);
         }
         for held in std::mem::take(&mut self.untallied).keys().filter_map(|id| cx.board.get(*id)) {
@@ -277,6 +304,10 @@ fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {
 /// Whether all who have the view's key may read a note. If not, only links carry it.
 fn is_for_all(view: &View, members: &Members, may_read: impl Fn(&DeviceId) -> bool) -> bool {
     members.len() + 1 == view.seats.len() && members.keys().all(may_read)
+}
+
+fn ids(notes: &[Arc<Note>]) -> Vec<NoteId> {
+    notes.iter().map(|note| note.id()).collect()
 }
 
 /// As many of `notes` as one flight holds.

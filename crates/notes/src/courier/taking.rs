@@ -1,18 +1,15 @@
 //! What comes, and the receipts for it.
 
-use std::time::Duration;
-
-use muster_base::{Signature, ms, wire};
+use muster_base::{Signature, wire};
 use muster_consensus::{Kind, Seat, View};
 use muster_net::Delivery;
 
+use super::pace::{ORDINARY, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
 use crate::envelope::{Envelope, Word};
 use crate::note::Content;
 use crate::{Body, Held, Note, NoteId};
 
-/// Each seat answers a spread this long after the one before, so that voice finds gaps.
-const TURN: Duration = ms(3);
 /// The most words that are read of one envelope, and wants that are kept of one member.
 const MAX_WORDS: usize = 128;
 
@@ -20,7 +17,8 @@ const MAX_WORDS: usize = 128;
 struct Letter<'a> {
     view: &'a View,
     from: &'a Seat,
-    is_spread: bool,
+    /// The lane of the notes in it that want a receipt.
+    lane: Option<usize>,
     replies: Vec<Word>,
 }
 
@@ -49,19 +47,28 @@ impl Courier {
             return Some(envelope.header.view < self.newest);
         };
         let key = Some(key).filter(|key| envelope.header.to.contains(key.seat))?;
-        let ((from, words), view) = (key.open(&envelope)?, key.view.clone());
+        let ((from, words), view, seat) = (key.open(&envelope)?, key.view.clone(), key.seat);
         let newest = self.keys.last().and_then(|(key, _)| key.view.seat(&from.device));
         let is_believed = arrival.from.is_none_or(|link| link == from.incarnation)
             && newest.is_none_or(|seat| seat.incarnation == from.incarnation)
             && (cx.may_hear)(&from.device);
         let is_spread = arrival.from.is_none();
-        let mut letter = Letter { view: &view, from: &from, is_spread, replies: Vec::new() };
+        let mut letter = Letter { view: &view, from: &from, lane: None, replies: Vec::new() };
         for word in words.into_iter().take(MAX_WORDS).filter(|_| is_believed) {
             if !is_spread || matches!(word, Word::Give(..)) {
                 self.read(cx, &mut letter, word);
             }
         }
-        self.send(cx, &[&from], Delivery::Reliable, &letter.replies);
+        if let Some(lane) = letter.lane.filter(|_| is_spread) {
+            let place = (seat.into(), envelope.header.to.of(&view).count());
+            let turn = self.pace.note_heard(cx.now, lane, place, arrival.envelope.len());
+            let contact = self.contact(&from);
+            contact.turn = Some(contact.turn.map_or(turn, |earlier| earlier.min(turn)));
+        }
+        // Whoever misses that reports again.
+        let is_routine = letter.replies.iter().all(|word| matches!(word, Word::Noted(..)));
+        let delivery = if is_routine { Delivery::Once } else { Delivery::Reliable };
+        self.send(cx, &[&from], delivery, &letter.replies);
         Some(true)
     }
 
@@ -88,8 +95,9 @@ impl Courier {
                 let contact = self.contact(from);
                 contact.wants.remove(&id);
                 contact.holds.extend((stands || !saved).then_some(id));
-                if saved && cx.board.credit(now, id, from.device) && is_ours {
-                    self.untallied.entry(id).or_insert(now);
+                let is_reader = is_ours && held.is_some_and(|it| it.note.is_for(&from.device));
+                if saved && cx.board.credit(now, id, from.device) && is_reader {
+                    self.untallied.entry(id).or_insert((0, now)).0 += 1;
                 }
                 if answered && is_ours {
                     take_answer(cx, id, from);
@@ -99,11 +107,11 @@ impl Courier {
                 if answered && is_ours {
                     take_answer(cx, id, from);
                 }
-                letter.replies.push(match (stands, cx.board.has_had(id)) {
-                    (true, _) => Word::Noted(id, answered),
-                    (false, true) => Word::Over(id),
+                letter.replies.extend(match (stands, cx.board.has_had(id)) {
+                    (true, _) => Some(Word::Noted(id, answered)),
+                    (false, true) => over(cx, id),
                     // Our disk has lost it. Only once we have it back can our person cancel it.
-                    (false, false) => Word::Wants(id),
+                    (false, false) => Some(Word::Wants(id)),
                 });
             }
             Word::Noted(_, answered) if author == Some(from.device) => {
@@ -164,12 +172,9 @@ impl Courier {
         };
         let held = cx.board.get(id);
         let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());
-        let turn = TURN * letter.view.index(&me).filter(|_| !is_urgent).unwrap_or(0).into();
+        letter.lane = Some(if is_urgent { URGENT } else { ORDINARY });
         let contact = self.contact(from);
         contact.receipts.insert(id, false);
-        if letter.is_spread {
-            contact.turn = Some(contact.turn.map_or(cx.now + turn, |it| it.min(cx.now + turn)));
-        }
         match held {
             // It gives the note until it has a receipt, and each of those has this answer.
             Some(held) if is_first_hand && held.stands() => {
@@ -177,7 +182,7 @@ impl Courier {
             }
             // Its disk may be older than its own cancelling.
             Some(held) if is_first_hand && held.note.body.can_stand() => {
-                letter.replies.push(Word::Over(id));
+                letter.replies.extend(over(cx, id));
             }
             Some(_) if !is_first_hand && author != me => {
                 _ = cx.board.credit(cx.now, id, from.device)
@@ -217,6 +222,12 @@ impl Courier {
             }
         }
     }
+}
+
+/// Whoever lacks the one that has taken its place would take this word for a cancelling.
+fn over(cx: &Scope, id: NoteId) -> Option<Word> {
+    let is_replaced = cx.board.notes(cx.origin).any(|it| it.stands() && it.note.ends.contains(&id));
+    (!is_replaced).then_some(Word::Over(id))
 }
 
 fn take_answer(cx: &mut Scope, id: NoteId, from: &Seat) {

@@ -19,6 +19,9 @@ struct Round<'a> {
     post: &'a Post<'a>,
     /// When each peer said that it had a seat and a key.
     live: Vec<Spans>,
+    /// The instants at which any text came anywhere, or was counted. Texts wait for one another, so
+    /// each of those starts their limit again.
+    traffic: Spans,
 }
 
 pub fn check(post: &Post, findings: &mut Findings) {
@@ -26,7 +29,13 @@ pub fn check(post: &Post, findings: &mut Findings) {
         return;
     }
     let peers = 0..post.case.cast.len();
-    let round = Round { post, live: peers.clone().map(|who| live(post, who)).collect() };
+    let is_traffic = |it: &&Memoed| {
+        matches!(it.memo, Memo::Came(_) | Memo::Counted(..))
+            && post.written.get(&it.id).is_some_and(|it| it.wording.is_text)
+    };
+    let memos = post.case.cast.iter().flat_map(|witness| &witness.memos);
+    let traffic = memos.filter(is_traffic).map(|it| it.at..it.at + 1).collect();
+    let round = Round { post, live: peers.clone().map(|who| live(post, who)).collect(), traffic };
     for (&id, written) in &post.written {
         for reader in peers.clone().filter(|who| *who != written.author) {
             round.time(id, written, reader, findings);
@@ -71,7 +80,13 @@ impl Round<'_> {
         let from_readers = text.readers.iter().copied().filter(|_| passes).flat_map(from_reader);
         let from_author = self.has(text.author, id).intersect(&self.together(text.author, reader));
         let offered: Spans = from_readers.chain(from_author).collect();
-        self.demand(&offered.intersect(&lacks), reader, "did not get", id, findings);
+        self.demand(
+            &offered.intersect(&lacks).without(&self.traffic),
+            reader,
+            "did not get",
+            id,
+            findings,
+        );
     }
 
     fn demand_alert(&self, id: NoteId, alert: &Written, who: CastIndex, findings: &mut Findings) {
@@ -110,7 +125,7 @@ impl Round<'_> {
         let (got, has) = (got.max().unwrap_or(0), Spans::from_iter([has]));
         let is_due = |reader: &&CastIndex| {
             let saved = |memo: &Memo| matches!(memo, Memo::Synced | Memo::Restored { .. });
-            let both = self.after(**reader, id, saved).intersect(&has);
+            let both = self.after(**reader, id, saved).intersect(&has).without(&self.traffic);
             self.overdue(&both.intersect(&self.together(text.author, **reader))).is_some()
         };
         if got < text.readers.len() && got < text.readers.iter().filter(is_due).count() {
