@@ -106,11 +106,11 @@ impl PeerCommand {
 }
 
 /// Names the call that a message is for. That is settled before the message is read, since the peer
-/// may be in another by the time a pipe ends.
+/// may be in another by the time a pipe ends. The name is its origin, since it may also have moved.
 fn addressee(home: &Path, mut call: Option<String>) -> Result<String, Failure> {
     control::converse(home, &ControlRequest::Addressee { call: call.clone() }, |report| {
         if let Report::Status { calls, .. } = report {
-            call = call.take().or(calls.into_iter().next().map(|it| it.view.call));
+            call = calls.into_iter().next().map(|it| it.origin);
         }
         Ok(())
     })?;

@@ -50,6 +50,10 @@ impl Session {
             );
         }
         let shown = self.calls.iter().filter(|(_, call)| call.is_shown());
+        let is_named = |id: &CallId| name == Some(id.origin().to_string());
+        if let Some(id) = shown.clone().map(|(id, _)| *id).find(is_named) {
+            return Ok(id);
+        }
         let tags = Vec::from_iter(shown.map(|(id, call)| tag(call.title(), *id)));
         if name.is_none() && tags.len() > 1 {
             let problem = format!("say which call it is for: --call {}", tags.join(" or "));
