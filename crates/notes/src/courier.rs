@@ -85,8 +85,11 @@ struct Arrival {
 /// What is under way with one incarnation of another member.
 struct Contact {
     incarnation: Incarnation,
-    /// The standing or unsaved notes that it has said it has.
+    /// The standing notes that it has said it has saved.
     holds: BTreeSet<NoteId>,
+    /// Those that it has and cannot save. It says so once it can, but that word may be lost. So from
+    /// this time on one of them is given again, which draws another.
+    unsaved: (BTreeSet<NoteId>, Time),
     wants: BTreeSet<NoteId>,
     /// Its standing notes, and whether it knows of our answer to each.
     noted: BTreeMap<NoteId, bool>,
@@ -198,8 +201,9 @@ impl Courier {
 
     fn contact(&mut self, seat: &Seat) -> &mut Contact {
         let new = || {
-            let (holds, wants, noted, receipts, turn, flights) = Default::default();
-            Contact { incarnation: seat.incarnation, holds, wants, noted, receipts, turn, flights }
+            let (holds, unsaved, wants, noted, receipts, turn, flights) = Default::default();
+            let incarnation = seat.incarnation;
+            Contact { incarnation, holds, unsaved, wants, noted, receipts, turn, flights }
         };
         let contact = self.contacts.entry(seat.device).or_insert_with(new);
         if contact.incarnation != seat.incarnation {

@@ -9,7 +9,7 @@ use muster_consensus::{Seat, View};
 use muster_net::{Delivery, Work};
 
 use super::pace::{ORDINARY, REPORTS, STAGGER, URGENT};
-use super::{Courier, Scope};
+use super::{Contact, Courier, Scope};
 use crate::envelope::{Packed, Word};
 use crate::{Held, News, Note, NoteId};
 
@@ -87,6 +87,7 @@ impl Courier {
         let mut debts: [BTreeMap<_, Vec<_>>; 2] = Default::default();
         let wants = self.contacts.iter().flat_map(|(to, it)| it.wants.iter().map(|id| (*id, *to)));
         let wants = Vec::from_iter(wants);
+        let mut asked = BTreeSet::new();
         for held in cx.board.notes(cx.origin) {
             let id = held.note.id();
             let mut to = BTreeSet::from_iter(wants.iter().filter(|it| it.0 == id).map(|it| it.1));
@@ -98,7 +99,11 @@ impl Courier {
                 to.extend(held.got().iter().filter(|_| held.stands()));
             }
             for (seat, present) in to.iter().filter_map(|device| members.get(device)) {
-                if self.contact(seat).holds.contains(&id) {
+                let Contact { holds, unsaved: (unsaved, asks_at), .. } = self.contact(seat);
+                if holds.contains(&id) {
+                } else if unsaved.contains(&id) && (cx.now < *asks_at || !asked.insert(seat.device))
+                {
+                    self.look_later(cx.now);
                 } else if present.is_none() {
                     self.wake_by(cx.now + WATCH);
                 } else {

@@ -1,6 +1,8 @@
 //! What comes, and the receipts for it.
 
-use muster_base::{Signature, wire};
+use std::time::Duration;
+
+use muster_base::{Signature, ms, wire};
 use muster_consensus::{Kind, Seat, View};
 use muster_net::Delivery;
 
@@ -10,6 +12,8 @@ use crate::envelope::{Envelope, Word};
 use crate::note::Content;
 use crate::{Body, Held, Note, NoteId};
 
+/// How often a member whose disk has refused a note is asked again.
+const FULL_DISK: Duration = ms(5_000);
 /// The most words that are read of one envelope, and wants that are kept of one member.
 const MAX_WORDS: usize = 128;
 
@@ -94,7 +98,14 @@ impl Courier {
             Word::Has { saved, answered, .. } if held.is_some() => {
                 let contact = self.contact(from);
                 contact.wants.remove(&id);
-                contact.holds.extend((stands || !saved).then_some(id));
+                contact.holds.extend((stands && saved).then_some(id));
+                let (unsaved, asks_at) = &mut contact.unsaved;
+                if !saved {
+                    unsaved.insert(id);
+                    *asks_at = now + FULL_DISK;
+                } else if unsaved.remove(&id) {
+                    *asks_at = now;
+                }
                 let is_reader = is_ours && held.is_some_and(|it| it.note.is_for(&from.device));
                 if saved && cx.board.credit(now, id, from.device) && is_reader {
                     self.untallied.entry(id).or_insert((0, now)).0 += 1;
@@ -122,6 +133,7 @@ impl Courier {
                 Some(held) if held.is_meant_for(&from.device) || author == Some(from.device) => {
                     let contact = self.contact(from);
                     contact.holds.remove(&id);
+                    contact.unsaved.0.remove(&id);
                     contact.wants.extend((contact.wants.len() < MAX_WORDS).then_some(id));
                 }
                 Some(_) => {}
