@@ -10,7 +10,7 @@ use crate::check::findings::{Findings, Measure, Timing};
 use crate::check::spans::Spans;
 use crate::check::witness::{CastIndex, Memoed};
 use crate::check::world::Period;
-use crate::check::{Micros, NEVER};
+use crate::check::{MS, Micros, NEVER};
 use crate::record::entry::Note;
 use crate::record::memo::Memo;
 use crate::report::Promise;
@@ -111,7 +111,25 @@ impl Round<'_> {
             _ => it.memo == Memo::Cancelled && stands.touches(it.at - 1..it.at + 1),
         };
         let stale = self.spans(author, cancels, |_| false).intersect(&shows).intersect(&together);
-        self.demand(&stale, who, "was not told of the end of", id, findings);
+        if !self.may_have_lost_another(id, author) {
+            self.demand(&stale, who, "was not told of the end of", id, findings);
+        }
+    }
+
+    /// An alert that its author's disk has lost still stands, so the end of a later one is not told.
+    fn may_have_lost_another(&self, id: NoteId, author: CastIndex) -> bool {
+        let mut others = self
+            .post
+            .written
+            .iter()
+            .filter(|(other, it)| **other != id && it.author == author && !it.wording.is_text);
+        others.any(|(other, it)| {
+            let restarts = self.post.case.cast[author].part.restarts.iter();
+            let mut later = restarts.filter(|(at, _)| *at > it.at);
+            later.any(|(at, disk)| {
+                !disk.is_whole() || self.has(author, *other).around(*at + MS).is_none()
+            })
+        })
     }
 
     /// The author's last count has all who have long had it on their disks, beside the author.
