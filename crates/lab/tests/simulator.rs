@@ -172,6 +172,26 @@ fn a_slice_of_the_fault_search_finds_nothing() {
     }
 }
 
+/// Voice on these seeds is the other slice's matter.
+#[test]
+fn a_slice_of_the_search_with_alerts_and_texts_loses_none() {
+    let invent = |seed| Scenario::parse(&search::invent(seed), None).unwrap();
+    let (mut notes, mut late) = (0, 0);
+    for seed in (10_000_000_000..10_000_000_160).filter(|&seed| invent(seed).peers <= 8) {
+        if search::invent(seed).contains("do = 'text'") {
+            let report = Sim::new(invent(seed), Options::default()).run().check();
+            let names_note =
+                |it: &str| ["'s text ", "'s alert ", " note "].iter().any(|word| it.contains(word));
+            assert!(
+                !report.violations.iter().any(|it| names_note(&it.detail)),
+                "seed {seed}: {report}"
+            );
+            (notes, late) = (notes + report.checked.notes, late + report.late_alert_ms.count);
+        }
+    }
+    assert!(notes > 300 && late > 50, "only {notes} notes, and {late} alerts to latecomers");
+}
+
 /// Whether it has a radio, or a cap near what its speech needs.
 fn is_scarce(scenario: &Scenario) -> bool {
     let caps = scenario.steps.iter().filter_map(|step| match &step.deed {

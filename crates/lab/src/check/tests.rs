@@ -4,6 +4,7 @@ mod figures;
 mod holds;
 mod keyless;
 mod left_out;
+mod notes;
 mod oversights;
 mod promises;
 mod relatives;

@@ -1,0 +1,125 @@
+//! Each rule for alerts and texts, on the records of a good run with one thing made wrong.
+
+use std::sync::LazyLock;
+
+use crate::check::check;
+use crate::record::entry::{RecordEntry, entries};
+use crate::record::memo::Memo;
+use crate::record::{LifeRecord, PeerIndex};
+use crate::report::{Promise, RunReport};
+use crate::scenario::Scenario;
+use crate::sim::{Options, Outcome, Sim};
+
+static RUN: LazyLock<Outcome> = LazyLock::new(|| {
+    let text = "
+        duration_s = 26
+        peers = 4
+        network.delay_ms = 10
+        call = [{ name = 'ops', members = '0-2' }]
+        step = [
+            { at_s = 0.1, do = 'text', who = 0, count = 2 },
+            { at_s = 0.2, do = 'alert', who = 1 },
+            { at_s = 0.5, do = 'restart', who = 2 },
+            { at_s = 1.0, do = 'join', who = 3 },
+            { at_s = 1.5, do = 'acknowledge', who = 0 },
+            { at_s = 14.0, do = 'cancel', who = 1 },
+        ]";
+    Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run()
+});
+
+/// The verdict, once each memo of `peer` has become what `forge` gives.
+fn forged(peer: PeerIndex, mut forge: impl FnMut(Memo) -> Vec<Memo>) -> RunReport {
+    let mut rewrite = |record: &LifeRecord| {
+        let (mut bytes, mut is_its) = (Vec::new(), false);
+        let mut put = |entry: RecordEntry| bytes.extend(postcard::to_stdvec(&entry).unwrap());
+        for entry in entries(&record.bytes) {
+            is_its |= matches!(entry, RecordEntry::Born { peer: born, .. } if born == peer);
+            match entry {
+                RecordEntry::Memo(call, id, memo) if is_its => {
+                    forge(memo).into_iter().for_each(|it| put(RecordEntry::Memo(call, id, it)))
+                }
+                other => put(other),
+            }
+        }
+        LifeRecord::from(bytes)
+    };
+    check(&RUN.log, &Vec::from_iter(RUN.records.iter().map(&mut rewrite)))
+}
+
+fn without(peer: PeerIndex, is_lost: impl Fn(&Memo) -> bool) -> RunReport {
+    forged(peer, |memo| Vec::from_iter(Some(memo).filter(|it| !is_lost(it))))
+}
+
+#[track_caller]
+fn shows(report: RunReport, promise: Promise, words: &str) {
+    let is_shown =
+        report.violations.iter().any(|it| it.promise == promise && it.detail.contains(words));
+    assert!(is_shown, "{report}");
+}
+
+#[test]
+fn a_good_run_passes_and_is_timed() {
+    let report = forged(0, |memo| vec![memo]);
+    assert_eq!((report.exit_status(), report.checked.notes), (0, 3), "{report}");
+    let counts = [report.alert_ms, report.late_alert_ms, report.text_ms].map(|it| it.count);
+    assert_eq!(counts, [2, 1, 4]);
+    assert!(report.alert_ms.max.is_some_and(|ms| (10.0..15.0).contains(&ms)), "{report}");
+}
+
+#[test]
+fn what_never_comes_is_lost() {
+    let is_come = |text| move |it: &Memo| matches!(it, Memo::Came(it) if it.is_text == text);
+    shows(without(1, is_come(true)), Promise::Progress, "peer 1 did not get peer 0's text");
+    shows(without(3, is_come(false)), Promise::Progress, "peer 3 did not get peer 1's alert");
+    shows(without(3, |it| *it == Memo::Over), Promise::Progress, "peer 3 was not told of the end");
+    let answer = without(1, |it| matches!(it, Memo::Answered(_)));
+    shows(answer, Promise::Progress, "peer 0 was not shown to have acknowledged");
+    let count = without(0, |it| matches!(it, Memo::Counted(2, _)));
+    shows(count, Promise::Progress, "only 1 were counted");
+}
+
+#[test]
+fn what_comes_twice_or_changed_is_wrong() {
+    shows(forged(1, |memo| vec![memo; 2]), Promise::Integrity, "once more");
+    let changed = forged(2, |mut memo| {
+        if let Memo::Came(wording) = &mut memo {
+            wording.fingerprint ^= 1;
+        }
+        vec![memo]
+    });
+    shows(changed, Promise::Integrity, "which nobody wrote so");
+}
+
+#[test]
+fn saved_means_synced_and_a_restart_keeps_it() {
+    shows(without(1, |it| *it == Memo::Synced), Promise::Disk, "reported as saved");
+    shows(without(1, |it| *it == Memo::Synced), Promise::Integrity, "as 2 of 2, when 1 of 2");
+    let restart = without(2, |it| matches!(it, Memo::Restored { .. }));
+    shows(restart, Promise::Disk, "peer 2 restarted without");
+}
+
+#[test]
+fn only_a_person_acknowledges_or_cancels() {
+    shows(
+        without(0, |it| *it == Memo::Acknowledged),
+        Promise::Integrity,
+        "by somebody who had not",
+    );
+    shows(without(1, |it| *it == Memo::Cancelled), Promise::Integrity, "showed as cancelled");
+}
+
+#[test]
+fn a_note_goes_only_to_its_view() {
+    let reseal = |change: fn(&mut u32, &mut Vec<_>)| {
+        forged(0, |mut memo| {
+            if let Memo::Sealed(view, openers) = &mut memo {
+                change(&mut view.number, openers);
+            }
+            vec![memo]
+        })
+    };
+    let outsider = reseal(|_, openers| openers.push(RUN.log.devices[3]));
+    shows(outsider, Promise::Secrecy, "to a device with no seat");
+    shows(reseal(|number, _| *number -= 1), Promise::Secrecy, "which was not its newest");
+    shows(reseal(|_, openers| openers.clear()), Promise::Secrecy, "which nobody had sent to it");
+}

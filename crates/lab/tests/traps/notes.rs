@@ -1,0 +1,146 @@
+//! Alerts and texts among faults. The checker judges each run too.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use muster_lab::sim::Incident;
+use muster_node::{Body, Held, NoteError};
+
+use crate::{TAKING_TURNS, UNNOTICED};
+
+const WIFI: &str = "network = { delay_ms = 25, jitter_ms = 10, loss_percent = 1 }
+    radio = [{ name = 'camp', members = '0-29', multicast_kbit = 6000, multicast_loss_percent = 5 }]";
+
+fn held<T>(call: &mut Incident, peer: usize, read: impl Fn(&Held) -> Option<T>) -> Vec<T> {
+    call.command(peer, |peer, _, id| peer.board().notes(id.origin()).filter_map(read).collect())
+}
+
+fn alerts(call: &mut Incident, peer: usize) -> usize {
+    held(call, peer, |it| it.stands().then_some(())).len()
+}
+
+fn texts(call: &mut Incident, peer: usize) -> Vec<String> {
+    held(call, peer, |it| match &it.note.body {
+        Body::Text(text) => Some(text.clone()),
+        _ => None,
+    })
+}
+
+fn count(call: &mut Incident, author: usize) -> (usize, usize) {
+    held(call, author, |it| Some(it.count()))[0]
+}
+
+fn camp_of_30() -> Incident {
+    Incident::from_scenario(&format!(
+        "peers = 30\n{WIFI}\n{TAKING_TURNS}\ncall = [{{ name = 'ops', members = '0-29' }}]"
+    ))
+}
+
+#[test]
+fn an_alert_from_a_dead_spot_arrives_within_a_second_of_the_seat() {
+    let mut call = Incident::with_members(5);
+    call.split(&["0-3", "4"]).advance(5_000).make("4", "alert").advance(2_000);
+    assert_eq!(alerts(&mut call, 0), 0);
+    call.heal().becomes_call_of("0-4", 3_000);
+    call.within(1_000, |call| (0..4).all(|peer| alerts(call, peer) == 1));
+    call.make("1", "acknowledge");
+    call.within(200, |call| held(call, 4, |it| Some(it.answers().len())) == [1]);
+    call.finish();
+}
+
+#[test]
+fn an_alert_follows_its_sender_through_a_blackout_a_regroup_and_a_merge() {
+    let mut call = Incident::with_members(6);
+    call.split(&["0-3", "4-5"]).advance(4_000).make("5", "alert").advance(100);
+    call.make("5", "power_loss").restart("5", "intact").advance(2_000);
+    call.make("4", "regroup").advance(4_000).make("6", "join").advance(2_000);
+    call.heal().becomes_call_of("0-6", 10_000);
+    call.within(1_000, |call| (0..7).all(|peer| alerts(call, peer) == 1));
+    call.make("2", "kill").make("5", "cancel").advance(4_000).restart("2", "intact");
+    call.becomes_call_of("0-6", 3_000);
+    call.within(1_000, |call| (0..7).all(|peer| alerts(call, peer) == 0));
+    call.finish();
+}
+
+#[test]
+fn a_sender_with_an_old_disk_is_not_told_that_its_alert_is_over_while_a_later_one_stands() {
+    let mut call = Incident::with_members(4);
+    call.make("3", "alert").advance(1_500).make("3", "snapshot").make("3", "alert").advance(500);
+    call.restart("3", "old");
+    for _ in 0..60 {
+        call.advance(100);
+        assert!((0..4).all(|peer| alerts(&mut call, peer) == 1));
+    }
+    call.make("3", "cancel").within(500, |call| (0..4).all(|peer| alerts(call, peer) == 0));
+    call.finish();
+}
+
+#[test]
+fn texts_outlive_their_sender_once_anybody_has_them_and_reach_no_newcomer() {
+    let mut call = Incident::with_members(7);
+    call.split(&["5-6", "0-4"]).step("do = 'text', who = 6, count = 5, characters = 600");
+    call.within(1_000, |call| texts(call, 5).len() == 5);
+    let sent = texts(&mut call, 6);
+    call.make("6", "kill").make("7", "join").advance(3_000).heal();
+    call.within(8_000, |call| (0..5).all(|peer| texts(call, peer) == sent));
+    call.restart("6", "intact").within(8_000, |call| call.view_number(6) > 0);
+    call.within(8_000, |call| count(call, 6) == (6, 6));
+    assert_eq!(texts(call.advance(8_000), 7), [""; 0]);
+    call.make("6", "resend").within(500, |call| texts(call, 7) == sent[4..]);
+    call.finish();
+}
+
+#[test]
+fn a_full_disk_is_shown_a_text_and_counts_only_once_it_has_saved_it() {
+    let mut call = Incident::with_members(4);
+    call.step("do = 'disk', who = 3, full = true").make("0", "text").advance(3_000);
+    assert_eq!((texts(&mut call, 3).len(), count(&mut call, 0)), (1, (2, 3)));
+    call.step("do = 'disk', who = 3, full = false").within(2_500, |call| count(call, 0) == (3, 3));
+    call.finish();
+}
+
+#[test]
+fn a_text_is_on_no_wire_in_the_clear_and_on_no_disk_of_the_expelled() {
+    let mut call = Incident::with_members(6);
+    let (words, is_seen) = (b"Text 0 of", Rc::new(Cell::new(false)));
+    let seen = is_seen.clone();
+    call.drop_datagrams(move |_, _, bytes| {
+        seen.set(seen.get() || bytes.windows(words.len()).any(|part| part == words));
+        false
+    });
+    call.make("5", "expel").becomes_call_of("0-4", 2_000).make("0", "text").advance(8_000);
+    assert!(call.has_on_disk(4, words) && !call.has_on_disk(5, words) && !is_seen.get());
+    call.finish();
+}
+
+#[test]
+fn a_flood_is_refused_costs_voice_nothing_and_holds_up_no_alert() {
+    let mut call = camp_of_30();
+    call.listen();
+    for second in 0..4 {
+        call.step("do = 'text', who = '3-5', count = 100, characters = 1000").advance(1_000);
+        if second == 1 {
+            call.make("4", "alert").within(500, |call| (0..30).all(|it| alerts(call, it) == 1));
+        }
+    }
+    let one_more = (Body::Text("x".repeat(1_000)), 0);
+    let refusal = (0..2).find_map(|_| {
+        call.command(3, |peer, now, id| peer.write_note(now, id, one_more.clone(), None).err())
+    });
+    assert!(matches!(refusal, Some(NoteError::TooOften | NoteError::TooBusy)));
+    let report = call.finish();
+    assert!(report.notes_refused > 1_000 && report.radio_drops == 0, "{report}");
+    assert!(report.timed.gap_ms.p99 <= Some(2.0 * UNNOTICED as f64), "{report}");
+}
+
+#[test]
+fn everybody_writes_at_once_and_all_of_it_arrives_with_no_gap() {
+    let mut call = camp_of_30();
+    call.step("do = 'text', who = '0-29', count = 2");
+    call.within(10_000, |call| (0..30).all(|peer| texts(call.advance(10), peer).len() == 60));
+    call.within(5_000, |call| {
+        (0..30).all(|peer| held(call, peer, |it| Some(it.count().0)).contains(&29))
+    });
+    let report = call.finish();
+    assert!(report.radio_drops == 0 && report.timed.gap_ms.max <= Some(300.0), "{report}");
+}
