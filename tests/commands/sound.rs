@@ -44,7 +44,7 @@ pub fn save_tune(path: &Path) {
 }
 
 /// The notes that were heard, in order, however they were delayed or broken on a busy machine.
-fn notes(samples: &[i16], rate: u32) -> Vec<u32> {
+pub fn notes(samples: &[i16], rate: u32) -> Vec<u32> {
     let holds = |window: &[i16], hertz: u32| {
         let angle = |at: usize| TAU * hertz as f32 * at as f32 / rate as f32;
         let part = |wave: fn(f32) -> f32| -> f32 {

@@ -460,6 +460,8 @@ pub enum MessageState {
 pub enum SoundPart {
     Microphone,
     Speaker,
+    /// The folder of `--record`.
+    Recorder,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

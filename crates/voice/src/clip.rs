@@ -9,7 +9,7 @@ use crate::codec::{self, Decoder, FRAME_BYTES, FrameSource};
 use crate::{BLOCK, Block, FRAME};
 
 /// A frame whose number is further than this from the last is of another talk.
-const MAX_STEP: u32 = 100;
+pub(crate) const MAX_STEP: u32 = 100;
 /// So many missing frames in a row are made up. The rest of a hole is silent.
 const MAX_CONCEALED: usize = 5;
 

@@ -53,7 +53,9 @@ impl LogCommand {
         if let Some(query) = &self.call {
             // The call may be in what could not be read.
             let blame = |failure| damaged.first().map_or(failure, |it| Reason::BadLog.because(it));
-            let calls = choose(query, &tell(&lines, false)).map_err(blame)?;
+            let stories = tell(&lines, false);
+            let named = Vec::from_iter(stories.iter().map(|(call, it)| (it.name.as_str(), call)));
+            let calls = choose(query, &named).map_err(blame)?;
             lines.retain(|line| calls.contains(&line.call));
         }
         let stories = tell(&lines, self.verify);
@@ -130,7 +132,7 @@ impl LogCommand {
 }
 
 /// For each line, a key that sorts it by when it happened. Talk is written after what came during it.
-fn order(lines: &[LogLine]) -> Vec<impl Ord + Copy> {
+pub fn order(lines: &[LogLine]) -> Vec<impl Ord + Copy> {
     let mut runs = BTreeMap::new();
     let key = |(at, line): (usize, &LogLine)| {
         let steady = line.at.steady.map(|(run, micros)| (*runs.entry(run).or_insert(at), micros));
@@ -140,12 +142,11 @@ fn order(lines: &[LogLine]) -> Vec<impl Ord + Copy> {
 }
 
 /// A channel has a call of the same name on each day, so a name means all of them.
-fn choose(query: &str, stories: &BTreeMap<String, Story>) -> Result<Vec<String>, Failure> {
-    let calls: Vec<_> = stories.iter().map(|(call, story)| (story.name.as_str(), call)).collect();
+pub fn choose(query: &str, calls: &[(&str, &String)]) -> Result<Vec<String>, Failure> {
     let fits = |call: &(&str, &String)| find("call", query, &[*call]).ok().cloned();
     let chosen: Vec<_> = calls.iter().filter_map(fits).collect();
     if chosen.is_empty() {
-        find("call in the log", query, &calls)?;
+        find("call in the log", query, calls)?;
     }
     Ok(chosen)
 }

@@ -222,7 +222,7 @@ pub fn save_unfinished_talk(home: &Path, lines: &str) -> io::Result<()> {
 
 /// What can be read of the talk that was going on when it was last saved.
 pub fn unfinished_talk(home: &Path) -> Vec<LogLine> {
-    Reading::of_unfinished_talk(home).lines
+    Reading::of_unfinished_talk(&home.join(FOLDER)).lines
 }
 
 /// What was read of a log.
@@ -244,12 +244,17 @@ enum Source {
 
 impl Reading {
     pub fn of_home(home: &Path) -> Result<Self, Failure> {
+        Self::of_folder(&home.join(FOLDER))
+    }
+
+    /// That of a home's log, or a copy of it.
+    pub fn of_folder(folder: &Path) -> Result<Self, Failure> {
         // First, because a running peer moves talk from there to the other files.
-        let talk = Self::of_unfinished_talk(home);
-        let files = match parts(&home.join(FOLDER)) {
+        let talk = Self::of_unfinished_talk(folder);
+        let files = match parts(folder) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeMap::new(),
             files => {
-                files.map_err(|error| Reason::BadHome.because(format!("{home:?}: {error}")))?
+                files.map_err(|error| Reason::BadHome.because(format!("{folder:?}: {error}")))?
             }
         };
         let mut reading = Self::default();
@@ -276,8 +281,8 @@ impl Reading {
         read.map(|()| reading).map_err(|error| Reason::BadLog.because(unreadable(path, &error)))
     }
 
-    fn of_unfinished_talk(home: &Path) -> Self {
-        let (mut reading, path) = (Self::default(), home.join(FOLDER).join(TALKING));
+    fn of_unfinished_talk(folder: &Path) -> Self {
+        let (mut reading, path) = (Self::default(), folder.join(TALKING));
         if path.exists() {
             reading.salvage(&path, Source::Home);
         }

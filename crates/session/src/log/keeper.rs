@@ -14,7 +14,7 @@ use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
 use super::{LogEntry, Moment, Speaker};
 use crate::names::label;
 use crate::report::Report;
-use crate::sound::lock;
+use crate::sound::{Take, lock};
 
 /// A silence this long ends a stretch of talk.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -57,6 +57,7 @@ struct Stretch {
     began: Time,
     last: Time,
     speaker: Option<Speaker>,
+    take: Option<Take>,
 }
 
 impl LogKeeper {
@@ -176,8 +177,14 @@ impl LogKeeper {
         });
     }
 
-    /// Takes each frame that is played or sent.
-    pub fn handle_frame(&mut self, now: Time, call: CallId, speaker: DeviceId) {
+    /// Takes each frame that is played or sent. Gives when its stretch of talk began, and the place
+    /// for a recording, which ends with that stretch and is named in its row.
+    pub fn handle_frame(
+        &mut self,
+        now: Time,
+        call: CallId,
+        speaker: DeviceId,
+    ) -> (jiff::Timestamp, &mut Option<Take>) {
         let talker = (call, speaker);
         // After a sleep, frames come before the review that would have ended it.
         if self.talking.get(&talker).is_some_and(|stretch| stretch.is_over(now)) {
@@ -188,8 +195,11 @@ impl LogKeeper {
             began: now,
             last: now,
             speaker: self.introduced.get(&talker).cloned(),
+            take: None,
         };
-        self.talking.entry(talker).or_insert_with(fresh).last = now;
+        let stretch = self.talking.entry(talker).or_insert_with(fresh);
+        stretch.last = now;
+        (stretch.time.time, &mut stretch.take)
     }
 
     pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId, late: bool) {
@@ -282,7 +292,13 @@ impl Stretch {
 
     fn entry(&self, speaker: &DeviceId) -> LogEntry {
         let ms = (self.last - self.began + FRAME).as_millis() as u64;
-        LogEntry::Spoke { device: speaker.to_string(), ms, speaker: self.speaker.clone() }
+        let recording = self.take.as_ref().map(|take| take.path().display().to_string());
+        LogEntry::Spoke {
+            device: speaker.to_string(),
+            ms,
+            recording,
+            speaker: self.speaker.clone(),
+        }
     }
 }
 

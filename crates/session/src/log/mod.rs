@@ -7,6 +7,7 @@ mod chain;
 mod command;
 mod ends;
 mod files;
+mod ics309;
 mod keeper;
 mod kept;
 mod moment;
@@ -19,6 +20,7 @@ use muster_node::Name;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::LogCommand;
+pub use self::ics309::ReportCommand;
 pub use self::keeper::LogKeeper;
 use self::moment::Moment;
 use crate::report::AlertChange;
@@ -62,6 +64,9 @@ enum LogEntry {
     Spoke {
         device: String,
         ms: u64,
+        /// The path of its file, if it was recorded.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        recording: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
     },

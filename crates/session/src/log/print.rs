@@ -11,7 +11,7 @@ use crate::names::tag;
 use crate::report::AlertChange;
 use crate::wording::notes::{place, printable};
 
-const COLUMNS: [&str; 19] = [
+const COLUMNS: [&str; 20] = [
     "time",
     "call",
     "view",
@@ -31,6 +31,7 @@ const COLUMNS: [&str; 19] = [
     "by",
     "position",
     "text",
+    "recording",
 ];
 
 /// One line. With `votes`, it says who voted.
@@ -74,6 +75,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         }
         Happening::Ended => "The call ended for this device".to_owned(),
     };
+    if let Some(path) = &row.recording {
+        what += &format!(": {}", printable(path));
+    }
     if row.late {
         what = format!("(earlier) {what}");
     }
@@ -110,12 +114,10 @@ pub fn verdict(call: &str, story: &Story) -> String {
 }
 
 pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()> {
-    let mut table = csv::Writer::from_writer(Vec::new());
-    table.write_record(COLUMNS)?;
     // With the sign before it, an id such as 12e45678 is not read as a number.
     let id = |id: &Option<String>| id.as_ref().map(|id| format!("#{id}")).unwrap_or_default();
-    for row in rows {
-        let cells = [
+    let cells = |row: &&Row| {
+        Ok([
             time(row, zone),
             tag(&row.call_name, &row.call),
             row.view.map(|view| view.to_string()).unwrap_or_default(),
@@ -140,15 +142,25 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
                 .map(|it| format!("lat {:.5} lon {:.5}", it.latitude, it.longitude))
                 .unwrap_or_default(),
             row.text.clone().unwrap_or_default(),
-        ];
-        table.write_record(cells.map(|cell| defused(&cell)))?;
+            row.recording.clone().unwrap_or_default(),
+        ])
+    };
+    out.write_all(&table(COLUMNS, rows.iter().map(cells))?)
+}
+
+/// CSV in which a spreadsheet finds only text and numbers.
+pub fn table<const N: usize>(
+    columns: [&str; N],
+    rows: impl Iterator<Item = io::Result<[String; N]>>,
+) -> io::Result<Vec<u8>> {
+    let mut table = csv::Writer::from_writer(Vec::new());
+    table.write_record(columns)?;
+    for cells in rows {
+        table.write_record(cells?.map(|cell| defused(&cell)))?;
     }
     let bytes = table.into_inner().map_err(|error| error.into_error())?;
     // Without the mark, Excel takes UTF-8 for the system's old code page.
-    if !bytes.is_ascii() {
-        out.write_all("\u{feff}".as_bytes())?;
-    }
-    out.write_all(&bytes)
+    Ok(if bytes.is_ascii() { bytes } else { ["\u{feff}".as_bytes(), &bytes].concat() })
 }
 
 /// Whether it is a vote to expel, from a file that does not say why.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use data_encoding::BASE64;
 use jiff::Timestamp;
 use muster_node::{CallId, Cause, DeviceId, Digest, Name, ViewNumber};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::chain::{Auditor, LinkFacts, Outcome};
 use super::papers::{LoggedPapers, Marks, title};
@@ -33,6 +33,8 @@ pub struct Row {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub callsign: Option<String>,
     pub seconds: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recording: Option<String>,
     /// Of an alert, with who has acknowledged it, and where it was raised.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state: Option<crate::report::AlertChange>,
@@ -72,7 +74,7 @@ pub struct Somebody {
     pub title: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Happening {
     Started,
@@ -196,7 +198,8 @@ impl Story {
                 }
                 return self.introduce(device, name);
             }
-            LogEntry::Spoke { device, ms, .. } => Row {
+            LogEntry::Spoke { device, ms, recording, .. } => Row {
+                recording: recording.clone(),
                 view: None,
                 seconds: Some(*ms as f64 / 1e3),
                 ..self.about(line, Happening::Spoke, device.clone())
@@ -363,6 +366,7 @@ impl Story {
             mark: None,
             callsign: None,
             seconds: None,
+            recording: None,
             state: None,
             by: None,
             position: None,

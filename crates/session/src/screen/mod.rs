@@ -154,11 +154,12 @@ impl Screens {
             Some(_) if !sound.has_microphone() => Button::without_microphone(microphone, urgent),
             Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
         };
-        let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();
+        let speaking =
+            sound.speaking().map(|all| Vec::from_iter(all.iter().map(ToString::to_string)));
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
         let faults = sound.faults().into_iter().filter(|_| sound.is_needed());
         let faults = faults.map(|fault| fault.message).collect();
-        let scene = Scene::new(&glance, button, chosen, Some(&speaking), faults);
+        let scene = Scene::new(&glance, button, chosen, speaking.as_deref(), faults);
         Some(Scene { sound: sound.is_needed(), ..scene })
     }
 

@@ -18,6 +18,7 @@ mod notes;
 mod orders;
 mod positions;
 mod questions;
+mod recording;
 mod request;
 mod review;
 mod rings;
@@ -240,8 +241,8 @@ impl App for Session {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
                 let view = self.view_of(id, &speaker).cloned();
                 let seated_in = self.logged_call(cx, id, speaker);
+                self.log_frame(cx, (id, seated_in), speaker, &frame);
                 let Some(call) = self.calls.get_mut(&id) else { return };
-                self.log.handle_frame(cx.now, seated_in, speaker);
                 let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
                 if let Some(sound) = self.sound.as_ref().filter(|_| call.is_played()) {
                     let is_pressed = call.hearing.urgent(cx.now).any(|(it, _)| it == speaker);

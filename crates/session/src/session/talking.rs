@@ -114,7 +114,7 @@ impl Session {
         if let Err(SpeakError::Stale(stale)) = spoken {
             self.sound.iter().for_each(|sound| sound.cut(stale.first));
         } else if spoken.is_ok() && is_on_air {
-            self.log.handle_frame(cx.now, id, self.device);
+            self.log_frame(cx, (id, id), self.device, frame);
             if urgent {
                 self.handle_urgent_sent(cx, id);
             }

@@ -71,7 +71,7 @@ impl Headset {
         if let Some((captured, block)) = microphone.filter(|_| sound.options.mic.is_none()) {
             sound.capture(captured, block);
         }
-        Some(if sound.options.speaker.is_none() { sound.play() } else { [0.0; BLOCK] })
+        Some(if sound.options.plays_aloud() { sound.play() } else { [0.0; BLOCK] })
     }
 }
 
@@ -95,13 +95,7 @@ mod tests {
 
     /// Sound whose button is down, and two pages that have just exchanged some.
     fn pressed() -> (Arc<Sound>, [Headset; 2]) {
-        let options = crate::sound::SoundOptions {
-            mic: None,
-            follow_without_key: false,
-            speaker: None,
-            rate: 48_000,
-        };
-        let sound = Sound::new(Arc::new(muster_node::System), options);
+        let sound = Sound::new(Arc::new(muster_node::System), Default::default()).unwrap();
         let pages = [sound.headset(), sound.headset()];
         sound.talk().set_calls(&[CallId([1; 16])]);
         sound.talk().press(now());

@@ -41,7 +41,7 @@ pub fn run(sound: &Arc<Sound>) {
         sound.need.wait();
         if sound.lends(SoundPart::Speaker) {
             thread::sleep(LEASE / 2);
-        } else if sound.options.speaker.is_some() {
+        } else if !sound.options.plays_aloud() {
             idle(sound);
         } else if let Err(error) = play_device(sound) {
             fail("use the loudspeaker", error);
@@ -79,7 +79,7 @@ fn record(sound: &Arc<Sound>, path: &Path) -> io::Result<()> {
         };
         let report = |condition, message| sound.report(SoundPart::Speaker, condition, message);
         match taken {
-            Taken::Refused => return sound.finish(),
+            Taken::Refused => return sound.finish_wav(),
             Taken::Dropped if dropped.replace(place).is_none() => {
                 sound.has_dropped.store(true, Ordering::Relaxed);
                 report(Condition::Failed, format!("{STALLED}{GOES_ON}"));

@@ -8,6 +8,7 @@ mod need;
 mod options;
 mod pace;
 mod pipes;
+mod recorder;
 mod recording;
 mod replay;
 mod speaking;
@@ -27,7 +28,9 @@ pub use self::headset::Headset;
 pub use self::message::{Message, Turn};
 use self::need::Need;
 pub use self::options::{SoundOptions, rates};
+pub use self::recorder::{Label, Recorder, Take};
 use self::recording::Recording;
+use crate::failure::{Failure, Reason};
 use crate::host::Host;
 use crate::report::{Condition, PhaseReport, Report, SoundPart, SoundState};
 use crate::session::Session;
@@ -42,6 +45,7 @@ const FILL: Duration = Duration::from_secs(2);
 const HUNG: Duration = Duration::from_millis(1_500);
 /// How often a missing device is looked for again.
 const RETRY: Duration = Duration::from_secs(2);
+const KEPT_IN_MEMORY: &str = "Up to two hours of talk are kept in memory until that works again.";
 
 /// The sound of one peer, shared by its threads and screens.
 pub struct Sound {
@@ -62,6 +66,7 @@ pub struct Sound {
     /// Only while the system's microphone is in use.
     echo: Mutex<Option<EchoCanceller>>,
     recording: Mutex<Option<Recording>>,
+    recorder: Option<Recorder>,
     /// Whether the recording lacks sound that its disk was too slow for.
     has_dropped: AtomicBool,
     /// The page that has the sound, and when it last exchanged any.
@@ -130,10 +135,15 @@ impl Drop for TalkGuard<'_> {
 }
 
 impl Sound {
-    pub fn new(host: Arc<dyn Host>, options: SoundOptions) -> Arc<Self> {
+    pub fn new(host: Arc<dyn Host>, options: SoundOptions) -> Result<Arc<Self>, Failure> {
         let (queue, heard) = mpsc::sync_channel(BACKLOG);
-        Arc::new(Self {
+        let recorder = options.record.as_deref().map(|folder| {
+            let refusal = |error| format!("cannot record to {folder:?}: {error}");
+            Recorder::start(folder).map_err(|error| Reason::NotPossible.because(refusal(error)))
+        });
+        Ok(Arc::new(Self {
             host,
+            recorder: recorder.transpose()?,
             talk: Mutex::new(if options.mic.is_some() {
                 Talk::unattended()
             } else {
@@ -159,7 +169,7 @@ impl Sound {
             to_say: Need::default(),
             states: Mutex::default(),
             session: OnceLock::new(),
-        })
+        }))
     }
 
     /// Opens the files or devices, on threads that run until the process ends.
@@ -170,13 +180,25 @@ impl Sound {
         thread::spawn(move || listening::run(&listener));
     }
 
-    /// Leaves a complete WAV file on the disk.
+    /// Only with `--record`.
+    pub fn recorder(&self) -> Option<&Recorder> {
+        self.recorder.as_ref()
+    }
+
+    /// Leaves complete recordings on the disk.
     pub fn finish(&self) -> io::Result<()> {
+        self.finish_wav().and(self.recorder().map_or(Ok(()), Recorder::finish))
+    }
+
+    fn finish_wav(&self) -> io::Result<()> {
         lock(&self.recording).take().map_or(Ok(()), Recording::finish)
     }
 
     /// Why the recording is not whole, if its disk is the cause.
     pub fn recording_fault(&self) -> Option<String> {
+        if let Some(loss) = self.recorder().and_then(Recorder::loss) {
+            return Some(loss.into());
+        }
         self.options.recording()?;
         let fault = self.faults().into_iter().find(|it| it.part == SoundPart::Speaker);
         let ended = fault.map(|it| it.message.trim_end_matches(listening::GOES_ON).to_owned());
@@ -194,7 +216,7 @@ impl Sound {
 
     /// Plays a tone, unless the sound goes to a file.
     pub fn sound(&self, tone: Tone) {
-        if self.options.speaker.is_none() {
+        if self.options.plays_aloud() {
             self.play_tone(tone);
         }
     }
@@ -207,7 +229,9 @@ impl Sound {
 
     /// Queues a frame. If the output has stalled, it is dropped.
     pub fn handle_frame(&self, speaker: DeviceId, frame: Frame) {
-        let _ = self.inbox.try_send(ToPlay::Frame(speaker, frame));
+        if !self.options.only_records() {
+            let _ = self.inbox.try_send(ToPlay::Frame(speaker, frame));
+        }
     }
 
     /// Takes the mark with which the peer has refused a frame.
@@ -254,10 +278,10 @@ impl Sound {
         self.company.store(company, Ordering::Relaxed);
     }
 
-    /// Those who made a sound in the last half second. Not for the peer's thread: it waits for
-    /// the decoders.
-    pub fn speaking(&self) -> Vec<DeviceId> {
-        lock(&self.ears).0.speaking().collect()
+    /// Those who made a sound in the last half second, unless nothing is decoded. Not for the
+    /// peer's thread: it waits for the decoders.
+    pub fn speaking(&self) -> Option<Vec<DeviceId>> {
+        (!self.options.only_records()).then(|| lock(&self.ears).0.speaking().collect())
     }
 
     /// What was last reported of the microphone and the speaker.
@@ -289,7 +313,17 @@ impl Sound {
             let message = "The loudspeaker or recording takes no sound. The call goes on.";
             self.report(SoundPart::Speaker, Condition::Failed, message);
         }
-        self.faults().iter().all(|fault| fault.part != SoundPart::Speaker)
+        if let Some(recorder) = self.recorder() {
+            let (condition, message) = match (recorder.trouble(), recorder.loss()) {
+                (Some(cause), _) => (Condition::Failed, format!("{cause}. {KEPT_IN_MEMORY}")),
+                (None, Some(loss)) => (Condition::Working, format!("The recorder works. {loss}.")),
+                (None, None) => (Condition::Working, "The recorder works.".into()),
+            };
+            self.report(SoundPart::Recorder, condition, message);
+        }
+        let output =
+            if self.options.only_records() { SoundPart::Recorder } else { SoundPart::Speaker };
+        self.faults().iter().all(|fault| fault.part != output)
     }
 
     /// Whether what is heard goes to a file or a program, which cannot tell one call from another.
@@ -318,9 +352,12 @@ impl Sound {
     }
 
     fn lends(&self, part: SoundPart) -> bool {
-        let file =
-            if part == SoundPart::Microphone { &self.options.mic } else { &self.options.speaker };
-        file.is_none() && self.is_lent()
+        let is_a_device = match part {
+            SoundPart::Microphone => self.options.mic.is_none(),
+            SoundPart::Speaker => self.options.plays_aloud(),
+            SoundPart::Recorder => false,
+        };
+        is_a_device && self.is_lent()
     }
 
     /// An urgent press travels on frames. Where no sound comes, this gives it some silence to go on.

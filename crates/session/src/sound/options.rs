@@ -12,7 +12,7 @@ use crate::failure::{Failure, Reason};
 use crate::session::Audio;
 
 /// Files and pipes in the place of devices.
-#[derive(Args, Clone)]
+#[derive(Args, Clone, Default)]
 pub struct SoundOptions {
     /// Talk from a WAV file, with no button; - reads live raw PCM from standard input
     #[arg(long, value_name = "FILE", conflicts_with = "add")]
@@ -23,6 +23,9 @@ pub struct SoundOptions {
     /// Record to a new WAV file; - writes raw PCM to standard output, and events to standard error
     #[arg(long, value_name = "FILE", conflicts_with = "add")]
     pub speaker: Option<PathBuf>,
+    /// Record each transmission to an Ogg Opus file of its own, in this folder
+    #[arg(long, value_name = "DIR", conflicts_with = "add")]
+    pub record: Option<PathBuf>,
     /// The sample rate of raw PCM (16-bit, little-endian, mono) and of a recording
     #[arg(long, value_name = "HZ", default_value_t = 48_000, conflicts_with = "add")]
     #[arg(value_parser = rates())]
@@ -32,11 +35,26 @@ pub struct SoundOptions {
 impl SoundOptions {
     /// How the others see this peer.
     pub fn kind(&self) -> Kind {
-        match (&self.mic, &self.speaker) {
+        match (&self.mic, self.speaker.as_ref().or(self.record.as_ref())) {
             (Some(_), _) => Kind::Gateway,
             (None, Some(_)) => Kind::Recorder,
             (None, None) => Kind::Person,
         }
+    }
+
+    /// Whether what is heard only goes to `--record`, and so is never decoded.
+    pub fn only_records(&self) -> bool {
+        self.record.is_some() && self.speaker.is_none()
+    }
+
+    /// Whether what is heard goes to the system's loudspeaker, or to a page.
+    pub fn plays_aloud(&self) -> bool {
+        self.record.is_none() && self.speaker.is_none()
+    }
+
+    /// Whether a recording must be closed at the exit.
+    pub fn records(&self) -> bool {
+        self.record.is_some() || self.recording().is_some()
     }
 
     pub fn takes_stdin(&self) -> bool {
@@ -58,7 +76,7 @@ impl SoundOptions {
             files::id_at(path.as_deref().filter(|path| !is_pipe(path) && path.is_file())?).ok()
         };
         let problem = if audio != Audio::Voice && self.kind() != Kind::Person {
-            "--mic and --speaker are for real sound: leave out --audio"
+            "--mic, --speaker and --record are for real sound: leave out --audio"
         } else if file(&self.mic).is_some_and(|mic| Some(mic) == file(&self.speaker)) {
             "--speaker cannot overwrite the file that --mic reads"
         } else if self.mic.as_deref().is_some_and(is_fifo) {

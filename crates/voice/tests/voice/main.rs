@@ -5,6 +5,7 @@ mod files;
 mod listening;
 mod messages;
 mod pipes;
+mod reels;
 mod signal;
 mod squelch;
 mod talking;

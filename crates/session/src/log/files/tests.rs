@@ -23,7 +23,7 @@ fn the_log_stays_bounded_and_keeps_the_newest() {
 fn a_flipped_byte_is_noticed_or_harmless() {
     let home = tempfile::tempdir().unwrap();
     let spoke = LogLine {
-        entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234, speaker: None },
+        entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234, recording: None, speaker: None },
         ..line(1)
     };
     OpenLog::open(home.path(), &[]).unwrap().add(&stored(&spoke)).unwrap();
@@ -44,7 +44,7 @@ fn a_flipped_byte_is_noticed_or_harmless() {
 fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
     let home = tempfile::tempdir().unwrap();
     let spoke = |ms| LogLine {
-        entry: LogEntry::Spoke { device: format!("{ms}"), ms, speaker: None },
+        entry: LogEntry::Spoke { device: format!("{ms}"), ms, recording: None, speaker: None },
         ..line(1)
     };
     let lines = [1_234, 5_678].map(spoke);

@@ -1,0 +1,106 @@
+//! `muster ics309`: the communications log of an operational period, from several devices' logs.
+
+mod form;
+mod merge;
+mod sources;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use clap::{ArgGroup, Args};
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, civil};
+
+use self::form::Form;
+use crate::failure::{Failure, Reason};
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("format").required(true))]
+pub struct ReportCommand {
+    /// A device's home, a copy of its log folder, or what `muster log --json` printed there. The first
+    /// one's clock counts [default: this home]
+    #[arg(value_name = "LOG")]
+    logs: Vec<PathBuf>,
+    /// Print a table for a spreadsheet
+    #[arg(long, group = "format", conflicts_with = "json")]
+    csv: bool,
+    /// Print the form, as a page for a browser to show and print
+    #[arg(long, group = "format", conflicts_with = "json")]
+    html: bool,
+    /// When the period began: "2027-01-08 06:00", a date, or a time of today
+    #[arg(long, value_name = "TIME", value_parser = |text: &str| parse_time(text, false))]
+    from: Option<Timestamp>,
+    /// When it ended. A date stands for the end of that day
+    #[arg(long, value_name = "TIME", value_parser = |text: &str| parse_time(text, true))]
+    to: Option<Timestamp>,
+    /// Only this channel or call; give it again for more
+    #[arg(long = "call", value_name = "NAME")]
+    calls: Vec<String>,
+    /// The incident's name, for the head of the form
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    incident: String,
+    /// The radio operator's name and callsign, for the head of the form
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    operator: String,
+}
+
+impl ReportCommand {
+    /// Prints it. The `home` matters only if no log was given.
+    pub fn run(mut self, home: Result<PathBuf, Failure>) -> Result<(), Failure> {
+        if self.from.zip(self.to).is_some_and(|(from, to)| from >= to) {
+            return Err(Reason::NotPossible.because("--to must be later than --from"));
+        }
+        if self.logs.is_empty() {
+            self.logs.push(home?);
+        }
+        let logs = self.logs.iter().map(|it| sources::read(it)).collect::<Result<Vec<_>, _>>()?;
+        let flaws = Vec::from_iter(logs.iter().filter_map(|log| log.flaw.clone()));
+        let calls = self.chosen_calls(&logs)?;
+        let (mut entries, mut remarks) = merge::merge(logs);
+        entries.retain(|it| {
+            self.from.is_none_or(|from| it.time >= from)
+                && self.to.is_none_or(|to| it.time < to)
+                && (calls.is_empty() || calls.contains(&it.row.call_name))
+        });
+        if self.csv {
+            remarks.iter().for_each(|remark| eprintln!("muster: {remark}"));
+        }
+        remarks.extend(flaws.iter().map(|flaw| format!("Rows may be missing: {flaw}.")));
+        let form = Form { asked: &self, entries: &entries, remarks, zone: TimeZone::system() };
+        let bytes = if self.csv { form.csv()? } else { form.html().into_bytes() };
+        match io::stdout().lock().write_all(&bytes) {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => flaws.first().map_or(Ok(()), |flaw| Err(Reason::BadLog.because(flaw))),
+        }
+    }
+
+    /// The names that `--call` means, as the logs spell them.
+    fn chosen_calls(&self, logs: &[sources::Log]) -> Result<Vec<String>, Failure> {
+        let rows = logs.iter().flat_map(|log| &log.rows);
+        let calls = std::collections::BTreeMap::from_iter(rows.map(|it| (&it.call, &it.call_name)));
+        let named = Vec::from_iter(calls.iter().map(|(call, name)| (name.as_str(), *call)));
+        let mut names = Vec::new();
+        for query in &self.calls {
+            names.extend(super::command::choose(query, &named)?.iter().map(|it| calls[it].clone()));
+        }
+        Ok(names)
+    }
+}
+
+/// In this system's zone, unless it names an offset. A bare date `is_end` of its day, or the start.
+fn parse_time(text: &str, is_end: bool) -> Result<Timestamp, String> {
+    let text = text.trim();
+    if let Ok(exact) = text.parse() {
+        return Ok(exact);
+    }
+    let local = match (civil::Date::strptime("%F", text), civil::Time::strptime("%H:%M", text)) {
+        (Ok(day), _) if is_end => day.tomorrow().map(civil::DateTime::from),
+        (Ok(day), _) => Ok(day.into()),
+        (_, Ok(time)) => {
+            Ok(TimeZone::system().to_datetime(Timestamp::now()).date().to_datetime(time))
+        }
+        _ => text.parse(),
+    };
+    let exact = local.and_then(|local| TimeZone::system().to_timestamp(local));
+    exact.map_err(|_| "write it as \"2027-01-08 06:00\", 2027-01-08 or 06:00".into())
+}

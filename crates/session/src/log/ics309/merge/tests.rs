@@ -1,0 +1,80 @@
+use serde_json::json;
+
+use super::*;
+
+fn row(at: f64, fields: serde_json::Value) -> Row {
+    let time = Timestamp::from_millisecond(1_800_000_000_000 + (at * 1e3) as i64).unwrap();
+    let mut row = json!({"time": time, "call": "ab".repeat(16), "call_name": "MED-1"});
+    row.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    serde_json::from_value(row).unwrap()
+}
+
+fn view(at: f64, number: u32) -> Row {
+    row(at, json!({"event": "joined", "view": number, "device": "01"}))
+}
+
+fn talk(at: f64, device: &str, seconds: f64) -> Row {
+    row(at, json!({"event": "spoke", "device": device, "seconds": seconds}))
+}
+
+fn text(at: f64, words: &str) -> Row {
+    row(at, json!({"event": "text", "device": "01", "text": words}))
+}
+
+/// Each entry's start, length and number of logs; and the remarks.
+fn merged<const N: usize>(logs: [Vec<Row>; N]) -> (Vec<(i64, i64, usize)>, Vec<String>) {
+    let logs = logs.into_iter().zip(1..);
+    let logs = logs.map(|(rows, at)| Log { name: format!("log{at}"), rows, flaw: None });
+    let (entries, remarks) = merge(logs.collect());
+    let seconds = |span: SignedDuration| span.as_secs_f64().round() as i64;
+    let brief = |it: &Entry| {
+        (seconds(it.time.duration_since(view(0.0, 2).time)), seconds(it.length), it.logs.len())
+    };
+    (entries.iter().map(brief).collect(), remarks)
+}
+
+#[test]
+fn what_two_devices_heard_stands_once_though_one_clock_is_an_hour_fast() {
+    let post = vec![view(0.0, 2), talk(10.0, "01", 4.0), talk(12.0, "02", 2.0)];
+    let tablet = vec![view(3_600.1, 2), talk(3_610.1, "01", 4.1), talk(3_630.0, "01", 1.0)];
+    let (entries, remarks) = merged([post, tablet]);
+    assert_eq!(entries, [(10, 4, 2), (12, 2, 1), (30, 1, 1)]);
+    assert_eq!(remarks, ["The clock of log2 was 3600 s ahead, which has been corrected."]);
+}
+
+#[test]
+fn pieces_and_parts_become_one_transmission_and_two_close_ones_stay_two() {
+    let gappy = vec![view(0.0, 2), talk(10.0, "01", 3.0), talk(16.0, "01", 4.0)];
+    let whole = vec![view(0.0, 2), talk(10.0, "01", 10.0), talk(21.1, "01", 1.0)];
+    let long = vec![view(0.0, 2), talk(100.0, "01", 60.0), talk(160.02, "01", 15.0)];
+    assert_eq!(merged([gappy, whole, long]).0, [(10, 10, 2), (21, 1, 1), (100, 75, 1)]);
+}
+
+#[test]
+fn a_clock_that_drifts_all_day_or_is_set_is_followed() {
+    let day = |clock: fn(f64) -> f64| {
+        let hours = (1..=12).map(|hour| talk(clock(f64::from(hour) * 3_600.0), "01", 1.0));
+        let evening = [view(clock(50_000.0), 3), talk(clock(50_010.0), "01", 1.0)];
+        [view(clock(0.0), 2)].into_iter().chain(hours).chain(evening).collect()
+    };
+    let (entries, _) = merged([day(|it| it), day(|it| it * 1.000_3 % 45_000.0)]);
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| it.2)), [2; 13]);
+}
+
+#[test]
+fn a_log_is_timed_through_a_later_one_and_a_stranger_keeps_its_clock() {
+    let post = vec![view(0.0, 2)];
+    let night = vec![view(900.0, 3), talk(910.0, "01", 1.0)];
+    let both = vec![view(-2.0, 2), view(98.0, 3)];
+    let stranger = vec![view(0.0, 9), talk(500.0, "02", 1.0)];
+    let (entries, remarks) = merged([post, night, both, stranger]);
+    assert_eq!(entries, [(110, 1, 1), (500, 1, 1)]);
+    assert!(remarks[1].starts_with("log4 shares no join or leave"), "{remarks:?}");
+}
+
+#[test]
+fn the_same_text_sent_twice_stands_twice() {
+    let log = |lag: f64| vec![view(0.0, 2), text(5.0 + lag, "ok"), text(9.0 + lag, "ok")];
+    assert_eq!(merged([log(0.0), log(0.4)]).0, [(5, 0, 2), (9, 0, 2)]);
+    assert_eq!(merged([log(0.0), log(40.0)]).0.len(), 2);
+}

@@ -1,0 +1,46 @@
+//! Logging each frame that is heard or sent, and recording it where its row will point.
+
+use muster_node::{CallId, Context, DeviceId, Frame};
+use muster_voice::Reel;
+
+use super::Session;
+use crate::names::{label, tag};
+use crate::sound::Label;
+
+impl Session {
+    /// Takes a frame of call `id`, whose speaker is `seated_in` that or a relative.
+    pub(super) fn log_frame(
+        &mut self,
+        cx: &Context,
+        (id, seated_in): (CallId, CallId),
+        speaker: DeviceId,
+        frame: &Frame,
+    ) {
+        let recorder = self.sound.as_ref().and_then(|sound| sound.recorder());
+        let Some(call) = self.calls.get(&id) else { return };
+        let Some(recorder) = recorder.filter(|_| call.is_played() && Reel::takes(frame)) else {
+            self.log.handle_frame(cx.now, seated_in, speaker);
+            return;
+        };
+        let view = self.view_of(id, &speaker).cloned();
+        let (time, take) = self.log.handle_frame(cx.now, seated_in, speaker);
+        let describe = || {
+            let seats = view.as_deref().filter(|view| view.seat(&speaker).is_some());
+            let view = seats.or_else(|| cx.peer.heard_through(id, &speaker));
+            let card = cx.peer.verified(seated_in).into_iter().find(|it| it.device == speaker);
+            Label {
+                time,
+                call: seated_in,
+                channel: view.map_or(call.title(), |it| it.charter.name.as_str()).to_owned(),
+                device: speaker,
+                name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),
+                callsign: card.map(|it| it.callsign.to_string()),
+                nonce: Label::fresh_nonce(),
+            }
+        };
+        if take.is_none() {
+            *take = recorder.begin(cx.now, describe);
+        }
+        take.iter().for_each(|take| take.add(cx.now, frame, describe));
+    }
+}
