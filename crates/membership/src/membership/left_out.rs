@@ -209,7 +209,7 @@ impl Membership {
     /// Whether we have knocked for long enough to say that nobody answers.
     fn is_unheard(&self, now: Time, net: &dyn Net) -> bool {
         match self.is_stand_in() {
-            true => self.has_swept(now) || self.telling.is_overdue(now),
+            true => self.has_swept(now) || self.telling.is_overdue(now) || self.refusal().is_some(),
             false => {
                 self.seeker.unanswered_for(now)
                     > UNREACHABLE_AFTER + 8 * net.pressure(now).wait.likely
