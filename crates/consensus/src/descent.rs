@@ -1,8 +1,9 @@
-//! What a successor takes over from the call that it follows, be that regrouped or closed.
+//! What a successor takes over from the call that it follows, be that regrouped or closed, and how
+//! it votes to go into a relative.
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Digest, Name};
+use muster_base::{CallId, DeviceId, Digest, Incarnation, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
@@ -113,6 +114,29 @@ impl Content {
             absent: Vec::new(),
             tickets: Vec::new(),
             step: Digest([0; 32]),
+            course: Default::default(),
         }
     }
+}
+
+/// What a view says of a merge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Course {
+    /// The last view that set or withdrew a heading, or barred somebody. No act from before then counts.
+    pub since: ViewNumber,
+    /// Where all are to go, if anywhere.
+    pub heading: Option<Heading>,
+}
+
+/// The way into a relative, which bars all whom this branch bars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heading {
+    /// The relative.
+    pub to: CallId,
+    /// The member that has a seat there already.
+    pub guide: DeviceId,
+    /// Its life there.
+    pub incarnation: Incarnation,
+    /// The number of its view there, and that view's [`View::print`].
+    pub anchor: (ViewNumber, Print),
 }

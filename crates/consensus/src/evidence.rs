@@ -8,7 +8,7 @@ use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
 use crate::voucher::Voucher;
-use crate::{Charter, SeatIndex, SeatKey, View, ViewNumber};
+use crate::{Charter, Heading, SeatIndex, SeatKey, View, ViewNumber};
 
 /// A device asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +132,8 @@ pub enum Act {
     Leave(ViewNumber),
     /// Cancel this ticket and all that are open with it.
     CancelTickets(DeviceId),
+    /// Merge into a relative, or no longer. The member has judged that by the bars of this view.
+    Head(ViewNumber, Option<Heading>),
 }
 
 /// An act, signed by the member.
@@ -159,6 +161,15 @@ impl SignedAct {
         view.seat(&self.device).is_some_and(|seat| match self.act {
             Act::Leave(since) => seat.since == since,
             Act::CancelTickets(ticket) => view.tickets.contains(&ticket),
+            Act::Head(basis, heading) => {
+                (view.course.since..=view.number).contains(&basis)
+                    && heading.map(|it| it.to) != view.course.heading.map(|it| it.to)
+                    && heading.is_none_or(|it| {
+                        it.guide == self.device
+                            && it.to != view.call()
+                            && it.to.origin() == view.call().origin()
+                    })
+            }
         })
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
 use crate::limits::{MAX_DROPPED, MAX_LEFT};
-use crate::{Absentee, Content, Motion, Seat, Silence, View};
+use crate::{Absentee, Content, Course, Motion, Seat, Silence, View};
 
 /// What a ballot decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Step {
 pub enum Change {
     /// The mandate is for a newcomer to a call that asks its people.
     Seat(Arc<Request>, Option<Mandate>),
-    /// A leave, or the end of the open tickets.
+    /// A leave, the end of the open tickets, or a merge.
     Notice(SignedAct),
     /// The silent lose their seats.
     Drop(Silence),
@@ -59,6 +59,10 @@ impl Step {
         }
         for change in &self.changes {
             change.apply(view, &mut next)?;
+        }
+        // The relative may seat whom this step bars, or be that one's forgery.
+        if self.expelled().next().is_some() {
+            next.course = Course { since: next.number, heading: None };
         }
         self.ticket.into_iter().for_each(|ticket| next.open_ticket(ticket));
         forget_oldest(&mut next.absent, true, MAX_DROPPED);
@@ -142,6 +146,9 @@ impl Change {
             }
             Change::Notice(notice) if notice.applies(view) => {
                 self.subjects(view).iter().for_each(|leaver| unseat(next, leaver, false));
+                if let Act::Head(_, heading) = notice.act {
+                    next.course = Course { since: next.number, heading };
+                }
             }
             Change::Drop(silence) => {
                 silence.dropped(view).iter().for_each(|silent| unseat(next, silent, true))

@@ -10,7 +10,7 @@ use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ANCESTORS, MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS};
-use crate::{Parting, SeatKey, Seats};
+use crate::{Course, Parting, SeatKey, Seats};
 
 /// A view's place in its call's sequence. The first is 1, and 0 means none yet.
 #[derive(
@@ -67,6 +67,8 @@ pub struct Content {
     pub tickets: Vec<DeviceId>,
     /// The hash of the step that made this view: its changes, their evidence, and its keying.
     pub step: Digest,
+    /// Whether it is merging into a relative.
+    pub course: Course,
 }
 
 /// What is fixed when a call starts.

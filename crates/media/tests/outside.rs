@@ -132,6 +132,7 @@ impl Call {
             absent: Vec::new(),
             tickets: Vec::new(),
             step: Digest([0; 32]),
+            course: Default::default(),
         })
     }
 }

@@ -39,11 +39,12 @@ pub use membership::{
 pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
-    Absentee, Ballot, Cause, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, Parting,
-    PollId, Seat, SeatIndex, SeatKey, Seats, View, ViewNumber, Vote, Voucher,
+    Absentee, Ballot, Cause, Certificate, Charter, Content, Course, Heading, Kind, MAX_MEMBERS,
+    Motion, Parting, PollId, Seat, SeatIndex, SeatKey, Seats, View, ViewNumber, Vote, Voucher,
 };
 pub use neighbours::Neighbours;
 pub use output::*;
 use presence::Standing;
 pub use record::Place;
+pub use telling::TELL_BY;
 pub use ticket::{Ticket, TicketError};

@@ -26,7 +26,14 @@ pub enum Output {
     Notice(Notice),
     /// For the lab.
     Trace(Trace),
-    /// The call that a newcomer asked for was regrouped, and this leads to its successor.
+    /// For the call that this is a branch of.
+    Lead(Lead),
+}
+
+/// What a branch has found of its relatives.
+#[derive(Debug)]
+pub enum Lead {
+    /// The branch that a newcomer asked for was regrouped, and this leads to its successor.
     Redirect {
         /// The way there.
         ticket: Ticket,
@@ -34,7 +41,7 @@ pub enum Output {
         verified: bool,
     },
     /// A newcomer opens the channel's call, or the person has asked to open it.
-    MustRegroup,
+    Open,
     /// A member has regrouped, and this device has no person to decide whether to follow.
     Follow {
         /// The way there.
@@ -42,12 +49,16 @@ pub enum Output {
         /// Nobody hears this gateway at present, so it may go only if its operator has chosen so.
         is_keyless_gateway: bool,
     },
-    /// Everybody has closed the call, and this is our seat in its successor.
+    /// Everybody has closed the branch, and this is our seat in its successor.
     Successor(Box<crate::Newborn>),
-    /// This call has met a relative that goes before it, and this leads there.
-    Merge(Ticket),
+    /// The proven successor of a closing that we have missed.
+    Trail(Ticket),
+    /// A relative that goes before this branch, and on whose word.
+    Merge(Ticket, DeviceId),
+    /// The same, and we have just learnt that the branch has voted to go there, or how we get in.
+    Headed(Ticket, DeviceId),
     /// Such a relative is said to be in reach, and only a ticket from its people can lead there.
-    Apart(muster_base::CallId),
+    Apart(CallId),
 }
 
 /// What media needs to know of views and their keys.
@@ -371,8 +382,8 @@ pub enum Trace {
     SpeakerSecret(ViewNumber, muster_base::Digest, EpochSecret),
     /// Which incarnation this peer is. It follows the first view that the peer has.
     Incarnation(muster_base::Incarnation),
-    /// A quorum has agreed that this peer may move to that call.
-    Seconded(muster_base::CallId),
+    /// This peer asks for a silent seat in that relative, for a merge.
+    Scouts(CallId),
     /// A rare path ran.
     Rare(&'static str),
 }

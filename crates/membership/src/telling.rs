@@ -10,7 +10,7 @@ use muster_base::{Time, ms};
 use crate::Refusal;
 
 /// Whoever has been outside for so long is told, and a call that has kept a request so long is stalled.
-pub(crate) const TELL_BY: Duration = ms(2_500);
+pub const TELL_BY: Duration = ms(2_500);
 
 #[derive(Default)]
 pub(crate) struct Telling {

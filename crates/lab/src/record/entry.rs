@@ -94,8 +94,8 @@ pub(crate) enum Note {
     Held(bool),
     /// Its person has pressed the button afresh on this call, or has asked to go there.
     Pressed,
-    /// The peer says that a quorum has agreed to a move to this call.
-    Seconded(CallId),
+    /// The peer asks for a silent seat in this relative, for a merge.
+    Scouts(CallId),
     /// Its person has chosen Regroup or Open, or has given it a ticket.
     Acted(Act),
     /// The peer says that it is hanging up.

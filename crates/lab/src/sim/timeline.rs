@@ -229,7 +229,7 @@ fn describe_trace(trace: &Trace) -> (Detail, String) {
             let (round, seat) = (ballot.round, ballot.proposer);
             (Detail::Peers, format!("voted for {} in round {round} of seat {seat}", short(view)))
         }
-        Trace::Seconded(call) => (Detail::Views, format!("may move to {call:.4}")),
+        Trace::Scouts(call) => (Detail::Views, format!("scouts {call:.4}")),
         Trace::Incarnation(it) => (Detail::Peers, format!("is incarnation {it:.8}")),
         Trace::SpeakerSecret(view, ..) => {
             (Detail::Peers, format!("has a speaker's key for view {view}"))

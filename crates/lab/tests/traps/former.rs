@@ -82,7 +82,7 @@ fn a_thief_who_answers_for_a_frozen_call_keeps_nobody_from_its_successor() {
         call.make("1-3", "kill").advance(3_000).make("0", "regroup").advance(later);
         call.make("4", "steal").take_traces();
         let tries = |call: &mut Incident| {
-            call.take_traces().iter().any(|it| matches!(it, (0, Trace::Seconded(_))))
+            call.take_traces().iter().any(|it| matches!(it, (0, Trace::Scouts(_))))
         };
         call.within(3_000, tries);
         call.restart("1", "empty").take_events();

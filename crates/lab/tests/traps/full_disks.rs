@@ -115,7 +115,7 @@ fn it_makes_no_quorum_for_a_move_that_nobody_has_asked_for() {
         (0..3_000).any(|_| {
             let was_full = call.status(1).is_some_and(|it| it.call == own[0] && !it.writable);
             let traces = call.advance(1).take_traces();
-            was_full && traces.iter().any(|it| matches!(it, (1, Trace::Seconded(_))))
+            was_full && traces.iter().any(|it| matches!(it, (1, Trace::Scouts(_))))
         })
     };
     assert_eq!(Vec::from_iter((300..1_000).step_by(100).filter(moves)), [0; 0]);

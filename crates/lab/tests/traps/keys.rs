@@ -201,8 +201,8 @@ fn frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwh
     let unshown = move |from, to, it: &[u8]| apart(from, to) && to == SPEAKER && it[0] == CONTROL;
     let keyless = move |from, to, it: &[u8]| !apart(from, to) && to == SPEAKER && it.len() > STEP;
     call.heal().drop_datagrams(move |from, to, it| unreached(from, to) || unshown(from, to, it));
-    let seconded = |it: &(usize, Trace)| matches!(it, (SPEAKER, Trace::Seconded(_)));
-    call.within(30_000, |call| call.take_traces().iter().any(seconded));
+    let scouts = |it: &(usize, Trace)| matches!(it, (SPEAKER, Trace::Scouts(_)));
+    call.within(30_000, |call| call.take_traces().iter().any(scouts));
 
     // It learns of its call's next view, then of the bar, and last of that view's key.
     call.drop_datagrams(move |from, to, it| {

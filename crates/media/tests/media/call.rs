@@ -392,5 +392,6 @@ fn nothing() -> Content {
         absent: Vec::new(),
         tickets: Vec::new(),
         step: Digest([0; 32]),
+        course: Default::default(),
     }
 }

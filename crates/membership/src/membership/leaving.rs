@@ -85,6 +85,16 @@ impl Membership {
         self.intent.is_in()
     }
 
+    /// The same, or they have hung up and asked again.
+    pub fn wants_in(&self) -> bool {
+        self.intent.wants_in()
+    }
+
+    /// Whether a view has listed this device, so that it has a record here.
+    pub fn is_member(&self) -> bool {
+        self.record.is_some()
+    }
+
     pub(super) fn set_intent(&mut self, intent: Intent) {
         (self.intent, self.stirred) = (intent, true);
         self.telling.heed(None);

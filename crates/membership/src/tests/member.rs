@@ -8,7 +8,7 @@ use muster_link::Links;
 use muster_net::LinkEvent;
 
 use crate::message::{Answer, Verdict};
-use crate::{CommandError, Membership, Newborn, Output, Regrouping, Ticket, View};
+use crate::{CommandError, Membership, Newborn, Output, Regrouping, Ticket};
 
 pub struct Member {
     membership: Membership,
@@ -44,8 +44,8 @@ impl Member {
         self.membership.regroup(now, &mut self.links, addresses)
     }
 
-    pub fn lead_to(&mut self, now: Time, winner: &View, ticket: &Ticket) {
-        self.membership.lead_to(now, &mut self.links, winner, ticket);
+    pub fn head_for(&mut self, now: Time, winner: &Self, ticket: &Ticket) {
+        self.membership.head_for(now, &mut self.links, winner, ticket);
     }
 
     pub fn plain_answer(&self, now: Time, verdict: Verdict) -> Answer {

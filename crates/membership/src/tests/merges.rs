@@ -4,92 +4,126 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use muster_base::{CallId, Digest, wire};
-use muster_consensus::Legacy;
+use muster_consensus::{Act, Heading, Legacy, SignedAct, Voucher};
 use muster_net::LinkEvent;
 
 use super::dice;
 use super::member::Member;
 use super::room::{Room, address, identity, who};
-use crate::message::{Answer, Message, Verdict};
-use crate::{Estate, Membership, Output, Ticket};
+use crate::message::{Answer, Message, Verdict, Wish};
+use crate::{Estate, Lead, Membership, Output, Ticket};
 
-/// Five members of a call that has relatives, and the founder of some other call.
-fn successor() -> (Room, Member) {
+const GUIDE: usize = 3;
+
+/// Five members of a branch, and the life of one of them in a relative, with a ticket for that.
+fn successor() -> (Room, Member, Ticket) {
     let mut room = Room::of(1);
-    let estate = Estate::from(Legacy::of(&room.newest()));
-    *room.at(0) = Membership::succeed(room.now, who(0), dice(2), estate).into();
+    let (original, now) = (room.newest(), room.now);
+    let succeed = |peer: usize| -> Member {
+        let estate = Estate::from(Legacy::of(&original));
+        Membership::succeed(now, who(peer), dice(2 + peer as u8), estate).into()
+    };
+    *room.at(0) = succeed(0);
     room.views.clear();
     room.advance(100);
     for peer in 1..5 {
         room.join(peer, 0);
         room.settle(&Vec::from_iter(0..=peer));
     }
-    let other = Membership::start(room.now, who(3), dice(3), "other".parse().unwrap(), false);
-    (room, other.into())
+    let other = succeed(GUIDE);
+    let ticket = other.invite(&[address(GUIDE)]).unwrap();
+    (room, other, ticket)
+}
+
+/// What the guide would send to peer 4 along with its proposal.
+fn word(ticket: &Ticket) -> Message {
+    let voucher = Voucher::new(&ticket.secret.key(), &identity(4).device());
+    Message::Merge(ticket.clone(), Some(voucher))
+}
+
+fn vote_to_go(room: &mut Room, other: &Member, ticket: &Ticket) {
+    let now = room.now;
+    room.at(GUIDE).head_for(now, other, ticket);
+    room.within(200, |room| (0..5).all(|peer| room.merges.iter().any(|it| it.0 == peer)));
 }
 
 #[test]
-fn a_cut_off_member_follows_only_once_the_movers_make_a_majority_with_it() {
-    let (mut room, other) = successor();
-    let merge = wire::encode(&Message::Merge(other.invite(&[address(3)]).unwrap(), None));
-    let movers = [3, 3, 2].map(|peer| room.incarnation(peer));
-    room.peers.retain(|peer, _| *peer == 4);
+fn no_number_of_members_moves_anybody_without_a_view() {
+    let (mut room, _, ticket) = successor();
+    for mover in 0..4 {
+        let (mover, word) = (room.incarnation(mover), word(&ticket));
+        room.tell(mover, 4, &word);
+    }
     room.advance(3_000);
-    let follows = movers.map(|mover| {
-        let now = room.now;
-        room.at(4).handle_link(now, LinkEvent::Message(mover, merge.clone()));
-        let outputs = Vec::from_iter(std::iter::from_fn(|| room.at(4).poll_output(now)));
-        outputs.iter().any(|output| matches!(output, Output::Merge(_) | Output::MustRegroup))
-    });
-    assert_eq!(follows, [false, false, true]);
+    assert_eq!(room.merges, []);
+}
+
+#[test]
+fn the_view_leads_every_member_to_the_relative_that_it_names() {
+    let (mut room, other, ticket) = successor();
+    vote_to_go(&mut room, &other, &ticket);
+    let proves = |way: &Ticket| way.call() == other.call() && way.names(other.view().unwrap());
+    assert!(room.merges.iter().all(|(_, way)| proves(way)));
 }
 
 #[test]
 fn a_laggard_that_missed_an_expulsion_does_not_follow_the_expelled() {
-    let (mut room, other) = successor();
-    let merge = wire::encode(&Message::Merge(other.invite(&[address(3)]).unwrap(), None));
-    let (expelled, before) = (room.incarnation(3), room.newest().number);
-    room.move_to_expel(0, 3);
-    let laggard = room.peers.remove(&4).unwrap();
-    room.within(100, |room| room.newest().number > before);
-    room.peers.insert(4, laggard);
-    let now = room.now;
-    room.at(4).handle_link(now, LinkEvent::Message(expelled, merge));
-    room.advance(6_000);
-    assert_eq!(room.merges, []);
-}
-
-/// With the mover and the laggard it is a majority, but has forgotten its vote.
-#[test]
-fn a_voter_with_an_old_disk_seconds_no_move_of_the_expelled() {
-    let (mut room, other) = successor();
-    let merge = Message::Merge(other.invite(&[address(3)]).unwrap(), None);
-    let (expelled, before) = (room.incarnation(3), room.newest().number);
+    let (mut room, other, ticket) = successor();
+    let (expelled, before, word) = (room.incarnation(GUIDE), room.newest(), word(&ticket));
     let old_disk = room.peers[&2].disk.clone();
-    room.move_to_expel(0, 3);
+    room.move_to_expel(0, GUIDE);
     let laggard = room.peers.remove(&4).unwrap();
-    room.within(100, |room| room.newest().number > before);
+    room.within(100, |room| room.newest().number > before.number);
+    // With the expelled and a voter who has forgotten its vote, it is a majority of its view.
     room.peers = [(4, laggard)].into();
     assert!(room.restart(2, &old_disk));
-    room.advance(3_000);
-    room.tell(expelled, 4, &merge);
-    room.advance(3_000);
+    let (guide, anchor) = (identity(GUIDE).device(), Default::default());
+    let heading = Heading { to: other.call(), guide, incarnation: expelled, anchor };
+    let act =
+        SignedAct::new(before.call(), Act::Head(before.number, Some(heading)), &identity(GUIDE));
+    for _ in 0..6 {
+        room.tell(expelled, 4, &word);
+        room.tell(expelled, 4, &Message::Wish(Wish::Notice(act.clone())));
+        room.advance(1_000);
+    }
     assert_eq!(room.merges, []);
 }
 
 #[test]
-fn a_move_that_was_agreed_leads_to_no_other_call_once_the_quorum_has_gone() {
-    let (mut room, other) = successor();
-    let mover = room.incarnation(3);
-    room.tell(mover, 4, &Message::Merge(other.invite(&[address(3)]).unwrap(), None));
-    room.within(100, |room| room.merges == [4]);
-    room.peers.retain(|peer, _| *peer == 4);
-    room.advance(3_000);
+fn a_heading_from_before_an_expulsion_is_void() {
+    let (mut room, other, ticket) = successor();
+    vote_to_go(&mut room, &other, &ticket);
+    let before = room.newest();
+    room.move_to_expel(0, 4);
+    room.within(200, |room| !room.newest().barred.is_empty());
+    assert_eq!(room.newest().course.heading, None);
+    let again = |basis| Act::Head(basis, before.course.heading);
+    let applies = [before.number, room.newest().number].map(|basis| {
+        SignedAct::new(before.call(), again(basis), &identity(GUIDE)).applies(&room.newest())
+    });
+    assert_eq!(applies, [false, true]);
+}
 
-    let follows = [CallId([7; 16]), other.call()].map(|call| {
+#[test]
+fn a_heading_that_comes_to_nothing_is_withdrawn() {
+    let (mut room, other, ticket) = successor();
+    vote_to_go(&mut room, &other, &ticket);
+    room.within(17_000, |room| room.newest().course.heading.is_none());
+}
+
+#[test]
+fn a_vote_leads_to_no_other_call_once_the_quorum_has_gone_and_takes_no_answerers_word() {
+    let (mut room, other, ticket) = successor();
+    vote_to_go(&mut room, &other, &ticket);
+    room.peers.retain(|peer, _| *peer == 4);
+    room.advance(30_000);
+
+    let third = other.call().origin().branch(CallId([7; 16]));
+    let follows = [third, other.call()].map(|call| {
         let answer = Answer {
             call,
             device: identity(1).device(),
+            print: [9; 10],
             quorate: true,
             ..other.plain_answer(room.now, Verdict::Wait)
         };
@@ -100,25 +134,18 @@ fn a_move_that_was_agreed_leads_to_no_other_call_once_the_quorum_has_gone() {
             LinkEvent::Answer { from: address(1), knocked_at: None, binding, payload },
         );
         let mut outputs = std::iter::from_fn(|| room.at(4).poll_output(now));
-        outputs.any(|output| matches!(output, Output::Merge(_)))
+        outputs.find_map(|output| match output {
+            Output::Lead(Lead::Merge(way, _)) => Some(way.names(other.view().unwrap())),
+            _ => None,
+        })
     });
-    assert_eq!(follows, [false, true]);
-}
-
-#[test]
-fn a_member_follows_one_whom_a_majority_does_not_doubt() {
-    let (mut room, other) = successor();
-    let merge = Message::Merge(other.invite(&[address(3)]).unwrap(), None);
-    let mover = room.incarnation(3);
-    room.tell(mover, 4, &merge);
-    room.within(100, |room| room.merges == [4]);
+    assert_eq!(follows, [None, Some(true)]);
 }
 
 #[test]
 fn a_merge_gives_each_member_its_own_voucher_and_nobody_the_secret() {
-    let (mut room, winner) = successor();
-    let (view, ticket): (_, Ticket) =
-        (winner.view().unwrap(), winner.invite(&[address(3)]).unwrap());
+    let (mut room, winner, ticket) = successor();
+    let view = winner.view().unwrap();
     let sent = Rc::new(RefCell::new(Vec::new()));
     let seen = sent.clone();
     room.meddler = Some(Box::new(move |to, letter| {
@@ -128,7 +155,7 @@ fn a_merge_gives_each_member_its_own_voucher_and_nobody_the_secret() {
         vec![letter]
     }));
     let now = room.now;
-    room.at(0).lead_to(now, view, &ticket);
+    room.at(GUIDE).head_for(now, &winner, &ticket);
     room.advance(100);
     assert_eq!(sent.borrow().len(), 4);
     for (to, way, voucher) in sent.borrow().iter() {

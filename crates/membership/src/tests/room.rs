@@ -14,8 +14,8 @@ use super::dice;
 use super::member::Member;
 use crate::message::{Application, Message};
 use crate::{
-    Event, KeyEvent, Membership, Newborn, Output, Phase, Probe, Ticket, Trace, View, ViewNumber,
-    Who, Write,
+    Event, KeyEvent, Lead, Membership, Newborn, Output, Phase, Probe, Ticket, Trace, View,
+    ViewNumber, Who, Write,
 };
 
 /// How long a datagram takes, in milliseconds.
@@ -37,7 +37,7 @@ pub struct Room {
     /// Every view that anybody has installed. A second one of any number fails the test.
     pub views: BTreeMap<ViewNumber, Arc<View>>,
     /// Who has set out for another call.
-    pub merges: Vec<usize>,
+    pub merges: Vec<(usize, crate::Ticket)>,
     outsider: Links,
     datagrams: Vec<(usize, Transmit)>,
     dice: Random,
@@ -309,7 +309,9 @@ impl Room {
             Output::Event(Event::Forked { view, signers }) => {
                 peer.forks.push((view, signers.iter().map(|seat| seat.device).collect()))
             }
-            Output::Merge(_) => self.merges.push(index),
+            Output::Lead(Lead::Headed(way, _) | Lead::Merge(way, _)) => {
+                self.merges.push((index, way))
+            }
             Output::Event(Event::Ended(_)) => _ = self.peers.remove(&index),
             _ => {}
         }

@@ -11,7 +11,7 @@ use muster_base::{CallId, DeviceId, Time};
 use muster_media::Earshot;
 use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
 
-use super::{Call, Peer};
+use super::{Branch, Peer};
 
 /// A frame that not everybody was sent, because the call has gained a listener since its sound began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,13 +42,13 @@ pub(super) struct Audience {
 impl Peer {
     /// Whether the call puts each newcomer to a vote. That is known before it has given a seat back.
     pub fn asks(&self, call: CallId) -> bool {
-        let view = self.position(call).and_then(|at| self.calls[at].membership.view());
+        let view = self.calls.branch(call).and_then(|it| it.membership.view());
         view.is_some_and(|view| view.charter.ask)
     }
 
     /// Says whether anybody or anything here can hear the call. At first they can.
     pub fn set_listening(&mut self, call: CallId, listening: bool) {
-        let playing = self.calls.iter_mut().filter(|held| held.heard_as() == Some(call));
+        let playing = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
         playing.for_each(|held| held.listening = listening);
     }
 
@@ -75,8 +75,8 @@ impl Peer {
         each.reduce(|all, more| &all | &more).map(|all| all.len())
     }
 
-    fn earshots(&self, now: Time, call: CallId) -> impl Iterator<Item = (&Call, Earshot)> {
-        let carrying = self.calls.iter().filter(move |held| held.heard_as() == Some(call));
+    fn earshots(&self, now: Time, call: CallId) -> impl Iterator<Item = (&Branch, Earshot)> {
+        let carrying = self.calls.branches().filter(move |held| held.heard_as() == Some(call));
         let carrying = carrying.filter(|held| !held.is_over());
         carrying.map(move |held| (held, held.media.hearing(now, &held.links)))
     }
@@ -84,7 +84,7 @@ impl Peer {
     /// The members who are known to be unable to follow the call.
     pub fn not_following(&self, now: Time, call: CallId) -> Vec<DeviceId> {
         let listeners = self.listeners(now, call);
-        let Some(call) = self.position(call).map(|at| &self.calls[at]) else { return Vec::new() };
+        let Some(call) = self.calls.branch(call) else { return Vec::new() };
         let mut deaf = call.media.hearing(now, &call.links).not_following;
         deaf.retain(|device| !listeners.contains_key(device));
         deaf.extend((!call.listening).then(|| self.who.identity.device()));
@@ -95,10 +95,10 @@ impl Peer {
     /// where not all fit, and every listener gets [`crate::Event::Urgent`]. A press lasts, through
     /// pauses and moves, until this is called with `false`.
     pub fn set_urgent(&mut self, call: CallId, urgent: bool) {
-        let speaks = |held: &Call| held.heard_as() == Some(call);
+        let speaks = |held: &Branch| held.heard_as() == Some(call);
         let press =
-            self.calls.iter().filter(|it| speaks(it)).filter_map(|it| it.media.press()).min();
-        for held in self.calls.iter_mut().filter(|held| speaks(held)) {
+            self.calls.branches().filter(|it| speaks(it)).filter_map(|it| it.media.press()).min();
+        for held in self.calls.branches_mut().filter(|held| speaks(held)) {
             press.inspect(|press| held.media.carry_press(*press));
             held.media.set_urgent(urgent);
         }

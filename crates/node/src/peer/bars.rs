@@ -6,7 +6,7 @@ use muster_base::{CallId, DeviceId};
 use muster_membership::{Event, Motion, Poll, Seat};
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Kept, Peer};
+use super::{Action, Branch, Kept, Peer};
 
 /// The most bars of one channel, of which the oldest go. A call that starts with them all has as
 /// much room again for its own.
@@ -24,7 +24,7 @@ impl Peer {
     /// The members of a call who were expelled from an earlier one, or voted out. They cannot hear
     /// what [`Self::speak`] sends.
     pub fn barred_listeners(&self, call: CallId) -> Vec<Arc<Seat>> {
-        let Some(held) = self.position(call).map(|at| &self.calls[at].membership) else {
+        let Some(held) = self.calls.branch(call).map(|it| &it.membership) else {
             return Vec::new();
         };
         held.barred_listeners().filter_map(|device| held.view()?.seat(&device).cloned()).collect()
@@ -49,33 +49,35 @@ impl Peer {
 
     /// Notes the bars of every call, even one that is only being tried, or has just ended.
     pub(super) fn gather_bars(&mut self) {
-        for at in 0..self.calls.len() {
-            if let Some(barred) = self.calls[at].new_bars.take() {
-                self.keep_bars(self.calls[at].id(), &barred, false);
-                let family = self.calls[at].membership.family();
-                let relatives = self.calls.iter_mut().filter(|it| it.membership.family() == family);
-                relatives.for_each(|it| it.membership.confirm_bars(&barred));
-            }
-            while let Some((subject, stands)) = self.calls[at].membership.poll_verdict() {
-                self.keep_bars(self.calls[at].id(), &[subject], !stands);
-            }
+        let mut news = Vec::new();
+        for branch in self.calls.branches_mut() {
+            let (id, membership) = (branch.id(), &mut branch.membership);
+            news.extend(branch.new_bars.take().map(|barred| (id, barred.to_vec(), None)));
+            let verdicts = std::iter::from_fn(|| membership.poll_verdict());
+            news.extend(verdicts.map(|(subject, stands)| (id, vec![subject], Some(stands))));
             // The people have said yes, and whoever goes may never learn how the vote ended.
-            let call = &self.calls[at];
-            if !(call.is_shown() && call.membership.is_off_hook()) {
-                self.keep_bars(call.id(), &call.membership.doubted(), false);
+            if !(branch.is_shown() && branch.membership.is_off_hook()) {
+                news.push((id, branch.membership.doubted(), Some(true)));
             }
+        }
+        for (id, devices, verdict) in news {
+            self.keep_bars(id, &devices, verdict == Some(false));
+            let is_certified =
+                |it: &&mut Branch| verdict.is_none() && it.id().origin() == id.origin();
+            let relatives = self.calls.branches_mut().filter(is_certified);
+            relatives.for_each(|it| it.membership.confirm_bars(&devices));
         }
     }
 
     /// See [`muster_membership::Membership::clear_suspects`].
     pub(super) fn clear_suspects(&mut self, call: CallId, test: impl Fn(&DeviceId) -> bool) {
-        let carrying = self.calls.iter_mut().filter(|it| it.heard_as() == Some(call));
+        let carrying = self.calls.branches_mut().filter(|it| it.heard_as() == Some(call));
         carrying.for_each(|it| it.membership.clear_suspects(&test));
     }
 
     /// Whether so many have said no that a majority is out of the question. A lapse says nothing.
     fn is_spared(&self, call: CallId, poll: &Poll) -> bool {
-        let view = self.position(call).and_then(|at| self.calls[at].membership.view());
+        let view = self.calls.branch(call).and_then(|it| it.membership.view());
         let seats = view.iter().flat_map(|view| &view.seats);
         let asked = seats.filter(|seat| seat.device != poll.subject).count();
         (poll.motion, poll.outcome) == (Motion::Expel, Some(false))
@@ -84,7 +86,7 @@ impl Peer {
     }
 
     pub(super) fn keep_bars(&mut self, call: CallId, devices: &[DeviceId], lifted: bool) {
-        let gate = self.position(call).map(|at| self.calls[at].membership.family());
+        let gate = self.calls.branch(call).map(|it| it.membership.family());
         let (Some(gate), me) = (gate, self.who.identity.device()) else { return };
         let newest = &devices[devices.len().saturating_sub(MAX_BARS)..];
         let bars =
@@ -93,7 +95,7 @@ impl Peer {
         if !new.is_empty() {
             // Ahead of the view's own write, so that no crash keeps the view without its bars.
             self.actions.push_front(Action::Keep(new));
-            self.calls.iter_mut().for_each(|call| call.membership.set_channel_bars(&self.bars));
+            self.calls.branches_mut().for_each(|call| call.membership.set_channel_bars(&self.bars));
         }
     }
 

@@ -136,7 +136,7 @@ impl Site {
 
     fn run(&mut self, at: usize, peer: &mut Peer) {
         let now = self.now;
-        peer.calls.iter_mut().for_each(|call| self.meddle(call));
+        peer.calls.branches_mut().for_each(|call| self.meddle(call));
         for links in peer.ringing.links() {
             if let (Some(to), Some(message)) = (self.anybody(links), self.hostile(&[0])) {
                 links.send(now, &to, &message);
@@ -170,7 +170,7 @@ impl Site {
     }
 
     /// Hands on what the links have opened, with something hostile before some of it.
-    fn meddle(&mut self, call: &mut super::Call) {
+    fn meddle(&mut self, call: &mut super::Branch) {
         let now = self.now;
         while let Some(mut event) = call.links.poll_event() {
             let anybody = self.anybody(&call.links);

@@ -235,7 +235,7 @@ impl Peer {
     /// Does what is due. True if that may have given a call more to do.
     pub(super) fn pursue_introductions(&mut self, now: Time) -> bool {
         let Some(it) = self.introducing.as_deref_mut() else { return false };
-        let channels = self.calls.iter().filter_map(|call| {
+        let channels = self.calls.branches().filter_map(|call| {
             let goes_on = call.is_shown() && call.membership.has_quorum();
             Some((call.membership.channel()?, goes_on.then(|| call.id())))
         });
@@ -291,7 +291,7 @@ impl Peer {
     pub fn is_apart(&self, now: Time, call: CallId) -> bool {
         let is_apart = || {
             let (it, membership) =
-                (self.introducing.as_ref()?, &self.calls[self.position(call)?].membership);
+                (self.introducing.as_ref()?, &self.calls.branch(call)?.membership);
             let channel = membership.channel()?;
             let mut others =
                 it.apart.lasting(now, channel_tag(it.card.channel_secret(channel)?, channel));

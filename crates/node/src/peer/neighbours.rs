@@ -80,7 +80,7 @@ impl Peer {
 
     /// Changes [`super::Config::addresses`], and tells the members of every call.
     pub fn set_addresses(&mut self, now: Time, addresses: Vec<SocketAddr>) {
-        for call in &mut self.calls {
+        for call in self.calls.branches_mut() {
             call.links.set_addresses(now, &addresses);
         }
         self.introducing.iter_mut().for_each(|it| it.handle_move());
@@ -92,7 +92,7 @@ impl Peer {
     /// Says which network the host is on, before [`Self::set_addresses`] if both change. Without it
     /// the peer learns that from multicast, and anew after each restart or move.
     pub fn set_site(&mut self, now: Time, site: Option<crate::Site>) {
-        self.calls.iter_mut().for_each(|call| call.links.set_network(now, site));
+        self.calls.branches_mut().for_each(|call| call.links.set_network(now, site));
         self.site = site;
     }
 
@@ -103,15 +103,12 @@ impl Peer {
 
     /// How each other member of a call is reached.
     pub fn routes(&self, call: CallId) -> Vec<Route> {
-        self.position(call)
-            .iter()
-            .flat_map(|at| self.calls[*at].membership.routes(&self.calls[*at].links))
-            .collect()
+        self.calls.branch(call).iter().flat_map(|it| it.membership.routes(&it.links)).collect()
     }
 
     /// The view that seats a `speaker` who is played in `call`. It may be that of a related call.
     pub fn heard_through(&self, call: CallId, speaker: &DeviceId) -> Option<&crate::View> {
-        let playing = self.calls.iter().filter(|held| held.played_as(speaker) == Some(call));
+        let playing = self.calls.branches().filter(|held| held.played_as(speaker) == Some(call));
         let mut views = playing.filter_map(|held| Some(&**held.membership.view()?));
         views.find(|view| view.seat(speaker).is_some())
     }
@@ -148,14 +145,14 @@ impl Peer {
         };
         self.actions.push_back(Action::Send(reply));
         // It may be a member whom we cannot reach first.
-        for call in self.calls.iter_mut().filter(|call| !call.membership.has_quorum()) {
+        for call in self.calls.branches_mut().filter(|call| !call.membership.has_quorum()) {
             call.links.handle_stray(now, from, datagram);
         }
         true
     }
 
     pub(super) fn test_stuck_paths(&mut self, now: Time) {
-        let calls = self.calls.iter_mut().map(|call| &mut call.links);
+        let calls = self.calls.branches_mut().map(|call| &mut call.links);
         for links in calls.chain(self.ringing.links()) {
             links.take_missed().into_iter().for_each(|it| self.widths.handle_missed(now, it));
             while let Some(address) = links.poll_stuck() {
@@ -185,7 +182,7 @@ impl Peer {
     pub(super) fn remember_members(&mut self, now: Time) {
         self.upkeep.remember_at = now + ROUND;
         self.remember_all(
-            self.calls.iter().flat_map(|call| call.membership.company(&call.links)).collect(),
+            self.calls.branches().flat_map(|call| call.membership.company(&call.links)).collect(),
         );
     }
 
@@ -197,6 +194,6 @@ impl Peer {
     }
 
     pub(super) fn share_neighbours(&mut self) {
-        self.calls.iter_mut().for_each(|call| call.membership.set_neighbours(&self.neighbours));
+        self.calls.branches_mut().for_each(|call| call.membership.set_neighbours(&self.neighbours));
     }
 }

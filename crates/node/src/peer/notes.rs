@@ -6,7 +6,7 @@ use muster_base::{CallId, DeviceId, Origin, Time};
 use muster_membership::{KeyEvent, Write};
 use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
 
-use super::{Action, Call, Peer};
+use super::{Action, Branch, Peer};
 
 impl Peer {
     /// Writes a note to the other members of `call`, or to `only` those of them. `stamp` is the time
@@ -80,7 +80,7 @@ impl Peer {
     /// Lets each courier work. True if one did, so that its links may have something to send.
     pub(super) fn carry_notes(&mut self, now: Time) -> bool {
         let mut has_worked = false;
-        for call in self.calls.iter_mut().filter(|call| !call.is_over()) {
+        for call in self.calls.branches_mut().filter(|call| !call.is_over()) {
             let (origin, gives) = (call.id().origin(), call.is_shown());
             if call.courier.is_due(now, &self.board, origin) {
                 has_worked = true;
@@ -112,9 +112,9 @@ impl Peer {
         needs_seat: bool,
         write: impl FnOnce(&mut Board, Writer) -> Result<R, NoteError>,
     ) -> Result<R, NoteError> {
-        let is_it = |it: &&Call| it.id() == call && it.is_shown() && it.membership.is_off_hook();
-        let Call { membership, links, .. } =
-            self.calls.iter().find(is_it).ok_or(NoteError::NoSuchCall)?;
+        let is_it = |it: &&Branch| it.id() == call && it.is_shown() && it.membership.is_off_hook();
+        let Branch { membership, links, .. } =
+            self.calls.branches().find(is_it).ok_or(NoteError::NoSuchCall)?;
         let me = self.who.identity.device();
         let view = membership.view().filter(|view| view.seat(&me).is_some() || view.dropped(&me));
         if needs_seat && view.is_none() {
@@ -131,7 +131,7 @@ impl Peer {
     }
 }
 
-impl Call {
+impl Branch {
     pub(super) fn give_key_to_courier(&mut self, now: Time, event: &KeyEvent) {
         match event {
             KeyEvent::Certified(view) => self.courier.handle_view(now, view, None),

@@ -21,13 +21,13 @@ impl Peer {
 
     /// The members of a call whom the device's own organisation vouches for. None is revoked.
     pub fn verified(&self, call: CallId) -> Vec<Credential> {
-        self.position(call).map(|at| self.calls[at].membership.verified()).unwrap_or_default()
+        self.calls.branch(call).map(|it| it.membership.verified()).unwrap_or_default()
     }
 
     /// The notices about devices that have yet to be put out of a call. They cannot hear what
     /// [`Self::speak`] sends. A guest has these notices on a member's word.
     pub fn revoked_listeners(&self, call: CallId) -> Vec<Notice> {
-        let membership = self.position(call).map(|at| &self.calls[at].membership);
+        let membership = self.calls.branch(call).map(|it| &it.membership);
         membership.map(|membership| membership.revoked_listeners()).unwrap_or_default()
     }
 
@@ -50,7 +50,7 @@ impl Peer {
 
     /// Collects what the calls have learnt from their members. True if any of it was new.
     pub(super) fn gather_notices(&mut self) -> bool {
-        let learnt = self.calls.iter_mut().flat_map(|call| call.learnt.drain(..)).collect();
+        let learnt = self.calls.branches_mut().flat_map(|call| call.learnt.drain(..)).collect();
         let new = self.add_notices(learnt);
         let any = !new.is_empty();
         self.actions.extend(any.then_some(Action::Keep(new)));
@@ -67,7 +67,7 @@ impl Peer {
     }
 
     fn share_notices(&mut self) {
-        self.calls.iter_mut().for_each(|call| call.membership.set_notices(&self.notices));
+        self.calls.branches_mut().for_each(|call| call.membership.set_notices(&self.notices));
     }
 }
 

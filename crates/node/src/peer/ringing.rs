@@ -90,7 +90,7 @@ impl Peer {
 
     /// Whether `call` answers a ring. The peer hangs such a call up when nobody else is left in it.
     pub fn is_rung(&self, call: CallId) -> bool {
-        self.position(call).is_some_and(|at| is_rung(&self.calls[at].membership))
+        self.calls.branch(call).is_some_and(|it| is_rung(&it.membership))
     }
 
     /// Does what is due. True if that may have given a call more to do.
@@ -123,7 +123,8 @@ impl Peer {
 
     fn rung_calls(&self) -> impl Iterator<Item = &Membership> {
         let rung = |call: &&Membership| is_rung(call) && call.is_off_hook();
-        let calls = self.calls.iter().filter(|call| call.is_shown()).map(|call| &call.membership);
+        let calls =
+            self.calls.branches().filter(|call| call.is_shown()).map(|call| &call.membership);
         calls.filter(rung)
     }
 
@@ -140,25 +141,25 @@ impl Peer {
     /// Those of all who are verified in any call.
     fn member_callsigns(&self) -> impl Iterator<Item = Name> {
         self.calls
-            .iter()
+            .branches()
             .flat_map(|call| call.membership.verified())
             .map(|who| who.callsign.clone())
     }
 
     fn start_rung_call(&mut self, now: Time, name: Name) -> CallId {
         let started = Membership::start_rung(now, self.who.clone(), self.random.fork(), name);
-        self.add(started)
+        self.begin(now, started)
     }
 
     /// A ticket that leads to this peer at the one address that is known to work.
     fn invite_to(&self, call: CallId, here: SocketAddr) -> Option<Ticket> {
-        let call = &self.calls[self.position(call)?];
+        let call = self.calls.branch(call)?;
         call.membership.invite(&call.links, &[here]).ok()
     }
 
     /// The lowest cap that any call has found on the uplink.
     fn uplink(&self, now: Time) -> Option<u32> {
-        self.calls.iter().filter_map(|call| Some(call.links.pressure(now).cap?.rate)).min()
+        self.calls.branches().filter_map(|call| Some(call.links.pressure(now).cap?.rate)).min()
     }
 
     fn with_phone<R>(

@@ -64,6 +64,8 @@ pub struct ShownCall {
     pub is_urgent_unsent: bool,
     /// Why the person has been told to get a ticket, until the call is live again.
     pub needs_ticket: Option<Refusal>,
+    /// Whether it was spare until the person gave a ticket for another of its branches.
+    pub stands_in: bool,
     /// The call that it has moved to, and that its last frames count towards.
     pub successor: Option<CallId>,
 }
@@ -108,6 +110,7 @@ impl ShownCall {
             urgent_until: None,
             is_urgent_unsent: false,
             needs_ticket: None,
+            stands_in: false,
             successor: None,
         }
     }
@@ -157,6 +160,7 @@ impl ShownCall {
         if self.is_shown() || self.stage == CallStage::Spare && view.seats.len() > 1 {
             self.stage = CallStage::Wanted;
         }
+        self.stands_in = false;
         self.milestones.pass(&view);
         self.view = Some(view);
     }

@@ -77,6 +77,19 @@ impl Session {
                 | Refusal::CutOff
                 | Refusal::Stalled),
             ) => Report::Refused { why: entry.explain(refusal), call },
+            // The ticket has failed. The saved call stays saved.
+            Event::Refused(
+                refusal @ (Refusal::Barred
+                | Refusal::Revoked
+                | Refusal::Denied
+                | Refusal::Cancelled
+                | Refusal::Unlisted),
+            ) if entry.stands_in && cx.peer.trying(id).is_none() => {
+                entry.stands_in = false;
+                self.end(id, HowEnded::Refused, Some(refusal));
+                self.calls.entry(id).and_modify(|it| it.stage = CallStage::Spare);
+                return;
+            }
             // The others end the attempt, and are reported as its failure.
             Event::Refused(_) if matches!(entry.stage, CallStage::Joining(_)) => return,
             Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },

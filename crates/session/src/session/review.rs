@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Context, Refusal};
+use muster_node::{CallStatus, Context, Refusal};
 
 use super::call::{CallStage, HANG_UP, ShownCall};
 use super::orders::ticket;
@@ -24,7 +24,6 @@ impl Session {
         self.review_ring(cx);
         let statuses = cx.peer.status(cx.now);
         for status in &statuses {
-            self.stand_in(cx, status.call);
             self.review_call(cx, status);
             self.review_presses(cx, status.call);
         }
@@ -76,18 +75,6 @@ impl Session {
             || cx.peer.current_ring().is_some();
         let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
         self.next_review = Some(next.min(self.next_second).min(notes_due.unwrap_or(next)));
-    }
-
-    /// A saved call that is on its way to the one that the person asked for is theirs until it gets there.
-    fn stand_in(&mut self, cx: &Context, id: CallId) {
-        let is_spare = self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Spare);
-        let is_asked = |to: &CallId| self.calls.get(to).is_some_and(ShownCall::is_shown);
-        let Some(asked) = cx.peer.trying(id).filter(|to| is_spare && is_asked(to)) else { return };
-        let muted = self.calls.remove(&asked).is_some_and(|it| it.muted);
-        self.calls.entry(id).and_modify(|it| {
-            (it.stage, it.muted, it.is_unasked) = (CallStage::Wanted, muted, false);
-        });
-        self.audience.redirect(asked, id);
     }
 
     fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {

@@ -176,7 +176,8 @@ impl Session {
 
     pub(super) fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
         let id = cx.peer.join(cx.now, ticket);
-        self.want(cx, id);
+        let is_spare = self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Spare);
+        self.want(cx, id).stands_in |= is_spare && id != ticket.call();
         id
     }
 
@@ -187,8 +188,7 @@ impl Session {
         call.is_unasked = false;
         match call.stage {
             CallStage::Wanted | CallStage::Spare => call.stage = CallStage::Wanted,
-            // A refusal that is being waited out comes only once, and has yet to be told.
-            _ => *call = ShownCall { ..ShownCall::new(CallStage::Joining(cx.now)) },
+            _ => *call = ShownCall::new(CallStage::Joining(cx.now)),
         }
         call
     }

@@ -21,7 +21,7 @@ use crate::membership::serving::FAR_VIEWS;
 use crate::message::{Answer, Message};
 use crate::record::{RecordItem, Stretch, Trail};
 use crate::tuning::REPEAT_EVERY;
-use crate::{Ending, Ticket, Trace, View, ViewNumber};
+use crate::{Ending, Lead, Output, Trace, View, ViewNumber};
 
 /// How long a trail is asked for before the person is told of a successor that is not proven.
 const TRAIL_PATIENCE: Duration = ms(1_500);
@@ -33,8 +33,6 @@ pub(super) struct Tracking {
     ask_at: Time,
     /// The last view that it has proven, in our call or a successor.
     reached: Option<Arc<View>>,
-    /// Leads to a member of that call who has just answered.
-    ticket: Option<Ticket>,
 }
 
 impl Membership {
@@ -153,14 +151,15 @@ impl Membership {
         }
         let way = self.ticket_to(from, answer).without_secret();
         let patient_until = now + self.trail_patience();
-        let fresh = Tracking { patient_until, ask_at: now, reached: None, ticket: None };
+        let fresh = Tracking { patient_until, ask_at: now, reached: None };
         let tracking = self.closings.tracking.get_or_insert(fresh);
         let is_first = |view: &Arc<View>| view.call() == answer.call && view.number.0 == 1;
         if let Some(first) = tracking.reached.clone().filter(is_first) {
             // The answerer may be anybody, so only the view is believed.
             let mut ticket = way.proven_from(first.number, first.print());
             ticket.asks = first.charter.ask;
-            (tracking.ticket, tracking.patient_until) = (Some(ticket), patient_until);
+            tracking.patient_until = patient_until;
+            self.outputs.push_back(Output::Lead(Lead::Trail(ticket)));
             return true;
         }
         let patient = now < tracking.patient_until;
@@ -176,8 +175,7 @@ impl Membership {
     /// Sets out for the successor of a closing that we have signed, whose `first` view keeps a seat for us.
     pub(super) fn track_to(&mut self, now: Time, first: Arc<View>) {
         let (patient_until, reached) = (now + self.trail_patience(), Some(first));
-        self.closings.tracking =
-            Some(Tracking { patient_until, ask_at: now, reached, ticket: None });
+        self.closings.tracking = Some(Tracking { patient_until, ask_at: now, reached });
         self.seeker.start_over();
     }
 
@@ -197,11 +195,6 @@ impl Membership {
         tracking.ask_at = now + if patient { REPEAT_EVERY } else { TRAIL_PATIENCE };
         let (call, have) = tracking.reached.as_ref().map_or(own, |it| (it.call(), it.number));
         self.send(now, net, guide, Message::Close(Close::Whither(call, have)));
-    }
-
-    /// A ticket for the call that this one is proven to go on in, each time that one answers.
-    pub fn poll_trail(&mut self) -> Option<Ticket> {
-        self.closings.tracking.as_mut()?.ticket.take().filter(|_| self.intent.is_in())
     }
 
     pub(super) fn handle_trail(

@@ -12,7 +12,7 @@ use muster_net::{Door, Net};
 use crate::membership::Membership;
 use crate::message::Answer;
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
-use crate::{Kind, Output, ViewNumber};
+use crate::{Kind, Lead, Output, ViewNumber};
 
 /// When a device with no person may next ask at a call on offer, and next set out for it.
 #[derive(Default)]
@@ -92,10 +92,10 @@ impl Membership {
                 &mut self.random,
             )
         {
-            self.outputs.push_back(Output::Follow {
+            self.outputs.push_back(Output::Lead(Lead::Follow {
                 ticket: self.ticket_to(from, answer),
                 is_keyless_gateway,
-            });
+            }));
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Somebody who has just been expelled, and kept its links, says that the call has gone on elsewhere.
 
+use muster_membership::{Legacy, Membership};
+
 use super::{PEERS, Site, TICK, address, name};
 use crate::CallId;
 
@@ -23,13 +25,13 @@ impl Site {
         (site, successor)
     }
 
-    /// Has `mover` tell its members to follow it to the only call of `host`.
+    /// Has `mover` propose a merge into the only branch of `host`, and show its members the way.
     fn lead(&mut self, mover: usize, host: usize) {
-        let winner = &self.peers[host].calls[0];
-        let view = winner.membership.view().cloned();
-        let ticket = winner.membership.invite(&winner.links, &[address(host)]);
-        self.peers[mover].calls[0]
-            .lend(|it, net| it.lead_to(self.now, net, &view.unwrap(), &ticket.unwrap()));
+        let [mover, host] = self.peers.get_disjoint_mut([mover, host]).unwrap();
+        let winner = host.calls.branches().next().unwrap();
+        let ticket = winner.membership.invite(&winner.links, &[address(STRANGER)]).unwrap();
+        let own = mover.calls.branches_mut().next().unwrap();
+        own.lend(|it, net| it.head_for(self.now, net, &winner.membership, &ticket));
     }
 
     fn agree_to_all(&mut self) {
@@ -47,11 +49,16 @@ impl Site {
 #[test]
 fn whoever_has_voted_to_expel_a_member_does_not_follow_it() {
     let (mut site, call) = Site::successor();
-    site.peers[STRANGER].start_call(site.now, name(STRANGER), false);
+    let view = site.peers[EXPELLED].newest_views().next().unwrap();
+    let (forger, estate) = (&mut site.peers[STRANGER], Legacy::of(&view).into());
+    let forgery = Membership::succeed(site.now, forger.who.clone(), forger.random.fork(), estate);
+    forger.begin(site.now, forgery);
     let (subject, leader) = (site.peers[EXPELLED].who.identity.device(), 0);
     site.peers[leader].expel(site.now, call, subject).unwrap();
-    let has_committed =
-        |site: &Site| site.peers[leader].calls[0].membership.view().unwrap().barred.len() == 1;
+    let has_committed = |site: &Site| {
+        site.peers[leader].calls.branches().next().unwrap().membership.view().unwrap().barred.len()
+            == 1
+    };
     for _ in 0..200 {
         if !has_committed(&site) {
             site.agree_to_all();
@@ -63,7 +70,18 @@ fn whoever_has_voted_to_expel_a_member_does_not_follow_it() {
     (site.sides[leader], site.tally.frames) = (1, [0; PEERS]);
     site.lead(EXPELLED, STRANGER);
     site.advance(500);
-    assert!(site.peers[1].calls[0].membership.view().unwrap().barred.is_empty());
+    assert!(
+        site.peers[1]
+            .calls
+            .branches_mut()
+            .next()
+            .unwrap()
+            .membership
+            .view()
+            .unwrap()
+            .barred
+            .is_empty()
+    );
 
     site.sides[leader] = 0;
     for _ in 0..50 {
@@ -77,10 +95,17 @@ fn whoever_has_voted_to_expel_a_member_does_not_follow_it() {
 #[test]
 fn word_to_merge_into_this_very_call_is_ignored() {
     let (mut site, call) = Site::successor();
-    site.lead(0, 0);
+    site.lead(0, 1);
     site.advance(20_000);
     for peer in &mut site.peers[..3] {
-        assert!(peer.calls.len() == 1 && peer.calls[0].id() == call && peer.calls[0].is_shown());
-        assert_eq!(peer.calls[0].membership.view().unwrap().seats.len(), 3);
+        assert!(
+            peer.calls.branches().count() == 1
+                && peer.calls.branches_mut().next().unwrap().id() == call
+                && peer.calls.branches_mut().next().unwrap().is_shown()
+        );
+        assert_eq!(
+            peer.calls.branches_mut().next().unwrap().membership.view().unwrap().seats.len(),
+            3
+        );
     }
 }

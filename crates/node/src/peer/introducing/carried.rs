@@ -32,13 +32,13 @@ impl Peer {
     pub(super) fn offer_carriage(&mut self, now: Time) {
         let Some(it) = self.introducing.as_deref_mut() else { return };
         let outside = it.clients.iter().find_map(|client| client.outside());
-        let views = self.calls.iter().filter(|_| outside.is_some());
+        let views = self.calls.branches().filter(|_| outside.is_some());
         let views = views.filter_map(|call| Some((call.id(), call.membership.view()?.number)));
         if outside == it.offered.0 && views.clone().eq(it.offered.1.iter().copied()) {
             return;
         }
         it.offered = (outside, views.collect());
-        for call in self.calls.iter_mut() {
+        for call in self.calls.branches_mut() {
             let seats = call.membership.view().into_iter().flat_map(|view| view.seats.iter());
             let aliases = seats
                 .filter(|_| outside.is_some())

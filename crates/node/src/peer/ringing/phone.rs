@@ -204,7 +204,7 @@ impl Phone {
             (Some(LineState::Ringing), Looking) if placed_here => Ringing,
             (Some(LineState::Answered(ticket)), Looking | Ringing) if placed_here => {
                 // A real answer starts a new call. To give up on one of ours would hang that up.
-                match peer.calls.iter().any(|held| held.answers_to(ticket.call())) {
+                match peer.calls.of(ticket.call()).is_some() {
                     true => Missed(Miss::Lost),
                     false => Connecting(peer.join(now, &ticket)),
                 }

@@ -1,0 +1,234 @@
+//! A merge is a view: the branch that gives way votes where it goes.
+//!
+//! A member that has a seat in both branches proposes that, and is the *guide*. The view names a view of
+//! the other branch, so whoever has it, however late, can tell that branch from a forgery.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_base::{CallId, DeviceId, Time, ms, wire};
+use muster_consensus::{Act, Heading, MAX_BARRED, SignedAct, Voucher};
+use muster_keys::Holder;
+use muster_net::{Delivery, Net};
+
+use crate::campaign::Campaign;
+use crate::membership::Membership;
+use crate::message::Message;
+use crate::tuning::REPEAT_EVERY;
+use crate::{Lead, MAX_MEMBERS, Output, Ticket, View, ViewNumber};
+
+/// A branch that still has its quorum so long after its vote has not merged after all.
+const MERGE_LASTS: Duration = ms(15_000);
+/// How often those who have moved show the way to those who have not.
+const SHOW_EVERY: Duration = ms(1_000);
+
+/// Whether a branch bars all whom a relative bars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bars {
+    /// It does.
+    United,
+    /// Its people are being asked.
+    Asking,
+    /// Its people have said no.
+    Declined,
+    /// Its list has no room for them.
+    TooMany,
+}
+
+/// What we have made of our branch's heading.
+#[derive(Default)]
+pub(super) struct Merger {
+    /// The view that set the last heading that we have seen, and when we first saw it.
+    seen: (ViewNumber, Time),
+    /// The same view, if we have gone that way and come back.
+    void: ViewNumber,
+    /// Where the guide has gone on to from there, by further votes.
+    onward: Option<CallId>,
+    shows_at: Time,
+}
+
+impl Membership {
+    /// Where this branch has voted to go.
+    pub fn heading(&self) -> Option<&Heading> {
+        let course = &self.view()?.course;
+        course.heading.as_ref().filter(|_| course.since != self.scout.merger.void)
+    }
+
+    /// Whether that vote leads to `relative`.
+    pub fn is_headed_for(&self, relative: CallId) -> bool {
+        self.heading()
+            .is_some_and(|it| it.to == relative || self.scout.merger.onward == Some(relative))
+    }
+
+    /// Whether others would come along, if this branch merged into another.
+    pub fn has_followers(&self) -> bool {
+        self.presence.is_quorate() && self.presence.seats().len() > 1
+    }
+
+    /// Asks for the view by which all go to `winner`, in which this peer has a seat and `ticket`.
+    pub fn head_for(&mut self, now: Time, net: &mut dyn Net, winner: &Self, ticket: &Ticket) {
+        let Some(view) = winner.view() else { return };
+        let is_ours =
+            |it: &SignedAct| matches!(&it.act, Act::Head(_, Some(it)) if it.to == winner.call);
+        if !self.notices.iter().any(is_ours) {
+            let (guide, incarnation) = winner.me;
+            let anchor = (view.number, view.print());
+            self.sign_heading(Some(Heading { to: winner.call, guide, incarnation, anchor }));
+            // The vouchers must be there before the certificate.
+            self.show_way(now, net, winner, ticket);
+        }
+    }
+
+    fn sign_heading(&mut self, heading: Option<Heading>) {
+        self.notices.retain(|it| !matches!(it.act, Act::Head(..)));
+        let act = Act::Head(self.number(), heading);
+        self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
+        self.stirred = true;
+    }
+
+    /// The peer has given up on a relative. The person is told again of one that still answers.
+    pub fn stay(&mut self) {
+        self.notices.retain(|it| !matches!(it.act, Act::Head(_, Some(_))));
+        self.offer = None;
+    }
+
+    /// The peer has come back from where the heading leads, and must not go to and fro.
+    pub(super) fn void_heading(&mut self) {
+        self.scout.merger.void = self.view().map(|view| view.course.since).unwrap_or_default();
+    }
+
+    /// Sets out once a view says where, and withdraws a heading that has come to nothing.
+    pub(super) fn pursue_heading(&mut self, now: Time, view: &View) {
+        let Some(heading) = &view.course.heading else { return };
+        if self.scout.merger.seen.0 != view.course.since {
+            (self.scout.merger.seen, self.scout.merger.onward) = ((view.course.since, now), None);
+            // Those who go first can take no further key here, and a takeover would make them deaf to us.
+            if let Campaign::Idle { until } = &mut self.round.campaign {
+                *until = (*until).max(now + 2 * REPEAT_EVERY);
+            }
+            if heading.guide != self.me.0 {
+                self.scout.merger.shows_at = now + SHOW_EVERY;
+            }
+            self.follow_heading(None, Lead::Headed);
+        }
+        let has_lapsed =
+            (now - self.scout.merger.seen.1).min(self.presence.quorate_for(now)) > MERGE_LASTS;
+        let is_asked = self.notices.iter().any(|it| matches!(it.act, Act::Head(..)));
+        if (self.heading().is_none() || has_lapsed && view.leader == self.me.0) && !is_asked {
+            self.sign_heading(None);
+        }
+    }
+
+    /// Leads where the view says, first through `address`. Nobody's word counts there but the guide's.
+    pub fn follow_heading(
+        &mut self,
+        address: Option<SocketAddr>,
+        lead: fn(Ticket, DeviceId) -> Lead,
+    ) {
+        let Some((view, heading)) = self.view().zip(self.heading()) else { return };
+        let Heading { to, guide, incarnation, anchor } = *heading;
+        let doors = address.into_iter().chain(self.notes.addresses.get(&guide).copied());
+        let mut way = Ticket::new(to, Default::default(), (guide, incarnation), anchor, doors);
+        way.asks = view.charter.ask;
+        if self.record.is_some() && !self.shuts_out(&guide) {
+            self.outputs.push_back(Output::Lead(lead(way, guide)));
+        }
+    }
+
+    /// Whether it is time to [show the way](Self::show_way) again.
+    pub fn owes_the_way(&self, now: Time) -> bool {
+        now >= self.scout.merger.shows_at && self.others_in_touch().next().is_some()
+    }
+
+    /// Gives each member who has no seat in `winner` a voucher of its own. The secret of the `ticket`
+    /// stays here: one of them may be a lost device that only the winner knows of.
+    pub fn show_way(&mut self, now: Time, net: &mut dyn Net, winner: &Self, ticket: &Ticket) {
+        self.scout.merger.shows_at = now + SHOW_EVERY;
+        let (key, way) = (ticket.secret.key(), ticket.without_secret());
+        let is_there =
+            |device| winner.presence.seats().iter().any(|it| it.device == device && it.in_touch);
+        for seat in self.others_in_touch() {
+            let is_barred = winner.view().is_some_and(|view| view.barred.contains(&seat.device));
+            if !(is_there(seat.device) || is_barred || self.revoked(&seat.device)) {
+                let voucher = Some(Voucher::new(&key, &seat.device));
+                let word = Message::Merge(way.clone(), voucher);
+                net.send(now, &[seat.voice], Delivery::Reliable, &wire::encode(&word));
+            }
+        }
+    }
+
+    /// Tells the members where the relative is that has refused `trial`. It may list one of them.
+    pub fn share_lead(&mut self, now: Time, net: &mut dyn Net, trial: &Self) {
+        if let Some(way) = trial.seeker.ticket().map(Ticket::without_secret) {
+            self.send_to_members(now, net, &Message::Merge(way, None));
+        }
+    }
+
+    /// Takes a member's word of a relative.
+    pub(super) fn handle_merge(
+        &mut self,
+        now: Time,
+        view: &View,
+        sender: Holder,
+        way: Ticket,
+        voucher: Option<Voucher>,
+    ) {
+        if view.seat_of(sender).is_none() || self.shuts_out(&sender.0) {
+            return;
+        }
+        let Some(voucher) = voucher.filter(|it| it.is_for(&self.me.0)) else {
+            // Whoever answers there is judged like anybody else.
+            return way.addresses().take(1).for_each(|at| self.knock_soon(now, at));
+        };
+        let lead = match self.notes.vouchers.of(&voucher.ticket) {
+            None => Lead::Headed,
+            Some(_) => Lead::Merge,
+        };
+        self.notes.vouchers.add(voucher);
+        match self.heading().copied() {
+            Some(heading) if heading.to == way.call() => {
+                self.follow_heading(way.addresses().next(), lead)
+            }
+            Some(heading)
+                if heading.guide == sender.0 && now - self.scout.merger.seen.1 < MERGE_LASTS =>
+            {
+                let is_news = self.scout.merger.onward.replace(way.call()) != Some(way.call());
+                let lead = if is_news { Lead::Headed } else { lead };
+                self.outputs.push_back(Output::Lead(lead(way, sender.0)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Asks this branch's people to expel those of `barred` that it does not bar yet. They are asked,
+    /// not told: else anyone could evict a member by regrouping alone and coming back.
+    pub fn unite_bars(&mut self, now: Time, barred: &[DeviceId]) -> Bars {
+        let Some(view) = self.view().cloned() else { return Bars::Asking };
+        let lacking = Vec::from_iter(barred.iter().filter(|device| !view.barred.contains(device)));
+        if lacking.is_empty() {
+            return Bars::United;
+        } else if view.barred.len() + lacking.len() > MAX_BARRED {
+            return Bars::TooMany;
+        } else if lacking.iter().any(|device| self.polls.times_spared(device) > 0) {
+            return Bars::Declined;
+        }
+        lacking.into_iter().rev().for_each(|device| _ = self.second_bar(now, &view, *device));
+        Bars::Asking
+    }
+
+    /// Whether `winner` has room for all who are with us.
+    pub fn fits_into(&self, winner: &Self) -> bool {
+        let Some(winner) = winner.view() else { return false };
+        let coming = self.others_in_touch().filter(|seat| winner.seat(&seat.device).is_none());
+        winner.seats.len() + coming.count() <= MAX_MEMBERS
+    }
+
+    /// Whether `relative` has a ticket open that we have cancelled, or that a revoked device that is
+    /// with us may hold.
+    pub fn endangers(&self, relative: &View) -> bool {
+        let listed = self.view().into_iter().flat_map(|view| view.tickets.iter().copied());
+        let mut ours = listed.chain(self.tickets.keys().map(|key| key.device()));
+        let is_shared = ours.any(|it| relative.tickets.contains(&it));
+        (is_shared && !self.revoked_listeners().is_empty()) || self.tickets.is_reopened_by(relative)
+    }
+}

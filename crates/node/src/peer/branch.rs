@@ -1,0 +1,383 @@
+//! One branch of a call: its links, its membership and its media, and the traffic between the three.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_base::{CallId, DeviceId, Incarnation, Random, Time, ms};
+use muster_link::Links;
+use muster_media::{Frame, Media, MediaEvent};
+use muster_membership::{
+    Ending, Event, KeyEvent, Lead, Membership, Output, Passage, Trace, View, ViewNumber, Who,
+};
+use muster_net::LinkEvent;
+use muster_notes::Courier;
+
+use super::Action;
+use super::audience::{Audience, Stale};
+use super::call::{Consent, Overlap};
+
+/// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
+const CHANGE: Duration = ms(400);
+/// The patience of a crowded call while it changes.
+const CROWDED_PATIENCE: Duration = ms(4);
+
+pub(super) struct Branch {
+    pub links: Links,
+    pub membership: Membership,
+    pub media: Media,
+    pub courier: Courier,
+    pub role: Role,
+    /// What membership has found, for the call to act on.
+    leads: VecDeque<Lead>,
+    /// Its successor, if the peer has been past that one's first view and is there no longer.
+    pub outlived: Option<CallId>,
+    /// The revoked who have been shown their notices, since we left them behind here.
+    told: Vec<DeviceId>,
+    /// Notices from its members, for the peer to collect.
+    pub learnt: Vec<crate::Notice>,
+    /// The bars of its newest view, until the peer has collected them.
+    pub new_bars: Option<Arc<Vec<DeviceId>>>,
+    /// The views that were committed during a trial, for the record, should the trial succeed.
+    untold: Vec<(Time, Passage)>,
+    /// Whether anybody at this device can hear what it plays.
+    pub listening: bool,
+    /// Whether it is a trial whose people have yet to vote on our bars. We play none of them meanwhile.
+    pub awaits_bars: bool,
+    pub audience: Audience,
+    /// Whether the person was last told that they are held back.
+    held: bool,
+    writing: bool,
+    over: bool,
+    changing_until: Time,
+}
+
+/// What a branch is to the person.
+pub(super) enum Role {
+    /// They are in it, or at its door, or have hung up there.
+    Own,
+    /// It is neither shown nor spoken in. Members of our own branch, whose view this is, are heard
+    /// through it if they have moved first.
+    Tried(Option<Arc<View>>),
+    /// They have moved on. If the peer tries to go back, it is tried as it is.
+    Left {
+        successor: CallId,
+        /// When, and the successor's view then.
+        since: (Time, ViewNumber),
+        /// Whether votes alone lead from here to the successor, so that the others may follow.
+        leads: bool,
+    },
+}
+
+/// What the branches of one call have in common.
+#[derive(Default)]
+pub(super) struct Shared {
+    pub consent: Consent,
+    overlap: Overlap,
+}
+
+impl Branch {
+    pub fn new(membership: Membership, links: Links, who: &Who, random: Random) -> Self {
+        let incarnation = links.incarnation();
+        let media = Media::new(who.identity.clone(), incarnation, who.probe, random);
+        Self {
+            links,
+            membership,
+            media,
+            courier: Courier::new((who.identity.device(), incarnation)),
+            role: Role::Tried(None),
+            leads: VecDeque::new(),
+            outlived: None,
+            told: Vec::new(),
+            learnt: Vec::new(),
+            new_bars: None,
+            untold: Vec::new(),
+            awaits_bars: false,
+            listening: true,
+            audience: Audience::default(),
+            held: false,
+            writing: false,
+            over: false,
+            changing_until: Time::default(),
+        }
+    }
+
+    pub fn id(&self) -> CallId {
+        self.membership.call()
+    }
+
+    /// Has the membership do something for which it needs the links.
+    pub fn lend<R>(&mut self, act: impl FnOnce(&mut Membership, &mut Links) -> R) -> R {
+        act(&mut self.membership, &mut self.links)
+    }
+
+    pub fn poll_lead(&mut self) -> Option<(CallId, Lead)> {
+        Some((self.id(), self.leads.pop_front()?))
+    }
+
+    pub fn is_shown(&self) -> bool {
+        matches!(self.role, Role::Own) && !self.over
+    }
+
+    /// What the person has not been told of this branch while it was not theirs.
+    pub fn standing(&self, now: Time) -> impl Iterator<Item = Action> + use<> {
+        let (id, status) = (self.id(), self.membership.status(now));
+        let view = status.saved_view().cloned();
+        let events = view.map(Event::View).into_iter().chain([Event::Phase(status.phase)]);
+        events.map(move |event| Action::Event(id, event))
+    }
+
+    /// The branch as which to play `speaker`, if at all.
+    pub fn played_as(&self, speaker: &DeviceId) -> Option<CallId> {
+        let knows = |own: &&Arc<View>| own.seat(speaker).is_some() || own.dropped(speaker);
+        match &self.role {
+            Role::Tried(own) => own.as_ref().filter(knows).map(|own| own.call()),
+            _ => self.heard_as(),
+        }
+    }
+
+    /// The branch whose audio this one carries, as the application knows it.
+    pub fn heard_as(&self) -> Option<CallId> {
+        match self.role {
+            Role::Own => Some(self.id()),
+            Role::Tried(_) => None,
+            Role::Left { successor, .. } => Some(successor),
+        }
+    }
+
+    /// Shows each revoked device that we leave behind here its notice.
+    pub fn tell_revoked(&mut self, now: Time) {
+        for revoked in self.membership.revoked_listeners() {
+            if !self.told.contains(&revoked.device) {
+                self.told.push(revoked.device);
+                self.membership.tell_revoked(now, &mut self.links, &revoked);
+            }
+        }
+    }
+
+    /// What has arrived is handled first, so that the frames to pass on leave with this one.
+    pub fn speak(
+        &mut self,
+        now: Time,
+        frame: &Frame,
+        began: Time,
+        shared: &mut Shared,
+        actions: &mut VecDeque<Action>,
+    ) -> Result<(), Stale> {
+        self.work(now, shared, actions);
+        let fresh = self.audience.admits(began);
+        if !self.over && self.membership.is_off_hook() && !self.membership.awaits_press() {
+            self.shut_out(now);
+            let links = &mut self.links;
+            let stale = fresh.is_err().then(|| self.audience.view_at(began));
+            let is_left = matches!(self.role, Role::Left { .. });
+            let outgrown = is_left.then(|| self.audience.outgrown()).flatten();
+            match stale.into_iter().chain(outgrown).min() {
+                None => self.media.speak(now, links, frame),
+                Some(view) => self.media.speak_late(now, links, frame, view),
+            }
+        }
+        fresh
+    }
+
+    /// Whether it has had the microphone since `time`.
+    pub fn has_heard_since(&self, time: Time) -> bool {
+        self.audience.since <= time
+    }
+
+    /// Call before media seals any frame.
+    fn shut_out(&mut self, now: Time) {
+        self.media.shut_out(now, |device| !self.membership.may_hear(device));
+    }
+
+    pub fn handle_saved(&mut self, now: Time, saved: bool) {
+        self.writing = false;
+        self.membership.handle_saved(now, &mut self.links, saved);
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.media.handle_timeout(now, &mut self.links);
+        self.links.handle_timeout(now);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let others = self.links.poll_timeout().into_iter().chain(self.media.poll_timeout());
+        others.chain(self.courier.poll_timeout()).fold(self.membership.poll_timeout(), Time::min)
+    }
+
+    /// While the call changes, every wait delays somebody's first word.
+    pub fn patience(&self, now: Time, heard: usize) -> Option<Duration> {
+        match (now < self.changing_until, self.media.is_crowded()) {
+            (false, _) => self.media.patience(now, heard),
+            (true, true) => Some(CROWDED_PATIENCE),
+            (true, false) => Some(Duration::ZERO),
+        }
+    }
+
+    /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
+    /// precedes what it announces.
+    pub fn pump(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
+        self.work(now, shared, actions);
+        if self.membership.awaits_press() && self.is_shown() && shared.consent.warn(now) {
+            actions.push_back(Action::Event(self.id(), Event::Unverified));
+        }
+        actions.extend(std::iter::from_fn(|| self.links.poll_transmit(now)).map(Action::Send));
+    }
+
+    fn work(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
+        let hears = self.heard_as().filter(|_| !self.membership.awaits_press());
+        self.audience.follow(now, hears);
+        if !self.untold.is_empty() && self.is_shown() {
+            for (at, mut passage) in std::mem::take(&mut self.untold) {
+                passage.age = now - at;
+                actions.push_back(Action::Event(self.id(), Event::Committed(passage)));
+            }
+        }
+        self.take_in(now, shared, actions);
+        while !self.over
+            && let Some(output) = self.membership.poll_output(now, &mut self.links)
+        {
+            self.changing_until = now + CHANGE;
+            self.handle_output(now, output, shared, actions);
+            self.pass_events(now, shared, actions);
+        }
+    }
+
+    /// Hands what has arrived to its layer. Nobody takes any initiative, or judges a silence.
+    pub fn take_in(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
+        self.media.set_off_hook(self.membership.is_off_hook());
+        self.awaits_bars &= matches!(self.role, Role::Tried(_));
+        self.media.set_listening(self.listening && !self.awaits_bars);
+        self.media.set_quorate(now, self.membership.is_quorate());
+        self.pass_events(now, shared, actions);
+    }
+
+    fn pass_events(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
+        while !self.over {
+            if let Some(event) = self.links.poll_event() {
+                match event {
+                    LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
+                    LinkEvent::Multicast(from, packet) => self.hear(now, (from, true), &packet),
+                    event => {
+                        let Some(event) = self.courier.handle_link(now, event) else { continue };
+                        self.membership.handle_link(now, &mut self.links, event);
+                        if self.membership.has_mail() {
+                            self.changing_until = now + CHANGE;
+                        }
+                    }
+                }
+            } else if let Some(event) = self.media.poll_event() {
+                self.handle_media(now, event, shared, actions);
+            } else {
+                break;
+            }
+        }
+    }
+
+    fn hear(&mut self, now: Time, from: (Incarnation, bool), packet: &[u8]) {
+        self.media.handle_packet(now, &mut self.links, from, packet)
+    }
+
+    /// The call in which to play `speaker`, if at all. One whom we shut out is heard only while it has
+    /// a seat in the person's own call, whose people have yet to put it out.
+    fn heard_in(&self, speaker: &DeviceId) -> Option<CallId> {
+        let seated = || self.membership.view().is_some_and(|view| view.seat(speaker).is_some());
+        let welcome = !self.membership.shuts_out(speaker) || (self.is_shown() && seated());
+        self.played_as(speaker).filter(|_| welcome && self.membership.is_off_hook())
+    }
+
+    fn tell_held(&mut self, held: bool, actions: &mut VecDeque<Action>) {
+        self.held = held;
+        actions.extend(self.heard_as().map(|call| Action::Event(call, Event::Held(held))))
+    }
+
+    fn handle_media(
+        &mut self,
+        now: Time,
+        event: MediaEvent,
+        shared: &mut Shared,
+        actions: &mut VecDeque<Action>,
+    ) {
+        match event {
+            MediaEvent::Play(speaker, frame, life) => {
+                let repeats = |life| shared.overlap.repeats(now, (speaker, life), frame.sequence);
+                let call = self.heard_in(&speaker).filter(|_| !life.is_some_and(repeats));
+                actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
+            }
+            MediaEvent::Held(held) => self.tell_held(held, actions),
+            MediaEvent::Urgent(speaker, first) => {
+                let call = self.heard_in(&speaker);
+                actions.extend(call.map(|call| Action::Event(call, Event::Urgent(speaker, first))));
+            }
+            MediaEvent::Behind(peer, view) => self.membership.handle_sign(peer, view),
+            MediaEvent::Secret(view, hash, secret) => actions
+                .push_back(Action::Trace(self.id(), Trace::SpeakerSecret(view, hash, secret))),
+            MediaEvent::Sealed(sealed) => actions.push_back(Action::Sealed(self.id(), sealed)),
+        }
+    }
+
+    fn handle_output(
+        &mut self,
+        now: Time,
+        output: Output,
+        shared: &mut Shared,
+        actions: &mut VecDeque<Action>,
+    ) {
+        match output {
+            Output::Key(event) => {
+                // Even a view that we were only shown, or that ends the call.
+                if let KeyEvent::Certified(view) = &event {
+                    self.new_bars = Some(view.barred.clone());
+                }
+                self.audience.handle_key(now, &event);
+                self.give_key_to_courier(now, &event);
+                // Frames may wait for this key, from before we knew of a bar.
+                self.shut_out(now);
+                self.media.handle_key(now, &mut self.links, event)
+            }
+            Output::Write(write) => {
+                self.writing = true;
+                actions.push_back(Action::Save(self.id(), write));
+            }
+            Output::Archive(pages) => actions.push_back(Action::Archive(self.id(), pages)),
+            Output::Notice(notice) => self.learnt.push(notice),
+            Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
+            Output::Event(Event::Ended(ending)) => self.end(ending, actions),
+            Output::Event(Event::Committed(passage)) if !self.is_shown() => {
+                // Even a retired call can become the person's again.
+                self.untold.push((now, passage));
+            }
+            Output::Event(event) if self.is_shown() => {
+                shared.consent.note(now, &event);
+                actions.push_back(Action::Event(self.id(), event));
+            }
+            Output::Event(_) => {}
+            Output::Lead(lead) => self.leads.push_back(lead),
+        }
+    }
+
+    /// Ends a call that the person has moved on from.
+    pub fn close(&mut self, actions: &mut VecDeque<Action>) {
+        self.end(Ending::Moved, actions);
+    }
+
+    fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
+        if self.held && self.heard_as() != Some(self.id()) {
+            // The call that the person sees goes on, and its button must not stay busy.
+            self.tell_held(false, actions);
+        }
+        self.over = true;
+        actions.push_back(Action::Forget(self.id()));
+        if !matches!(self.role, Role::Tried(_)) {
+            actions.push_back(Action::Event(self.id(), Event::Ended(ending)));
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.over
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing
+    }
+}
