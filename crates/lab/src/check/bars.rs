@@ -7,7 +7,7 @@ use muster_node::DeviceId;
 use super::chain::Commit;
 use super::findings::Findings;
 use super::sframe::SframeKey;
-use super::unasked::was_agreed;
+use super::unasked::was_voted;
 use super::witness::{CastIndex, SealedLane};
 use super::{Case, Micros, NEVER};
 use crate::record::entry::{DELAY_UNIT_US, Note};
@@ -107,7 +107,7 @@ fn leak(
     let asked = presses.clone().any(|noted| noted.call == lane.call);
     let pressed = presses.next_back().filter(|_| !asked)?;
     let moved = notes.clone().rfind(|it| it.note == Note::Moved(lane.call))?.at;
-    let was_agreed = |from, to, at| was_agreed(case, speaker, notes.clone(), from, to, at);
+    let was_agreed = |from, to, at| was_voted(case, notes.clone(), from, to, at);
     // A closing or a vote may have taken it elsewhere since the press.
     let on_the_way = notes.clone().filter(|it| (pressed.at..moved).contains(&it.at));
     let from = on_the_way.fold(pressed.call, |from, noted| match noted.note {

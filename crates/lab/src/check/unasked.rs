@@ -1,6 +1,7 @@
 //! Nothing happens unasked beside a frozen call. A device that holds a call gets a seat in another, or
 //! takes its person there, only by consent to that very call: its person's act, a closing or its
-//! call's quorum. And no call opens by itself in reach of a frozen one.
+//! call's vote. Before that vote, a member of a quorum may take a seat in which it is not heard.
+//! And no call opens by itself in reach of a frozen one.
 
 mod consent;
 mod quorum;
@@ -8,7 +9,7 @@ mod quorum;
 use std::collections::BTreeMap;
 
 use self::consent::{Consents, held};
-pub use self::quorum::was_agreed;
+pub use self::quorum::was_voted;
 use super::chain::Commit;
 use super::findings::Findings;
 use super::witness::CastIndex;
@@ -66,7 +67,7 @@ fn flaws(
             before.is_some_and(|it| judged.get(&(view.call, holder)) == Some(&it.since));
         let flaw = match life.own() {
             _ if is_rekeyed || is_heir(case, who, view) => None,
-            Some(_) if life.cover(view.call, view.at) => None,
+            Some(_) if life.cover_seat(view.call, view.at) => None,
             Some(_) if !view.seats[&who].claimed => continue,
             Some(own) => (!life.take_request(view.call, view.at)).then(|| unasked(own)),
             None if view.id.number > 1 || life.may_open(view.at) => None,

@@ -111,25 +111,21 @@ fn a_microphone_that_is_cut_off_reaches_the_barred_only_by_its_persons_act() {
 }
 
 #[test]
-fn a_microphone_that_is_cut_off_may_follow_a_move_that_it_and_its_calls_quorum_both_chose() {
-    let leaks = |seconds: &[(u64, PeerIndex, CallId)]| {
+fn a_microphone_that_is_cut_off_may_follow_only_a_vote_that_it_has_seen() {
+    let leaks = |to: Option<CallId>, untold: &[PeerIndex]| {
         let mut story = Story::new(5, 4000);
+        story.head(900, to, untold);
         story.press(1100, 0, CALL);
         story.deed(1200, split(&[0, 4], &[1, 2, 3]));
         story.expel(1400, 4, &[1, 2, 3]);
         story.commit(Change { barred: vec![4], ..change(1500, &[1, 2, 3], &[1, 2, 3]) });
-        for &(at, peer, to) in seconds {
-            story.trace(at, peer, Trace::Seconded(to));
-        }
         story.act(2990, 0, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
         talk_elsewhere(&mut story, &[0, 4], &[], &[0, 4]);
         story.check().violations.iter().any(|it| it.detail.contains("nobody had pressed"))
     };
-    let (own, quorums) = ((2900, 0, RELATIVE), (2800, 1, RELATIVE));
-    assert!(!leaks(&[quorums, own]));
-    assert!(leaks(&[own]) && leaks(&[quorums]));
-    assert!(leaks(&[(2800, 1, CallId([8; 16])), own]), "the quorum chose another call");
-    assert!(leaks(&[(2800, 4, RELATIVE), own]), "peer 4 has no quorum either");
+    assert!(!leaks(Some(RELATIVE), &[]));
+    assert!(leaks(None, &[]) && leaks(Some(RELATIVE), &[0]));
+    assert!(leaks(Some(CallId([8; 16])), &[]), "the quorum chose another call");
 }
 
 #[test]

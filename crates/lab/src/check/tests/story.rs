@@ -48,6 +48,8 @@ enum Moment {
 /// One view change: proposed at `at`, voted 20 ms later, chosen at 40, installed at 60, saved at 70.
 #[derive(Clone, Default)]
 pub struct Change {
+    /// The relative that it votes to go to.
+    pub heading: Option<CallId>,
     pub at: u64,
     /// The first is the proposer.
     pub voters: Vec<PeerIndex>,
@@ -142,6 +144,12 @@ impl Story {
 
     pub fn trace(&mut self, at: u64, peer: PeerIndex, trace: Trace) {
         self.act(at, peer, Action::Trace(CALL, trace));
+    }
+
+    /// The last three of five vote to go `to` a relative, or no longer. All but the `untold` learn of it.
+    pub fn head(&mut self, at: u64, to: Option<CallId>, untold: &[PeerIndex]) {
+        let vote = change(at, &[2, 3, 4], &[0, 1, 2, 3, 4]);
+        self.commit(Change { heading: to, untold: untold.into(), ..vote });
     }
 
     /// Puts the expulsion of `subject` to the people, of whom `agree` say yes.
@@ -249,6 +257,15 @@ impl Story {
             absent: change.dropped.iter().chain(&change.left).map(absentee).collect(),
             tickets: vec![DeviceId([0; 32])],
             step: Digest([0; 32]),
+            course: muster_membership::Course {
+                since: number,
+                heading: change.heading.map(|to| muster_membership::Heading {
+                    to,
+                    guide: device(&change.voters[0]),
+                    incarnation: Incarnation([0; 32]),
+                    anchor: Default::default(),
+                }),
+            },
         }))
     }
 

@@ -139,16 +139,6 @@ fn a_call_that_is_entered_and_ended_at_once_is_held_unless_its_person_had_hung_u
 }
 
 #[test]
-fn a_move_that_was_seconded_with_no_quorum_is_no_consent() {
-    let seconded = |at| {
-        let mut story = Story::new(5, 4000);
-        story.trace(at, 1, Trace::Seconded(RELATIVE));
-        is_unasked(seated_later(story, 1, 3100), 1)
-    };
-    assert!(seconded(3050) && !seconded(1900));
-}
-
-#[test]
 fn a_device_that_is_barred_later_owed_an_act_before() {
     let mut story = seated_elsewhere(&[0]);
     story.expel(3200, 1, &[2, 3, 4]);
@@ -157,74 +147,11 @@ fn a_device_that_is_barred_later_owed_an_act_before() {
 }
 
 #[test]
-fn a_member_that_is_cut_off_may_go_where_its_calls_quorum_has_just_chosen_to() {
-    let follows = |other: PeerIndex, chosen: CallId, seconds: bool| {
-        let mut story = Story::new(5, 4000);
-        story.trace(2800, other, Trace::Seconded(chosen));
-        if seconds {
-            story.trace(3050, 1, Trace::Seconded(RELATIVE));
-        }
-        !is_unasked(seated_later(story, 1, 3100), 1)
-    };
-    assert!(follows(2, RELATIVE, true));
-    assert!(!follows(0, RELATIVE, true), "peer 0 has no quorum either");
-    assert!(!follows(2, CallId([8; 16]), true) && !follows(2, RELATIVE, false));
-}
-
-#[test]
-fn a_member_whose_person_has_gone_ahead_may_second_a_move_there() {
-    let moves = |gone_to: CallId| {
-        let mut story = Story::new(2, 4000);
-        story.deed(1000, Deed::Join(2, 0));
-        story.commit(Change { untold: vec![2], ..change(1100, &[0, 1], &[0, 1, 2]) });
-        story.act(1500, 2, Action::Event(CALL, Event::RegroupOffered { successor: gone_to }));
-        story.act(1500, 2, Action::Event(gone_to, Event::Phase(Phase::Live)));
-        story.deed(2000, split(&[0], &[1, 2]));
-        story.deed(2000, Deed::Disk { peer: 2, sync_ms: 0.0, full: true });
-        story.trace(3050, 1, Trace::Seconded(RELATIVE));
-        !is_unasked(seat_in_relative(story, 1, 3100), 1)
-    };
-    assert!(moves(RELATIVE) && !moves(OTHER));
-}
-
-#[test]
-fn a_full_disk_may_second_a_move_but_makes_no_minority_a_quorum() {
-    let moves = |full: &[PeerIndex], parted: bool| {
-        let mut story = Story::new(5, 4000);
-        for &peer in full {
-            story.deed(1500, Deed::Disk { peer, sync_ms: 0.0, full: true });
-        }
-        story.trace(3050, 1, Trace::Seconded(RELATIVE));
-        let mut story = seated_later(story, 1, 3100);
-        if !parted {
-            story.deed(2100, Deed::Heal);
-        }
-        !is_unasked(story, 1)
-    };
-    assert!(moves(&[2, 3, 4], false));
-    assert!(!moves(&[2, 3, 4], true) && !moves(&[0], true));
-}
-
-#[test]
-fn a_restarted_member_between_two_sides_may_gather_its_seconds_from_both() {
-    let moves = |sides: [&[PeerIndex]; 2], seconded: bool| {
-        let mut story = Story::new(3, 4000);
-        story.deed(2000, split(sides[0], sides[1]));
-        story.restart(2100, 1);
-        if seconded {
-            story.trace(2800, 1, Trace::Seconded(RELATIVE));
-        }
-        !is_unasked(seat_in_relative(story, 1, 3100), 1)
-    };
-    assert!(moves([&[0], &[2]], true));
-    assert!(!moves([&[0], &[2]], false) && !moves([&[0, 1], &[2]], true));
-}
-
-#[test]
-fn the_members_of_a_closings_successor_may_agree_to_a_move_before_they_are_live() {
+fn the_members_of_a_closings_successor_may_scout_before_they_are_live() {
     const CLOSED_TO: CallId = CallId([8; 16]);
     let moves = |step: u8, members: &[PeerIndex]| {
         let mut story = Story::new(5, 4000);
+        story.deed(1000, split(&[0, 1, 5], &[2, 3, 4]));
         let draft = story.draft(&change(2500, &[1], members));
         let ancestors = vec![(CALL, story.last().number.into())];
         let charter =
@@ -233,7 +160,7 @@ fn the_members_of_a_closings_successor_may_agree_to_a_move_before_they_are_live(
             as_first(Content { charter, step: Digest([step; 32]), ..Content::clone(&draft) });
         story.act(2500, 1, Action::Event(CALL, Event::Moved { successor: CLOSED_TO }));
         story.act(2500, 1, Action::Trace(CLOSED_TO, Trace::Installed(first, None)));
-        story.act(3050, 1, Action::Trace(CLOSED_TO, Trace::Seconded(RELATIVE)));
+        story.act(3050, 1, Action::Trace(CLOSED_TO, Trace::Scouts(RELATIVE)));
         !is_unasked(seated_later(story, 1, 3100), 1)
     };
     assert!(moves(1, &[1]));
@@ -387,16 +314,6 @@ fn a_press_with_no_voice_follows_only_the_call_on_offer() {
     assert!(follows(RELATIVE) && !follows(OTHER));
 }
 
-#[test]
-fn a_quorum_is_no_consent_to_a_move_that_it_has_not_seconded() {
-    let moves = |seconded| {
-        let mut story = Story::new(5, 4000);
-        story.trace(3050, 1, Trace::Seconded(seconded));
-        !is_unasked(seat_in_relative(story, 1, 3100), 1)
-    };
-    assert!(moves(RELATIVE) && !moves(OTHER));
-}
-
 /// A closing of `closed` gives peer 1 its only seat in `heir`, and takes it there.
 fn close(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
     sign_closing(story, at, closed, heir);
@@ -473,22 +390,11 @@ fn a_hang_up_that_is_taken_back_ends_a_persons_act_but_not_a_quorums_choice() {
     };
     let regroups = |story: &mut Story| story.regroup(2500, 1);
     assert!(moves(regroups, false) && !moves(regroups, true));
-    assert!(moves(|story| story.trace(1900, 1, Trace::Seconded(RELATIVE)), true));
-}
-
-#[test]
-fn a_member_who_has_just_woken_counts_itself_toward_the_majority_that_it_follows() {
-    let follows = |movers: &[PeerIndex]| {
-        may_be_seated(|story| {
-            story.deed(2100, Deed::Pause(1));
-            for &mover in movers {
-                story.act(3000, mover, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
-            }
-            story.deed(3050, Deed::Resume(1));
-            story.trace(3050, 1, Trace::Seconded(RELATIVE));
-        })
+    let votes = |story: &mut Story| {
+        story.head(1800, Some(RELATIVE), &[]);
+        story.trace(1900, 1, Trace::Scouts(RELATIVE));
     };
-    assert!(follows(&[2, 3]) && !follows(&[2]));
+    assert!(moves(votes, true));
 }
 
 #[test]
@@ -509,4 +415,38 @@ fn a_call_that_a_person_has_left_gains_no_listener_for_their_microphone() {
     assert!(leaks(1, &[0, 1, 2, 3], false));
     assert!(!leaks(1, &[0, 1, 2], false) && !leaks(1, &[0, 1, 2, 3], true));
     assert!(leaks(3, &[0, 1, 2, 3], false), "it left before its seat came");
+}
+
+#[test]
+fn only_a_member_that_has_lately_reached_a_majority_may_take_a_silent_seat() {
+    let scouts = |cut_at, relative| {
+        let mut story = Story::new(5, 4000);
+        story.deed(cut_at, split(&[0, 1, 5], &[2, 3, 4]));
+        story.trace(3050, 1, Trace::Scouts(relative));
+        !is_unasked(seat_in_relative(story, 1, 3100), 1)
+    };
+    assert!(scouts(2000, RELATIVE) && !scouts(1000, RELATIVE) && !scouts(2000, OTHER));
+}
+
+/// Whether peer 1 may go to the relative, after these votes, each with those who miss it.
+fn may_go(votes: &[(Option<CallId>, &[PeerIndex])]) -> bool {
+    let mut story = Story::new(5, 4000);
+    for (at, (to, untold)) in (1200..).step_by(200).zip(votes) {
+        story.head(at, *to, untold);
+    }
+    story.trace(3050, 1, Trace::Scouts(RELATIVE));
+    !went_unasked(seat_in_relative(story, 1, 3100))
+}
+
+#[test]
+fn a_whole_quorum_in_reach_is_no_consent_to_a_move_that_it_has_not_voted() {
+    assert!(may_go(&[(Some(RELATIVE), &[])]));
+    assert!(!may_go(&[]) && !may_go(&[(Some(OTHER), &[])]));
+}
+
+#[test]
+fn a_member_goes_by_the_newest_view_that_it_has() {
+    assert!(!may_go(&[(Some(RELATIVE), &[1])]), "it has not learnt of the vote");
+    assert!(!may_go(&[(Some(RELATIVE), &[]), (None, &[])]), "the vote was withdrawn");
+    assert!(may_go(&[(Some(RELATIVE), &[]), (None, &[1])]));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use muster_node::CallId;
 
-use super::quorum::{had_quorum, was_seconded};
+use super::quorum::{may_scout, was_voted};
 use crate::check::witness::{CastIndex, Noted};
 use crate::check::{Case, Micros, SECOND};
 use crate::record::entry::{Act, Note};
@@ -23,8 +23,6 @@ pub struct Consents<'a> {
     shown: Option<CallId>,
     has_voice: bool,
     standing: Vec<Consent>,
-    /// What the quorums of calls that it only tries have chosen. That counts once it is in one.
-    tried: Vec<Consent>,
     /// Each may have left a request behind, and so covers one more seat, which nobody may use.
     spent: Vec<Consent>,
 }
@@ -40,8 +38,8 @@ struct Consent {
 impl<'a> Consents<'a> {
     /// The life that wrote `notes`, at its start.
     pub fn new(case: &'a Case<'a>, who: CastIndex, notes: &'a [Noted]) -> Self {
-        let (played, holdings, shown, has_voice, standing, tried, spent) = Default::default();
-        Self { case, who, notes, played, holdings, shown, has_voice, standing, tried, spent }
+        let (played, holdings, shown, has_voice, standing, spent) = Default::default();
+        Self { case, who, notes, played, holdings, shown, has_voice, standing, spent }
     }
 
     /// The next note to play.
@@ -69,6 +67,11 @@ impl<'a> Consents<'a> {
         self.standing.iter().rev().any(|it| self.leads(it, call, at))
     }
 
+    /// Whether it may have a seat in `call`, if only a silent one.
+    pub fn cover_seat(&self, call: CallId, at: Micros) -> bool {
+        self.standing.iter().rev().any(|it| self.seats(it, call, at))
+    }
+
     /// Whether its person has asked for a new call, if there is none to follow.
     pub fn may_open(&self, at: Micros) -> bool {
         self.standing.iter().any(|it| self.is_open_ended(it, at))
@@ -77,7 +80,7 @@ impl<'a> Consents<'a> {
     /// Uses up a request for a seat in `call` that it had made with consent, if there is one.
     pub fn take_request(&mut self, call: CallId, at: Micros) -> bool {
         let spent = std::mem::take(&mut self.spent);
-        self.spent = spent.iter().copied().filter(|it| !self.leads(it, call, at)).collect();
+        self.spent = spent.iter().copied().filter(|it| !self.seats(it, call, at)).collect();
         self.spent.len() < spent.len()
     }
 
@@ -103,16 +106,12 @@ impl<'a> Consents<'a> {
                 let is_closed =
                     |it: &Consent| is_entry(it.ground.note) && closes(case, it.to, call);
                 self.spend(|it| it.given_in != call && !is_closed(it));
-                self.standing.extend(self.tried.extract_if(.., |it| it.given_in == call));
             }
             // A hang-up ends what the person has asked for. What the quorum has chosen stands.
             Note::Leaving if is_theirs => self.spend(|it| {
-                let is_vote = matches!(it.ground.note, Note::Seconded(_));
+                let is_vote = matches!(it.ground.note, Note::Scouts(_));
                 (it.given_in == call || is_entry(it.ground.note)) && !is_vote
             }),
-            Note::Seconded(to) if !is_theirs => {
-                self.tried.push(Consent { to, given_in: call, ground: noted })
-            }
             // The keys that a seat would need have gone.
             Note::Forgot => self.spent.retain(|it| it.to != call),
             _ => {}
@@ -124,7 +123,7 @@ impl<'a> Consents<'a> {
             Note::Acted(Act::Ticket(to) | Act::Regroup(to)) => Some((to, call)),
             Note::Acted(Act::Open) => Some((call, call)),
             Note::Offered(to) if self.may_open(at) => Some((to, call)),
-            Note::Seconded(to) if is_theirs => Some((to, call)),
+            Note::Scouts(to) if is_theirs => Some((to, call)),
             // One who cannot talk in their own call follows an offer by an ordinary press.
             Note::Pressed if own.is_none() || !self.has_voice => {
                 shown.filter(|it| *it != call).map(|shown| (call, shown))
@@ -138,6 +137,19 @@ impl<'a> Consents<'a> {
         self.spent.extend(self.standing.extract_if(.., |it| is_spent(it)));
     }
 
+    fn seats(&self, consent: &Consent, call: CallId, at: Micros) -> bool {
+        let Consent { to, given_in, ground } = consent;
+        // The vote that it set out on may since have been withdrawn.
+        let is_scouting = || {
+            may_scout(self.case, self.who, ground)
+                || was_voted(self.case, self.notes, *given_in, *to, ground.at)
+        };
+        self.leads(consent, call, at)
+            || matches!(ground.note, Note::Scouts(_))
+                && closes(self.case, *to, call)
+                && is_scouting()
+    }
+
     /// Whether `consent` is to `call`: by name, through closings, or as the call that its person opens.
     fn leads(&self, consent: &Consent, call: CallId, at: Micros) -> bool {
         let Self { case, who, .. } = *self;
@@ -147,11 +159,7 @@ impl<'a> Consents<'a> {
                 && !case.chain.follows_closing(call)
         };
         match consent.ground.note {
-            Note::Seconded(_) => {
-                is_named
-                    && (had_quorum(case, who, consent.given_in, at)
-                        || was_seconded(case, who, &consent.ground))
-            }
+            Note::Scouts(_) => is_named && was_voted(case, self.notes, consent.given_in, call, at),
             Note::Acted(Act::Regroup(_)) => {
                 is_named || is_founded() && self.is_open_ended(consent, at)
             }
