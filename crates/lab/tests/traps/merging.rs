@@ -125,14 +125,14 @@ fn relatives_that_are_too_large_for_one_call_both_stay_whole() {
 /// Peer 2 has only just regrouped, so it goes back as the life that it was, and is seated again.
 #[test]
 fn a_mover_that_is_cut_off_on_its_way_back_keeps_its_vote_in_the_call_that_it_had_left() {
-    let seconded = |(_, trace): &(_, Trace)| matches!(trace, Trace::Seconded(_));
+    let scouts = |(_, trace): &(_, Trace)| matches!(trace, Trace::Scouts(_));
     let fails = |healed_ms: &u64| {
         let mut call = call_by_hand(3);
         call.split(&["0,1", "2"]).advance(3_000);
         call.command(1, |peer, now, id| peer.leave(now, id)).unwrap();
         churn_views(call.advance(500), 0, 1);
         regroup(&mut call, &[2]);
-        call.heal().within(2_000, |call| call.take_traces().iter().any(seconded));
+        call.heal().within(2_000, |call| call.take_traces().iter().any(scouts));
         call.advance(*healed_ms).split(&["0", "2"]).advance(20_000).heal();
         !(0..200).any(|_| call.advance(100).is_call_of("0,2"))
     };
@@ -349,9 +349,7 @@ fn a_newcomer_who_is_seated_just_before_a_merge_goes_along() {
         !call.advance(8_000).is_call_of("0-3")
     };
     let behind = Vec::from_iter((0..600).step_by(100).filter(is_left_behind));
-    muster_known::issue("Calls stay stuck or apart", "left behind", || {
-        assert!(behind.is_empty(), "left behind after {behind:?} ms");
-    });
+    assert!(behind.is_empty(), "left behind after {behind:?} ms");
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Calls that are cut apart, and what has changed by the time that they heal.
 
 use muster_lab::sim::Incident;
-use muster_node::{Ending, Event, Phase, Refusal, Trace};
+use muster_node::{Event, Phase, Refusal, Trace};
 
-use crate::{TAKING_TURNS, UNNOTICED, bars, call_by_hand, endings, move_to_expel};
+use crate::{TAKING_TURNS, UNNOTICED, bars, call_by_hand, move_to_expel};
 
 #[test]
 fn an_outage_that_hid_everybody_from_everybody_drops_nobody() {
@@ -105,7 +105,7 @@ fn a_lost_tablet_can_be_barred_after_its_drop_and_a_regroup_keeps_the_bar() {
     // Whoever found it even gets hold of a new ticket.
     let ticket = call.invite(2);
     call.restart("4", "intact").advance(1_000).join("4", &ticket).advance(2_000);
-    assert!(endings(&mut call, 4).contains(&Ending::Refused(Refusal::Barred)));
+    assert!(call.take_events().iter().any(|it| matches!(it, (4, Event::Refused(Refusal::Barred)))));
     assert!(call.is_call_of("2,3") && call.are_apart("2,3", "4"));
 }
 
