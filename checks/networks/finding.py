@@ -230,7 +230,8 @@ def new_addresses(scene: Scene) -> None:
     if scene.whole("joins", "the call comes back on another network", members):
         back = next(entry.at for entry in last.events if entry.what == "view")
         scene.figure("back after the last has started, ms", round((back - last.started_at) * 1000))
-    onward = {"call": call, "successor": last.last("view").get("call")}
+    view = last.last("view")
+    onward = {"call": call, "successor": view.get("call"), "origin": view.get("origin")}
     moves = [member.last("moved") for member in members]
     scene.claim("joins", "all go on from the same call", all(m == onward for m in moves), moves)
 
