@@ -51,7 +51,7 @@ pub(crate) struct Header {
     tag: u8,
     pub view: ViewNumber,
     from: SeatIndex,
-    /// Whoever else overhears it need not answer.
+    /// Whoever else overhears it answers only what is new.
     pub to: Seats,
     /// The nonce. Each incarnation has a key of its own in each view, and never counts anew.
     count: u64,

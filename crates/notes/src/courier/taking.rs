@@ -21,6 +21,8 @@ const MAX_WORDS: usize = 128;
 struct Letter<'a> {
     view: &'a View,
     from: &'a Seat,
+    /// It was spread to others. An author who has just come back knows of few who are in touch.
+    is_overheard: bool,
     /// The lane of the notes in it that want a receipt.
     lane: Option<usize>,
     replies: Vec<Word>,
@@ -50,21 +52,24 @@ impl Courier {
         let Some(key) = keys.find(|key| key.view.number == envelope.header.view) else {
             return Some(envelope.header.view < self.newest);
         };
-        let key = Some(key).filter(|key| envelope.header.to.contains(key.seat))?;
+        let is_overheard = !envelope.header.to.contains(key.seat);
+        let key = Some(key).filter(|_| !is_overheard || arrival.from.is_none())?;
         let ((from, words), view, seat) = (key.open(&envelope)?, key.view.clone(), key.seat);
         let newest = self.keys.last().and_then(|(key, _)| key.view.seat(&from.device));
         let is_believed = arrival.from.is_none_or(|link| link == from.incarnation)
             && newest.is_none_or(|seat| seat.incarnation == from.incarnation)
             && (cx.may_hear)(&from.device);
         let is_spread = arrival.from.is_none();
-        let mut letter = Letter { view: &view, from: &from, lane: None, replies: Vec::new() };
+        let mut letter =
+            Letter { view: &view, from: &from, is_overheard, lane: None, replies: Vec::new() };
         for word in words.into_iter().take(MAX_WORDS).filter(|_| is_believed) {
             if !is_spread || matches!(word, Word::Give(..)) {
                 self.read(cx, &mut letter, word);
             }
         }
         if let Some(lane) = letter.lane.filter(|_| is_spread) {
-            let place = (seat.into(), envelope.header.to.of(&view).count());
+            let addressed = envelope.header.to.of(&view).count();
+            let place = (seat.into(), if is_overheard { view.seats.len() } else { addressed });
             let turn = self.pace.note_heard(cx.now, lane, place, arrival.envelope.len());
             let contact = self.contact(&from);
             contact.turn = Some(contact.turn.map_or(turn, |earlier| earlier.min(turn)));
@@ -168,7 +173,7 @@ impl Courier {
             && (is_first_hand || author == me || content.is_for(&me))
             && (author == me || (cx.may_hear)(&author));
         let id = match Note::check(content, signature, |id| cx.board.has_had(id)) {
-            Some(Err(id)) => id,
+            Some(Err(id)) if !letter.is_overheard => id,
             Some(Ok(note)) if is_welcome => {
                 if let Some(earlier) = note.after(&me).filter(|id| !cx.board.has_had(*id)) {
                     return letter.replies.push(Word::Wants(earlier));
