@@ -3,7 +3,7 @@
 //! An author gives its note to all its readers at once, and again to each until that one says that
 //! it has it. Then it tells them who still lacks it. A reader who is not told so, or whose author has
 //! gone, answers for one other: the next reader in touch, in a ring. So a note that anybody has
-//! reaches everybody, and no fault costs a member more than one copy and one receipt.
+//! reaches everybody, and a fault costs a member a few copies and receipts at most.
 
 mod giving;
 mod pace;

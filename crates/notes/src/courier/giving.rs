@@ -20,6 +20,8 @@ const LONGEST_WAIT: Duration = ms(5_000);
 const WATCH: Duration = ms(100);
 /// How long a reader leaves a note to an author who is in touch, and to one who is not.
 const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
+/// How far along the ring a reader looks for one who lacks a note.
+const RING_STEPS: usize = 3;
 /// How long an author waits for slow receipts before it says who lacks a note.
 const TALLY_WAIT: Duration = ms(700);
 /// Saying so costs a packet for each reader, and a copy that goes round the ring about this many.
@@ -123,8 +125,12 @@ impl Courier {
         }
         self.look_later(cx.now);
         let ring = members.range(self.me.0..).chain(members.range(..self.me.0));
-        let mut readers = ring.filter(|(device, _)| held.note.is_for(device));
-        let (next, since) = readers.find_map(|(device, (_, since))| Some((*device, (*since)?)))?;
+        let readers = ring.filter(|(device, _)| held.note.is_for(device));
+        let in_touch = readers.filter_map(|(device, (_, since))| Some((*device, (*since)?)));
+        // One who has had it, and has been away since, may have lost it.
+        let ends =
+            |(device, since): &(_, _)| held.owed().contains(device) || *since <= held.came_at;
+        let (next, since) = in_touch.take(RING_STEPS).find(ends)?;
         let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
         // The whole ring must not set out at once.
         let place = members.range(..self.me.0).count() as u32;
