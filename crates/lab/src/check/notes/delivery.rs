@@ -15,6 +15,9 @@ use crate::record::entry::Note;
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
+/// So many readers in a row who have lost a text break the ring in which they pass it on.
+const RING_STEPS: usize = 3;
+
 struct Round<'a> {
     post: &'a Post<'a>,
     /// When each peer said that it had a seat and a key.
@@ -76,7 +79,9 @@ impl Round<'_> {
                 able.intersect(&either.collect())
             })
         };
-        let passes = is_named && !self.post.is_accused(text.author);
+        let forgetful = text.readers.iter().filter(|it| self.post.has_forgotten(**it, NEVER));
+        let passes =
+            is_named && !self.post.is_accused(text.author) && forgetful.count() < RING_STEPS;
         let from_readers = text.readers.iter().copied().filter(|_| passes).flat_map(from_reader);
         let from_author = self.has(text.author, id).intersect(&self.together(text.author, reader));
         let offered: Spans = from_readers.chain(from_author).collect();
@@ -94,7 +99,13 @@ impl Round<'_> {
         let together = self.together(author, who);
         let (stands, shows) = (self.shows(author, id), self.shows(who, id));
         let owed = stands.intersect(&together);
-        self.demand(&owed.without(&self.has(who, id)), who, "did not get", id, findings);
+        // An author whose disk has lost one can have two, and either will do.
+        let will_do = |(other, it): &(&NoteId, &Written)| {
+            let is_like = it.author == author && !it.wording.is_text;
+            **other == id || is_like && self.post.has_forgotten(author, NEVER)
+        };
+        let has = self.post.written.iter().filter(will_do).flat_map(|(id, _)| self.has(who, *id));
+        self.demand(&owed.without(&has.collect()), who, "did not get", id, findings);
 
         let acknowledged = self.after(who, id, |memo| {
             matches!(memo, Memo::Acknowledged | Memo::Restored { acknowledged: true, .. })
@@ -108,7 +119,11 @@ impl Round<'_> {
 
         let cancels = |it: &Memoed| match it.memo {
             Memo::Restored { stands, .. } => it.id == id && !stands,
-            _ => it.memo == Memo::Cancelled && stands.touches(it.at - 1..it.at + 1),
+            Memo::Cancelled => {
+                let mut later = self.post.case.cast[author].memos[alert.place..].iter();
+                stands.touches(it.at - 1..it.at + 1) && later.any(|own| std::ptr::eq(own, it))
+            }
+            _ => false,
         };
         let stale = self.spans(author, cancels, |_| false).intersect(&shows).intersect(&together);
         if !self.may_have_lost_another(id, author) {
