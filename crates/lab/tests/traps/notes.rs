@@ -91,6 +91,34 @@ fn texts_outlive_their_sender_once_anybody_has_them_and_reach_no_newcomer() {
 }
 
 #[test]
+fn a_dead_senders_text_gets_past_a_reader_who_has_lost_it() {
+    for forgetful in 0..5 {
+        let mut call = Incident::with_members(7);
+        call.make("5", "kill").make("6", "text").advance(1_500).make("6", "kill").advance(3_000);
+        call.restart(&forgetful.to_string(), "empty").advance(2_000).restart("5", "intact");
+        call.becomes_call_of("0-5", 3_000).within(2_000, |call| texts(call, 5).len() == 1);
+        call.finish();
+    }
+}
+
+#[test]
+fn a_full_disk_that_recovers_in_a_split_is_counted_afterwards() {
+    let mut call = Incident::with_members(4);
+    call.step("do = 'disk', who = 3, full = true").make("0", "text").advance(500);
+    call.split(&["0-2", "3"]).step("do = 'disk', who = 3, full = false").advance(8_000).heal();
+    call.within(7_000, |call| count(call, 0) == (3, 3));
+    call.finish();
+}
+
+#[test]
+fn a_camp_has_the_alert_of_a_sender_who_comes_back_within_half_a_second_of_its_seat() {
+    let mut call = camp_of_30();
+    call.split(&["14", "0-13,15-29"]).make("14", "alert").advance(4_000).heal().advance(2_000);
+    let late = call.finish().late_alert_ms;
+    assert!(late.count == 29 && late.max <= Some(500.0), "{late:?}");
+}
+
+#[test]
 fn a_full_disk_is_shown_a_text_and_counts_only_once_it_has_saved_it() {
     let mut call = Incident::with_members(4);
     call.step("do = 'disk', who = 3, full = true").make("0", "text").advance(3_000);
