@@ -26,7 +26,10 @@ struct Plan {
 
 impl PeerCommand {
     pub fn run(self, output: &mut Printer) -> Result<(), Failure> {
-        if matches!(self, Self::Call { .. } | Self::Join { .. } | Self::Ring { .. }) {
+        if matches!(
+            self,
+            Self::Call { .. } | Self::Join { .. } | Self::Gateway { .. } | Self::Ring { .. }
+        ) {
             output.leave_last_word();
         }
         let opens_page = matches!(self, Self::Page { open: true, .. });
@@ -53,11 +56,17 @@ impl PeerCommand {
             Self::Call { ask, new, title, start } => {
                 (ControlRequest::Call { title, ask, new }, Some(start))
             }
-            Self::Join { words, start, .. } if words == ["-"] && start.sound.takes_stdin() => {
+            Self::Join { words, start, .. } | Self::Gateway { words, start, .. }
+                if words == ["-"] && start.sound.takes_stdin() =>
+            {
                 let problem = "standard input cannot carry both the ticket and the sound";
                 return Err(Reason::NotPossible.because(problem));
             }
             Self::Join { words, open, start } => (join_request(&home, &words, open)?, Some(start)),
+            Self::Gateway { words, mut start, radio } => {
+                start.sound.radio = Some(radio);
+                (join_request(&home, &words, false)?, Some(start))
+            }
             Self::Ring { whom, start } => {
                 (ControlRequest::Dial(Dial::Ring(names::to_ring(&whom.join(" "))?)), Some(start))
             }
@@ -90,8 +99,9 @@ impl PeerCommand {
                     CallRequest::Vote { yes: answer == YesOrNo::Yes, about, to, question },
                 )
             }
-            Self::Talk { urgent: false, named } => order(named.into(), CallRequest::Talk),
-            Self::Talk { urgent: true, named } => order(named.into(), CallRequest::Urgent),
+            Self::Talk { urgent: true, named, .. } => order(named.into(), CallRequest::Urgent),
+            Self::Talk { no_timeout: true, named, .. } => order(named.into(), CallRequest::TalkOn),
+            Self::Talk { named, .. } => order(named.into(), CallRequest::Talk),
             Self::Say { file, rate, target } => {
                 let call = addressee(&home, target.call)?;
                 (ControlRequest::Say { call, message: Message::read(&file, rate)? }, None)

@@ -6,6 +6,7 @@ mod calls;
 mod channels;
 mod copies;
 mod damage;
+mod gateway;
 mod ics309;
 mod log;
 mod messages;

@@ -117,6 +117,8 @@ pub enum Kind {
     Recorder,
     /// It sends sound from a file or a program, and may pass on what it hears.
     Gateway,
+    /// A gateway that puts what it hears on the air, or on a network, unencrypted.
+    Radio,
 }
 
 /// A former member that the view still remembers.

@@ -185,6 +185,14 @@ pub enum Report {
         at: f64,
         seconds: f64,
     },
+    Radio {
+        state: RadioState,
+    },
+    /// A gateway gets RTP that it does not understand.
+    UnknownRtp {
+        payload_type: u8,
+        from: std::net::SocketAddr,
+    },
     /// What has become of the message of `say`, which lasts so many seconds.
     Message {
         state: MessageState,
@@ -462,6 +470,20 @@ pub enum SoundPart {
     Speaker,
     /// The folder of `--record`.
     Recorder,
+    /// A gateway's key and squelch, or its RTP.
+    Radio,
+}
+
+/// What a gateway's far side is doing. The last three are moments, and change nothing of the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RadioState {
+    Idle,
+    Transmitting,
+    Receiving,
+    TimedOut,
+    StuckOpen,
+    Dropped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -503,6 +525,14 @@ impl Report {
 }
 
 impl ViewReport {
+    /// It stands for as long as a radio has a seat.
+    pub fn radio_warning(&self) -> Option<String> {
+        let radios = self.members.iter().zip(&self.kinds).filter(|it| *it.1 == Kind::Radio);
+        let radios = Vec::from_iter(radios.map(|(name, _)| name.as_str())).join(", ");
+        (!radios.is_empty())
+            .then(|| format!("What is said here goes out unencrypted, through {radios}."))
+    }
+
     pub fn name_of(&self, device: &str) -> Option<&str> {
         Some(&self.members[self.devices.iter().position(|id| id == device)?])
     }
@@ -518,6 +548,7 @@ impl CallState {
         self.vetting
             .warnings(&self.view, self.phase != PhaseReport::Live)
             .chain(unlisted)
+            .chain(self.view.radio_warning())
             .chain(apart)
     }
 

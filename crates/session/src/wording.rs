@@ -11,7 +11,7 @@ use crate::names::tag;
 use crate::network;
 use crate::report::{
     CallState, ChannelPlace, ChannelState, Heard, HowEnded, MessageState, PhaseReport, PollReport,
-    Report, SpeakerReport, ViewReport,
+    RadioState, Report, SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
 
@@ -167,6 +167,13 @@ impl Narrator {
                 (call, "Hung up: the other person has been out of touch for a minute.".into())
             }
             Report::Ended { call, .. } => (call, "Hung up.".into()),
+            Report::Radio { state } => return Some(radio(*state).into()),
+            Report::UnknownRtp { payload_type, from } => {
+                return Some(format!(
+                    "{from} sends RTP of payload type {payload_type}, which is ignored. If that is \
+                     Opus, give its number with --payload-type."
+                ));
+            }
             Report::RecordingTo { file } => {
                 return Some(format!(
                     "Recording to {file:?}, since the file that was named is taken or full."
@@ -274,6 +281,23 @@ fn desk(channels: &[ChannelState], ring: Option<&RingNews>, missed: &[MissedRing
         .collect()
 }
 
+fn radio(state: RadioState) -> &'static str {
+    match state {
+        RadioState::Idle => "The radio is quiet.",
+        RadioState::Transmitting => "The radio transmits.",
+        RadioState::Receiving => "The radio receives.",
+        RadioState::TimedOut => {
+            "The transmitter has timed out. It stays off until the call has been silent."
+        }
+        RadioState::StuckOpen => {
+            "The radio's squelch has been open for too long. It is ignored until it has closed."
+        }
+        RadioState::Dropped => {
+            "Talk has waited for the radio for 30 s, and some of it is not aired."
+        }
+    }
+}
+
 fn standing(phase: PhaseReport) -> &'static str {
     match phase {
         PhaseReport::Joining => "Asking to join.",
@@ -353,6 +377,7 @@ fn state(call: &CallState) -> String {
         let notes = [
             (*kind == Kind::Recorder, "  recorder"),
             (*kind == Kind::Gateway, "  gateway"),
+            (*kind == Kind::Radio, "  radio"),
             (*name == view.leader, "  leader"),
             (heard.contains(name), "  heard"),
             (call.urgent.contains(device), "  URGENT"),
@@ -382,6 +407,7 @@ fn marked(view: &ViewReport) -> Vec<String> {
         Kind::Person => name.clone(),
         Kind::Recorder => format!("{name} (recorder)"),
         Kind::Gateway => format!("{name} (gateway)"),
+        Kind::Radio => format!("{name} (radio: it passes on what is said, unencrypted)"),
     };
     view.members.iter().zip(&view.kinds).map(mark).collect()
 }

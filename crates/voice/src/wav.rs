@@ -88,8 +88,8 @@ impl Format {
             (1, 2..=4) => integer,
             (3, 4) => |bytes| f32::from_le_bytes(bytes.as_chunks().0[0]),
             (3, 8) => |bytes| f64::from_le_bytes(bytes.as_chunks().0[0]) as f32,
-            (6, 1) => a_law,
-            (7, 1) => mu_law,
+            (6, 1) => |bytes| from_pcm(audio_codec_algorithms::decode_alaw(bytes[0])),
+            (7, 1) => |bytes| from_pcm(audio_codec_algorithms::decode_ulaw(bytes[0])),
             _ => return Err(io::Error::other("it is compressed: save it as 16-bit PCM")),
         };
         let rate = u32::from(high) << 16 | u32::from(low);
@@ -121,19 +121,6 @@ fn integer(bytes: &[u8]) -> f32 {
 }
 
 /// G.711's two scales, which telephone and radio equipment uses: a sign, a segment and a step.
-fn a_law(bytes: &[u8]) -> f32 {
-    let code = i16::from(bytes[0] ^ 0x55);
-    let (segment, step) = (code >> 4 & 7, (code & 15) << 4);
-    let size = if segment == 0 { step + 8 } else { (step + 0x108) << (segment - 1) };
-    from_pcm(if code & 0x80 != 0 { size } else { -size })
-}
-
-fn mu_law(bytes: &[u8]) -> f32 {
-    let code = i16::from(!bytes[0]);
-    let size = ((((code & 15) << 3) + 0x84) << (code >> 4 & 7)) - 0x84;
-    from_pcm(if code & 0x80 != 0 { -size } else { size })
-}
-
 pub fn not_a_wav() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "it is not a WAV file")
 }

@@ -176,7 +176,9 @@ fn company(call: &CallState) -> String {
         (reached, count) if reached == count => format!("{count} in the call."),
         (reached, count) => format!("{reached} of {count} in touch."),
     };
-    for (kind, word) in [(Kind::Recorder, "recorder"), (Kind::Gateway, "gateway")] {
+    for (kind, word) in
+        [(Kind::Recorder, "recorder"), (Kind::Gateway, "gateway"), (Kind::Radio, "radio")]
+    {
         match call.view.kinds.iter().filter(|other| **other == kind).count() {
             0 => {}
             1 => text += &format!(" 1 {word}."),
@@ -204,6 +206,7 @@ fn people(
             (me, "you"),
             (*kind == Kind::Recorder, "recorder"),
             (*kind == Kind::Gateway, "gateway"),
+            (*kind == Kind::Radio, "radio"),
             (speaking, "speaking"),
             (away, "out of touch"),
             (!away && call.not_following.contains(id), "cannot hear"),

@@ -69,6 +69,8 @@ pub struct Session {
     metronome: Option<Metronome>,
     /// Only with real sound.
     sound: Option<Arc<Sound>>,
+    /// When the `talk` that was last typed for each call ends by itself.
+    talk_limits: BTreeMap<muster_node::Origin, Time>,
     messages: messages::Messages,
     notes: notes::Notes,
     transmissions: transmissions::Transmissions,
@@ -138,6 +140,7 @@ impl Session {
             whereabouts: Default::default(),
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
+            talk_limits: BTreeMap::new(),
             messages: Default::default(),
             notes: Default::default(),
             transmissions: Default::default(),
@@ -244,7 +247,14 @@ impl App for Session {
                 self.log_frame(cx, (id, seated_in), speaker, &frame);
                 let Some(call) = self.calls.get_mut(&id) else { return };
                 let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
-                if let Some(sound) = self.sound.as_ref().filter(|_| call.is_played()) {
+                let kind = || {
+                    let views =
+                        view.as_deref().into_iter().chain(cx.peer.heard_through(id, &speaker));
+                    views.filter_map(|view| Some(view.seat(&speaker)?.kind)).next()
+                };
+                if let Some(sound) =
+                    self.sound.as_ref().filter(|it| call.is_played() && it.plays(kind))
+                {
                     let is_pressed = call.hearing.urgent(cx.now).any(|(it, _)| it == speaker);
                     if is_pressed {
                         sound.handle_urgent(speaker);

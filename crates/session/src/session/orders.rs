@@ -9,6 +9,7 @@ use super::audience::Until;
 use super::call::CallStage;
 use super::events::moved;
 use super::serving::ControlReply;
+use super::talking::TALK_LIMIT;
 use super::{CallRequest, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
@@ -71,7 +72,7 @@ impl Session {
                 }
                 ControlReply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
-            CallRequest::Talk | CallRequest::Urgent => {
+            CallRequest::Talk | CallRequest::TalkOn | CallRequest::Urgent => {
                 if status.view.is_none() && status.regroup_offer.is_none() {
                     let is_urgent = matches!(order, CallRequest::Urgent);
                     return Err(match is_urgent && self.raise_alert(cx, call, true).is_ok() {
@@ -80,6 +81,10 @@ impl Session {
                     });
                 }
                 self.open_microphone(cx, call)?;
+                match order {
+                    CallRequest::Talk => self.talk_limits.insert(call.origin(), now + TALK_LIMIT),
+                    _ => self.talk_limits.remove(&call.origin()),
+                };
                 let open = Arc::new(Report::Microphone { open: true, call: call.to_string() });
                 sink.send(open.clone());
                 self.audience.announce(open);

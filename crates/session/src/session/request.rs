@@ -73,6 +73,8 @@ pub enum CallRequest {
         question: Option<u32>,
     },
     Talk,
+    /// Talk, with no time-out.
+    TalkOn,
     /// Talk, as an urgent press.
     Urgent,
     Leave,
@@ -89,7 +91,10 @@ impl ControlRequest {
     /// What the client's going away comes to, if it has not had its last report.
     pub fn undoing(&self) -> Option<Self> {
         match self {
-            Self::Order { order: CallRequest::Talk | CallRequest::Urgent, .. } => Some(Self::Mute),
+            Self::Order {
+                order: CallRequest::Talk | CallRequest::TalkOn | CallRequest::Urgent,
+                ..
+            } => Some(Self::Mute),
             Self::Dial(Dial::Ring(_)) => Some(Self::Dial(Dial::Cancel)),
             Self::HandOver(request, _) => request.undoing(),
             _ => None,

@@ -5,6 +5,7 @@ use muster_node::{CallId, CallStatus, Context, Name, Opening, Phase, Refusal, Ti
 use super::audience::{Until, Waiter};
 use super::call::{CallStage, ShownCall};
 use super::orders::PATIENCE;
+use super::talking::ONE_CALL;
 use super::{CallRequest, ControlRequest, Dial, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{self};
@@ -35,6 +36,14 @@ impl Session {
                 return Err(
                     Reason::NoPeer.because("the peer is stopping: start another once it has")
                 );
+            }
+            ControlRequest::Call { .. }
+            | ControlRequest::Join(_)
+            | ControlRequest::Channel { .. }
+            | ControlRequest::Dial(Dial::Ring(_) | Dial::Answer(_))
+                if self.has_radio() =>
+            {
+                return Err(Reason::NotPossible.because(ONE_CALL));
             }
             ControlRequest::HandOver(request, _) if self.takes_over(&request) => {
                 return self.serve(cx, *request, sink);

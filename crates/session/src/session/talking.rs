@@ -1,7 +1,9 @@
 //! Which calls get this peer's sound.
 
+use std::time::Duration;
+
 use muster_node::{CallId, CallStatus, Context, Frame, SpeakError, Time};
-use muster_voice::Microphone;
+use muster_voice::{Microphone, Tone};
 
 use super::Session;
 use super::audience::Until;
@@ -10,11 +12,17 @@ use crate::failure::{Failure, Reason};
 use crate::report::Report;
 
 const SYNTHETIC_FRAME: usize = 80;
+/// How long `muster talk` lasts, as a radio's transmission does: its switch or script may be stuck.
+pub const TALK_LIMIT: Duration = Duration::from_secs(180);
+pub const ONE_CALL: &str = "this gateway serves one call: stop it, and start it on the other";
 
 impl Session {
     /// Makes `id` the call that the button talks on. A file or synthetic audio starts at once.
     pub fn choose(&mut self, cx: &mut Context, id: CallId) {
         self.next_review = self.next_review.map(|_| cx.now);
+        if self.is_kept_off_the_radio(id) {
+            return;
+        }
         if let Some(call) = self.calls.get_mut(&id) {
             (call.muted, call.is_unasked) = (false, false);
             // A spare call cannot be selected, so the microphone would open on another.
@@ -29,6 +37,9 @@ impl Session {
     pub(super) fn open_microphone(&mut self, cx: &mut Context, id: CallId) -> Result<(), Failure> {
         if self.sound.is_none() && self.metronome.is_none() {
             return Err(Reason::NotPossible.because("this peer was started with --audio none"));
+        }
+        if self.is_kept_off_the_radio(id) {
+            return Err(Reason::NotPossible.because(ONE_CALL));
         }
         self.end_stopped_talk(cx);
         self.choose(cx, id);
@@ -68,6 +79,15 @@ impl Session {
         self.sound.as_ref().is_some_and(|it| it.talk().microphone() == Microphone::Unattended)
     }
 
+    pub(super) fn has_radio(&self) -> bool {
+        self.sound.as_ref().is_some_and(|sound| sound.has_radio())
+    }
+
+    /// Whether it is a saved call of a radio gateway that was started on another.
+    fn is_kept_off_the_radio(&self, id: CallId) -> bool {
+        self.has_radio() && self.calls.get(&id).is_some_and(|call| call.is_unasked)
+    }
+
     pub(super) fn update_sound(&self, statuses: &[CallStatus]) {
         let Some(sound) = &self.sound else { return };
         let call = |status| {
@@ -91,6 +111,11 @@ impl Session {
     /// Lets go of each `talk` whose microphone has been closed, for whatever reason.
     pub(super) fn review_talk(&mut self, cx: &Context) {
         for id in self.audience.awaited(Until::Muted) {
+            if self.talk_limits.get(&id.origin()).is_some_and(|until| cx.now >= *until) {
+                self.talk_limits.remove(&id.origin());
+                self.end_talk(id);
+                self.sound.iter().for_each(|sound| sound.sound(Tone::Unheard));
+            }
             if self.review_urgent(cx, id) {
                 self.sound.iter().for_each(|sound| sound.carry_urgent());
             }

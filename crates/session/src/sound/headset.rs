@@ -68,7 +68,7 @@ impl Headset {
         }
         sound.end_press_of_hung_page(now);
         sound.page_microphone.store(microphone.is_some(), Ordering::Relaxed);
-        if let Some((captured, block)) = microphone.filter(|_| sound.options.mic.is_none()) {
+        if let Some((captured, block)) = microphone.filter(|_| sound.options.has_button()) {
             sound.capture(captured, block);
         }
         Some(if sound.options.plays_aloud() { sound.play() } else { [0.0; BLOCK] })

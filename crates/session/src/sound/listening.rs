@@ -26,6 +26,9 @@ const RECOVERED: u64 = 1_000;
 const FORGOTTEN: Duration = Duration::from_secs(30);
 
 pub fn run(sound: &Arc<Sound>) {
+    if let Some((radio, rtp)) = sound.radio.as_ref().and_then(|it| Some((it, it.rtp()?))) {
+        rtp.send(sound, radio);
+    }
     let fail = |name: &str, error: io::Error| {
         let message = format!("Cannot {name}: {error}{GOES_ON}");
         sound.report(SoundPart::Speaker, Condition::Failed, message);
@@ -41,7 +44,7 @@ pub fn run(sound: &Arc<Sound>) {
         sound.need.wait();
         if sound.lends(SoundPart::Speaker) {
             thread::sleep(LEASE / 2);
-        } else if !sound.options.plays_aloud() {
+        } else if sound.options.speaker.is_some() || sound.options.only_records() {
             idle(sound);
         } else if let Err(error) = play_device(sound) {
             fail("use the loudspeaker", error);

@@ -8,6 +8,7 @@ mod need;
 mod options;
 mod pace;
 mod pipes;
+mod radio;
 mod recorder;
 mod recording;
 mod replay;
@@ -28,6 +29,8 @@ pub use self::headset::Headset;
 pub use self::message::{Message, Turn};
 use self::need::Need;
 pub use self::options::{SoundOptions, rates};
+use self::radio::Radio;
+pub use self::radio::{KEYER_VERB, RadioOptions, serve_as_keyer};
 pub use self::recorder::{Label, Recorder, Take};
 use self::recording::Recording;
 use crate::failure::{Failure, Reason};
@@ -67,6 +70,7 @@ pub struct Sound {
     echo: Mutex<Option<EchoCanceller>>,
     recording: Mutex<Option<Recording>>,
     recorder: Option<Recorder>,
+    radio: Option<Radio>,
     /// Whether the recording lacks sound that its disk was too slow for.
     has_dropped: AtomicBool,
     /// The page that has the sound, and when it last exchanged any.
@@ -144,10 +148,11 @@ impl Sound {
         Ok(Arc::new(Self {
             host,
             recorder: recorder.transpose()?,
-            talk: Mutex::new(if options.mic.is_some() {
-                Talk::unattended()
-            } else {
+            radio: options.radio.as_deref().map(Radio::open).transpose()?,
+            talk: Mutex::new(if options.has_button() {
                 Talk::default()
+            } else {
+                Talk::unattended()
             }),
             options,
             mouth: Mutex::default(),
@@ -267,7 +272,7 @@ impl Sound {
             self.need.renew();
         }
         let mut talk = self.talk();
-        let offered = calls.iter().filter(|(_, muted)| !muted || self.options.mic.is_none());
+        let offered = calls.iter().filter(|(_, muted)| !muted || self.options.has_button());
         offered.clone().filter(|(_, muted)| *muted).for_each(|(status, _)| talk.add(status.call));
         talk.set_calls(&offered.map(|(status, _)| status.call).collect::<Vec<CallId>>());
         let company = calls.iter().any(|(status, _)| {
@@ -321,9 +326,10 @@ impl Sound {
             };
             self.report(SoundPart::Recorder, condition, message);
         }
+        self.radio.iter().for_each(|radio| radio.review(self));
         let output =
             if self.options.only_records() { SoundPart::Recorder } else { SoundPart::Speaker };
-        self.faults().iter().all(|fault| fault.part != output)
+        self.faults().iter().all(|fault| fault.part != output && fault.part != SoundPart::Radio)
     }
 
     /// Whether what is heard goes to a file or a program, which cannot tell one call from another.
@@ -331,9 +337,22 @@ impl Sound {
         self.options.kind() != Kind::Person
     }
 
-    /// Whether a page has the sound.
+    /// Whether it is that of `muster gateway`.
+    pub fn has_radio(&self) -> bool {
+        self.radio.is_some()
+    }
+
+    /// Whether it plays a speaker of this `kind`, if that is known. A radio that aired another's talk
+    /// might be heard by that one, and be aired in turn.
+    pub fn plays(&self, kind: impl FnOnce() -> Option<Kind>) -> bool {
+        let radio = self.options.radio.as_ref();
+        radio.is_none_or(|radio| radio.patch || kind().is_some_and(|kind| kind != Kind::Radio))
+    }
+
+    /// Whether a page has the sound. None can take a radio's.
     pub fn is_lent(&self) -> bool {
-        lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)
+        !self.has_radio()
+            && lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)
     }
 
     /// Whether there is anything to play, or anybody to talk to.
@@ -353,9 +372,9 @@ impl Sound {
 
     fn lends(&self, part: SoundPart) -> bool {
         let is_a_device = match part {
-            SoundPart::Microphone => self.options.mic.is_none(),
+            SoundPart::Microphone => self.options.has_button(),
             SoundPart::Speaker => self.options.plays_aloud(),
-            SoundPart::Recorder => false,
+            SoundPart::Recorder | SoundPart::Radio => false,
         };
         is_a_device && self.is_lent()
     }
@@ -371,14 +390,18 @@ impl Sound {
     /// Takes a block of which nothing is from before `captured`.
     fn capture(&self, captured: Time, block: &Block) {
         self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
-        self.encode(captured, block);
+        let (captured, block, is_wanted) = match &self.radio {
+            Some(radio) => radio.hear(self, captured, block),
+            None => (captured, *block, true),
+        };
+        self.encode(captured, &block, is_wanted);
     }
 
-    fn encode(&self, captured: Time, block: &Block) {
-        let call = self.talk().target_of(captured);
+    fn encode(&self, captured: Time, block: &Block, is_wanted: bool) {
         let is_urgent = lock(&self.fills_until).is_some();
+        let call = self.talk().target_of(captured).filter(|_| is_wanted || is_urgent);
         let mut mouth = self.mouth();
-        mouth.set_squelch(self.options.mic.is_some() && !is_urgent);
+        mouth.set_squelch(self.options.kind() == Kind::Gateway && !is_urgent);
         for Spoken { call, frame, began } in
             mouth.capture(muster_node::now(), captured, block, call)
         {
@@ -420,7 +443,7 @@ impl Sound {
         if block != [0.0; BLOCK] || ears.is_replaying() {
             self.inbox.need.renew();
         }
-        block
+        self.radio.as_ref().map_or(block, |radio| radio.air(self, &block))
     }
 
     /// Tells the readers, if it is news. A device that works from the start is none.

@@ -7,7 +7,7 @@ use clap::{Args, value_parser};
 use muster_node::{Kind, files};
 use muster_voice::file::RATES;
 
-use super::pipes;
+use super::{RadioOptions, pipes};
 use crate::failure::{Failure, Reason};
 use crate::session::Audio;
 
@@ -30,12 +30,16 @@ pub struct SoundOptions {
     #[arg(long, value_name = "HZ", default_value_t = 48_000, conflicts_with = "add")]
     #[arg(value_parser = rates())]
     pub rate: u32,
+    /// Only for `muster gateway`.
+    #[arg(skip)]
+    pub radio: Option<Box<RadioOptions>>,
 }
 
 impl SoundOptions {
     /// How the others see this peer.
     pub fn kind(&self) -> Kind {
         match (&self.mic, self.speaker.as_ref().or(self.record.as_ref())) {
+            _ if self.radio.is_some() => Kind::Radio,
             (Some(_), _) => Kind::Gateway,
             (None, Some(_)) => Kind::Recorder,
             (None, None) => Kind::Person,
@@ -44,12 +48,17 @@ impl SoundOptions {
 
     /// Whether what is heard only goes to `--record`, and so is never decoded.
     pub fn only_records(&self) -> bool {
-        self.record.is_some() && self.speaker.is_none()
+        self.record.is_some() && self.speaker.is_none() && self.radio.is_none()
     }
 
-    /// Whether what is heard goes to the system's loudspeaker, or to a page.
+    /// Whether a person decides when the microphone is heard.
+    pub fn has_button(&self) -> bool {
+        self.mic.is_none() && self.radio.is_none()
+    }
+
+    /// Whether what is heard is for a person, at the system's loudspeaker or a page.
     pub fn plays_aloud(&self) -> bool {
-        self.record.is_none() && self.speaker.is_none()
+        self.record.is_none() && self.speaker.is_none() && self.radio.is_none()
     }
 
     /// Whether a recording must be closed at the exit.
@@ -76,7 +85,9 @@ impl SoundOptions {
             files::id_at(path.as_deref().filter(|path| !is_pipe(path) && path.is_file())?).ok()
         };
         let problem = if audio != Audio::Voice && self.kind() != Kind::Person {
-            "--mic, --speaker and --record are for real sound: leave out --audio"
+            "a gateway or recorder needs real sound: leave out --audio"
+        } else if let Some(problem) = self.radio.as_ref().and_then(|radio| radio.problem()) {
+            problem
         } else if file(&self.mic).is_some_and(|mic| Some(mic) == file(&self.speaker)) {
             "--speaker cannot overwrite the file that --mic reads"
         } else if self.mic.as_deref().is_some_and(is_fifo) {

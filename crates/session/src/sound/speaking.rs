@@ -11,7 +11,7 @@ use muster_voice::{BLOCK, BLOCK_TIME, EchoCanceller, earlier};
 
 use super::options::is_pipe;
 use super::pace::{self, Ticker};
-use super::{RETRY, Sound, lock, pipes};
+use super::{RETRY, Radio, Sound, lock, pipes};
 use crate::report::{Condition, SoundPart};
 
 /// A microphone that has given nothing for this long is pausing, or has failed.
@@ -20,6 +20,9 @@ const PAUSE: Duration = Duration::from_millis(200);
 const QUICK: Duration = Duration::from_millis(60);
 
 pub fn run(sound: &Sound) {
+    if let Some(rtp) = sound.radio.as_ref().and_then(Radio::rtp) {
+        rtp.receive(sound);
+    }
     let Some(path) = &sound.options.mic else { return watch_device(sound) };
     let (name, result) = match is_pipe(path) {
         true => ("standard input".into(), pipes::send(sound)),
@@ -44,7 +47,7 @@ pub fn fill_in(sound: &Sound) {
     let mut pace = Ticker::new(BLOCK_TIME);
     while lock(&sound.fills_until).take_if(|until| now() >= *until).is_none() {
         if now() >= Time::from_micros(sound.captured_at.load(Ordering::Relaxed)) + PAUSE {
-            sound.encode(now(), &[0.0; BLOCK]);
+            sound.encode(now(), &[0.0; BLOCK], true);
         }
         pace.wait();
     }
@@ -101,7 +104,10 @@ fn send_device(sound: &Sound) -> io::Result<()> {
             sound.report(SoundPart::Microphone, Condition::Working, "The microphone works.");
         }
         while let Ok((captured, block)) = next {
-            if sound.to_say.holds() {
+            if sound.has_radio() {
+                // It is deaf while it transmits, so there is no echo.
+                sound.capture(captured, &block);
+            } else if sound.to_say.holds() {
                 sound.end_press_of_hung_page(now());
                 let mut echo = lock(&sound.echo);
                 let clean = echo.get_or_insert_with(|| resting_echo.take().unwrap_or_default());

@@ -78,9 +78,9 @@ impl Membership {
         let Some(seat) = lists.find_map(|list| list.seat(&answer.device)) else { return };
         let is_keyless_gateway = match self.who.kind {
             Kind::Recorder => false,
-            Kind::Gateway if !self.has_voice() => true,
-            Kind::Gateway if heard >= seat.since => false,
-            Kind::Gateway | Kind::Person => return,
+            Kind::Gateway | Kind::Radio if !self.has_voice() => true,
+            Kind::Gateway | Kind::Radio if heard >= seat.since => false,
+            Kind::Gateway | Kind::Radio | Kind::Person => return,
         };
         if self.record.is_some()
             && self.is_stranded(now)

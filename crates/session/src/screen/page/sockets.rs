@@ -92,7 +92,8 @@ fn converse(socket: &mut PageSocket, screens: &Screens, doings: &mut Doings) -> 
         match act {
             Gesture::Press => doings.pressed = true,
             Gesture::Release => doings.pressed = false,
-            Gesture::Open | Gesture::Order(_, CallRequest::Urgent | CallRequest::Talk) => {
+            Gesture::Open
+            | Gesture::Order(_, CallRequest::Urgent | CallRequest::Talk | CallRequest::TalkOn) => {
                 doings.opened = true
             }
             Gesture::Mute => doings.opened = false,

@@ -1,0 +1,108 @@
+//! `muster gateway`: one call on one radio, or on plain RTP. It stands between the peer's sound and
+//! the devices, pipes or socket, and lets through what its [`Duplex`] allows.
+
+mod keyer;
+mod line;
+mod options;
+mod rtp;
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use muster_node::{Time, now};
+use muster_voice::{Block, Duplex, RadioEvent};
+
+use self::keyer::Keyer;
+pub use self::keyer::{KEYER_VERB, serve_as_keyer};
+pub use self::options::RadioOptions;
+use self::rtp::Rtp;
+use super::{Sound, lock};
+use crate::failure::Failure;
+use crate::report::{Condition, RadioState, Report, SoundPart};
+
+pub struct Radio {
+    duplex: Mutex<Duplex>,
+    far_side: FarSide,
+}
+
+enum FarSide {
+    Rig(Keyer),
+    Rtp(Rtp),
+}
+
+impl Radio {
+    pub fn open(options: &RadioOptions) -> Result<Self, Failure> {
+        let (far_side, lead) = match options.line() {
+            Some(line) => (FarSide::Rig(Keyer::start(line)?), options.lead),
+            None => (FarSide::Rtp(Rtp::open(options)?), 0),
+        };
+        let duplex = Duplex::new(Duration::from_millis(lead), Duration::from_secs(options.timeout));
+        Ok(Self { duplex: Mutex::new(duplex), far_side })
+    }
+
+    pub fn rtp(&self) -> Option<&Rtp> {
+        match &self.far_side {
+            FarSide::Rtp(rtp) => Some(rtp),
+            FarSide::Rig(_) => None,
+        }
+    }
+
+    pub fn is_transmitting(&self) -> bool {
+        lock(&self.duplex).wants_key()
+    }
+
+    /// From what the call plays to what the radio is given. The key is held only while this is called.
+    pub(super) fn air(&self, sound: &Sound, block: &Block) -> Block {
+        // With no way for the sound, the transmitter would only block the frequency.
+        let is_mute = sound.faults().iter().any(|fault| fault.part == SoundPart::Speaker);
+        let duplex = &mut *lock(&self.duplex);
+        let is_keyed = match &self.far_side {
+            FarSide::Rig(keyer) => keyer.state().is_keyed,
+            FarSide::Rtp(_) => duplex.wants_key(),
+        };
+        let block = duplex.air(now(), block, is_keyed);
+        if let FarSide::Rig(keyer) = &self.far_side {
+            keyer.hold(duplex.wants_key() && !is_mute);
+        }
+        tell(sound, duplex);
+        block
+    }
+
+    /// From what the radio gives to an earlier block, and whether the call should hear that.
+    pub(super) fn hear(&self, sound: &Sound, captured: Time, block: &Block) -> (Time, Block, bool) {
+        let is_open = match &self.far_side {
+            FarSide::Rig(keyer) => keyer.state().is_open,
+            FarSide::Rtp(_) => None,
+        };
+        let duplex = &mut *lock(&self.duplex);
+        let heard = duplex.hear(now(), (captured, block), is_open);
+        tell(sound, duplex);
+        heard
+    }
+
+    /// Reports whether the rig obeys.
+    pub(super) fn review(&self, sound: &Sound) {
+        let FarSide::Rig(keyer) = &self.far_side else { return };
+        match keyer.state().trouble {
+            Some(cause) => {
+                let message = format!("Cannot work the radio: {cause}. Still trying.");
+                sound.report(SoundPart::Radio, Condition::Failed, message)
+            }
+            None => sound.report(SoundPart::Radio, Condition::Working, "The radio answers."),
+        }
+    }
+}
+
+fn tell(sound: &Sound, duplex: &mut Duplex) {
+    while let Some(event) = duplex.poll_event() {
+        let state = match event {
+            RadioEvent::Idle => RadioState::Idle,
+            RadioEvent::Transmitting => RadioState::Transmitting,
+            RadioEvent::Receiving => RadioState::Receiving,
+            RadioEvent::TimedOut => RadioState::TimedOut,
+            RadioEvent::StuckOpen => RadioState::StuckOpen,
+            RadioEvent::Dropped => RadioState::Dropped,
+        };
+        sound.announce(Report::Radio { state });
+    }
+}

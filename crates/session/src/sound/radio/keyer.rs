@@ -1,0 +1,179 @@
+//! The transmitter's key, held by a process of its own as a dead man's handle. A peer that is killed,
+//! stopped or hung cannot let go of anything, so it must keep asking, and the keyer lets go when it does not.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::process::{ChildStdin, Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use serde::{Deserialize, Serialize};
+
+use super::line::{Connection, Line, SquelchSource};
+use crate::sound::lock;
+
+/// The hidden command that runs [`serve_as_keyer`].
+pub const KEYER_VERB: &str = "hold-key";
+/// How often the peer repeats that it wants the key, and how long the keyer believes that.
+const REPEAT: Duration = Duration::from_millis(100);
+const BELIEVED: Duration = Duration::from_secs(1);
+/// How often the squelch is read.
+const POLL: Duration = Duration::from_millis(30);
+/// How often an idle rig is asked for a sign of life, so that its loss is known before anybody talks.
+const CONFIRM: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(500);
+/// How long a keyer with no peer goes on trying to let go of a key that may be down.
+const LAST_TRIES: Duration = Duration::from_secs(60);
+const DOWN: u8 = b'1';
+const UP: u8 = b'0';
+
+/// The peer's end.
+pub struct Keyer(Arc<Mutex<Shared>>);
+
+struct Shared {
+    state: RigState,
+    orders: Option<ChildStdin>,
+    last_order: (bool, Instant),
+}
+
+/// What the keyer says, in a line of JSON at each change.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RigState {
+    pub is_keyed: bool,
+    /// None if only the sound can tell.
+    pub is_open: Option<bool>,
+    pub trouble: Option<String>,
+}
+
+impl RigState {
+    /// A squelch that cannot be read counts as closed, since the sound behind it may be only noise.
+    fn unknown(line: &Line, trouble: Option<String>) -> Self {
+        let is_open = (line.squelch != SquelchSource::Sound).then_some(false);
+        Self { is_keyed: false, is_open, trouble }
+    }
+}
+
+impl Keyer {
+    /// Starts this program again as the keyer, and another whenever that ends.
+    pub fn start(line: Line) -> io::Result<Self> {
+        let mut command = Command::new(env::current_exe()?);
+        command.args([KEYER_VERB, &serde_json::to_string(&line)?]);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        // Or Ctrl-Z would stop it too.
+        #[cfg(unix)]
+        std::os::unix::process::CommandExt::process_group(&mut command, 0);
+        let (state, last_order) = (RigState::unknown(&line, None), (false, Instant::now()));
+        let shared = Arc::new(Mutex::new(Shared { state, orders: None, last_order }));
+        let theirs = shared.clone();
+        thread::Builder::new().name("muster-keyer".into()).spawn(move || {
+            loop {
+                let cause = follow(&mut command, &theirs).err().map(|it| it.to_string());
+                let trouble =
+                    format!("its keyer has ended ({})", cause.unwrap_or("stopped".into()));
+                lock(&theirs).state = RigState::unknown(&line, Some(trouble));
+                thread::sleep(RETRY);
+            }
+        })?;
+        Ok(Self(shared))
+    }
+
+    pub fn state(&self) -> RigState {
+        lock(&self.0).state.clone()
+    }
+
+    /// Call it for each block.
+    pub fn hold(&self, is_down: bool) {
+        let Shared { orders: Some(orders), last_order, .. } = &mut *lock(&self.0) else { return };
+        if last_order.0 != is_down || is_down && last_order.1.elapsed() >= REPEAT {
+            *last_order = (is_down, Instant::now());
+            // A keyer that has gone is noticed by its reader.
+            let _ = orders.write_all(&[if is_down { DOWN } else { UP }]);
+        }
+    }
+}
+
+fn follow(command: &mut Command, shared: &Mutex<Shared>) -> io::Result<()> {
+    let mut keyer = command.spawn()?;
+    lock(shared).orders = keyer.stdin.take();
+    let lines = BufReader::new(keyer.stdout.take().expect("it is piped")).lines();
+    for state in lines.map_while(|line| serde_json::from_str(&line.ok()?).ok()) {
+        lock(shared).state = state;
+    }
+    lock(shared).orders = None;
+    keyer.wait().map(drop)
+}
+
+/// The keyer's process. It ends with its standard input, or once `stop` returns, and lets go first.
+pub fn serve_as_keyer(line: &str, stop: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let line: Line = serde_json::from_str(line)?;
+    let (sender, orders) = mpsc::channel();
+    let stopper = sender.clone();
+    thread::spawn(move || {
+        stop();
+        stopper.send(None)
+    });
+    thread::spawn(move || {
+        let bytes = io::stdin().lock().bytes().map_while(Result::ok);
+        bytes
+            .map(|it| Some((it == DOWN).then(Instant::now)))
+            .chain([None])
+            .try_for_each(|it| sender.send(it))
+    });
+    let (mut rig, mut asked_at, mut told) =
+        (Rig { line: &line, open: None, may_be_down: false }, None, None);
+    loop {
+        let is_wanted = asked_at.is_some_and(|at: Instant| at.elapsed() < BELIEVED);
+        let state = rig.work(is_wanted).unwrap_or_else(|error| {
+            RigState::unknown(&line, Some(format!("{}: {error}", line.port)))
+        });
+        if told.as_ref() != Some(&state) {
+            let _ = writeln!(io::stdout(), "{}", serde_json::to_string(&state)?);
+        }
+        let wait = if told.insert(state).trouble.is_some() { RETRY } else { POLL };
+        let first = match orders.recv_timeout(wait) {
+            Err(RecvTimeoutError::Timeout) => continue,
+            first => first.unwrap_or(None),
+        };
+        // Only the last counts, after a rig that was slow to answer.
+        match Option::<Vec<_>>::from_iter([first].into_iter().chain(orders.try_iter())) {
+            Some(orders) => asked_at = *orders.last().expect("it has the first"),
+            None => break,
+        }
+    }
+    let since = Instant::now();
+    while rig.may_be_down && since.elapsed() < LAST_TRIES && rig.work(false).is_err() {
+        thread::sleep(RETRY);
+    }
+    Ok(())
+}
+
+struct Rig<'a> {
+    line: &'a Line,
+    /// The connection, with what the key was last set to, and when.
+    open: Option<(Connection, bool, Instant)>,
+    may_be_down: bool,
+}
+
+impl Rig<'_> {
+    /// After a failure it connects afresh, and first lets go: a crash may have left the key down.
+    fn work(&mut self, is_wanted: bool) -> io::Result<RigState> {
+        let (mut connection, last) = match self.open.take() {
+            Some((connection, is_down, at)) => (connection, Some((is_down, at))),
+            None => (self.line.connect()?, None),
+        };
+        let is_down = is_wanted && last.is_some();
+        let holds = last.filter(|(was, at)| *was == is_down && (is_down || at.elapsed() < CONFIRM));
+        if holds.is_none() {
+            self.may_be_down |= is_down;
+            match last {
+                Some((false, _)) if !is_down => connection.check()?,
+                _ => connection.set_key(is_down)?,
+            }
+            self.may_be_down = is_down;
+        }
+        let is_open = self.line.is_squelch_open(&mut connection)?;
+        self.open = Some((connection, is_down, holds.map_or_else(Instant::now, |(_, at)| at)));
+        Ok(RigState { is_keyed: is_down, is_open, trouble: None })
+    }
+}

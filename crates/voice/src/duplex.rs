@@ -1,0 +1,197 @@
+//! A call on one side and a half-duplex radio on the other: when to key, and when to listen.
+//!
+//! Neither direction loses a first syllable. The call's talk waits until the transmitter is up, and
+//! the radio's is delayed by as long as its squelch may take to be noticed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use muster_base::{Time, ms};
+
+use crate::squelch::Squelch;
+use crate::{BLOCK, Block};
+
+const SILENCE: Block = [0.0; BLOCK];
+/// The blocks from before a sound that go with it, in either direction.
+const LEAD_IN: usize = 8;
+/// How long the key is held after the last block, which a sound card has yet to play.
+const TAIL: Duration = ms(300);
+/// How long after the key is let go the receiver is not believed: it clicks, and a repeater hangs on.
+const RECOVERY: Duration = ms(400);
+/// How long the frequency must have been clear before the key is pressed.
+const CLEAR: Duration = ms(500);
+/// Talk that has waited so long for the frequency, or for the transmitter, is no longer worth airing.
+const STALE: Duration = ms(30_000);
+
+/// Give [`Self::air`] each block that the call plays, and [`Self::hear`] each that the radio gives.
+pub struct Duplex {
+    /// From the key's being down to the first sound.
+    lead: Duration,
+    /// The longest transmission, in either direction.
+    limit: Duration,
+    talk: Squelch,
+    /// The call's last blocks, while it is silent.
+    before: VecDeque<Block>,
+    /// Its talk, each block with when it was played.
+    waiting: VecDeque<(Time, Block)>,
+    key: Option<Key>,
+    /// The transmitter has timed out, and the call has not been silent since.
+    is_locked_out: bool,
+    has_dropped: bool,
+    deaf_until: Time,
+    voice: Squelch,
+    /// The radio's last blocks, each with its time of capture.
+    delayed: VecDeque<(Time, Block)>,
+    /// Since when the squelch has been open.
+    opened_at: Option<Time>,
+    /// How many blocks are still to be sent that were heard while it was.
+    to_send: usize,
+    clear_at: Time,
+    events: VecDeque<RadioEvent>,
+    last_state: RadioEvent,
+}
+
+struct Key {
+    /// When the transmitter first said that it was keyed.
+    first_up: Option<Time>,
+    /// The same, since it last failed.
+    up: Option<Time>,
+    sounded_at: Time,
+}
+
+/// What has happened at a radio. The first three are states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RadioEvent {
+    /// Nothing passes.
+    Idle,
+    /// The transmitter is keyed.
+    Transmitting,
+    /// What the radio receives goes to the call.
+    Receiving,
+    /// The call has talked for too long, and is not aired until it has been silent.
+    TimedOut,
+    /// The squelch has been open for too long, and is ignored until it has closed.
+    StuckOpen,
+    /// Talk has waited for too long, and some of it is not aired.
+    Dropped,
+}
+
+impl Duplex {
+    /// Sound follows the key by `lead`, and no transmission outlasts `limit`.
+    pub fn new(lead: Duration, limit: Duration) -> Self {
+        Self {
+            lead,
+            limit,
+            talk: Squelch::default(),
+            before: VecDeque::new(),
+            waiting: VecDeque::new(),
+            key: None,
+            is_locked_out: false,
+            has_dropped: false,
+            deaf_until: Time::default(),
+            voice: Squelch::default(),
+            delayed: VecDeque::new(),
+            opened_at: None,
+            to_send: 0,
+            clear_at: Time::default(),
+            events: VecDeque::new(),
+            last_state: RadioEvent::Idle,
+        }
+    }
+
+    /// Takes the call's next block, and gives the radio's. `is_keyed` is the transmitter's own word.
+    pub fn air(&mut self, now: Time, block: &Block, is_keyed: bool) -> Block {
+        self.queue(now, block);
+        let is_clear = now >= self.clear_at;
+        if self.key.is_none() && !self.waiting.is_empty() && is_clear {
+            // A key that is still down from the last time may be about to come up.
+            self.key = (!is_keyed).then_some(Key { first_up: None, up: None, sounded_at: now });
+            self.deaf_until = now + RECOVERY;
+        }
+        if is_keyed {
+            self.deaf_until = now + RECOVERY;
+        }
+        let mut aired = None;
+        if let Some(key) = &mut self.key {
+            key.up = is_keyed.then(|| key.up.unwrap_or(now));
+            key.first_up = key.first_up.or(key.up);
+            if key.first_up.is_some_and(|at| now - at >= self.limit) {
+                self.waiting.clear();
+                (self.key, self.is_locked_out) = (None, true);
+                self.events.push_back(RadioEvent::TimedOut);
+            } else if key.up.is_some_and(|at| now - at >= self.lead) && !self.waiting.is_empty() {
+                (aired, key.sounded_at) = (self.waiting.pop_front(), now);
+            } else if self.waiting.is_empty() && now - key.sounded_at >= TAIL
+                || !is_keyed && !is_clear
+            {
+                self.key = None;
+            }
+        }
+        if aired.is_none() && self.waiting.pop_front_if(|(at, _)| now - *at > STALE).is_some() {
+            self.events.extend((!self.has_dropped).then_some(RadioEvent::Dropped));
+            self.has_dropped = true;
+        }
+        self.has_dropped &= !self.waiting.is_empty();
+        self.note_state();
+        aired.map_or(SILENCE, |(_, block)| block)
+    }
+
+    fn queue(&mut self, now: Time, block: &Block) {
+        let is_talk = self.talk.passes(block);
+        self.is_locked_out &= is_talk;
+        self.before.push_back(*block);
+        if is_talk && !self.is_locked_out {
+            self.waiting.extend(self.before.drain(..).map(|block| (now, block)));
+        } else if self.before.len() > LEAD_IN {
+            self.before.pop_front();
+        }
+    }
+
+    /// Whether the transmitter should be keyed.
+    pub fn wants_key(&self) -> bool {
+        self.key.is_some()
+    }
+
+    /// Takes the radio's next block, and gives an earlier one, and whether the call should hear that.
+    /// With no word of whether the squelch `is_open`, the sound itself tells.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        (captured, block): (Time, &Block),
+        is_open: Option<bool>,
+    ) -> (Time, Block, bool) {
+        let is_deaf = now < self.deaf_until;
+        if !is_deaf {
+            let is_open = is_open.unwrap_or_else(|| self.voice.passes(block));
+            self.opened_at = is_open.then(|| self.opened_at.unwrap_or(now));
+        }
+        if self.opened_at.is_some_and(|at| !is_deaf && now - at < self.limit) {
+            (self.to_send, self.clear_at) = (LEAD_IN + 1, now + CLEAR);
+        } else if !is_deaf && self.opened_at.is_some() && self.to_send == LEAD_IN {
+            self.events.push_back(RadioEvent::StuckOpen);
+        }
+        self.delayed.push_back((captured, if is_deaf { SILENCE } else { *block }));
+        let due = (self.delayed.len() > LEAD_IN).then(|| self.delayed.pop_front()).flatten();
+        let is_sent = self.to_send > 0;
+        self.to_send = self.to_send.saturating_sub(1);
+        self.note_state();
+        let (captured, block) = due.unwrap_or((captured, SILENCE));
+        (captured, if is_sent { block } else { SILENCE }, is_sent)
+    }
+
+    /// The next thing that has happened.
+    pub fn poll_event(&mut self) -> Option<RadioEvent> {
+        self.events.pop_front()
+    }
+
+    fn note_state(&mut self) {
+        let state = match &self.key {
+            Some(Key { up: Some(_), .. }) => RadioEvent::Transmitting,
+            _ if self.to_send > 0 => RadioEvent::Receiving,
+            _ => RadioEvent::Idle,
+        };
+        if std::mem::replace(&mut self.last_state, state) != state {
+            self.events.push_back(state);
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Voice as plain RTP (RFC 3550), in Opus (RFC 7587) or G.711 (RFC 3551). None of it is encrypted.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use audio_codec_algorithms::{decode_alaw, decode_ulaw, encode_alaw, encode_ulaw};
+use muster_base::{Time, ms};
+use opus_pure::OpusDecoder;
+use rtp_types::{RtpPacket, RtpPacketBuilder};
+
+use crate::codec::Encoder;
+use crate::{BLOCK, BLOCK_TIME, Block, FRAME, RATE, Resampler, earlier, from_pcm, to_pcm};
+
+const NARROW: u32 = 8_000;
+/// How long a talker's first packet waits, so that later ones may be that late.
+const JITTER: Duration = ms(80);
+/// A packet that has waited so long comes from a sender whose clock is fast.
+const SURPLUS: Duration = ms(1_000);
+/// A talker who has sent nothing for so long is forgotten.
+const GONE: Duration = ms(2_000);
+const MAX_TALKERS: usize = 8;
+const MAX_WAITING: usize = 500;
+/// So many lost packets in a row are made up.
+const MAX_CONCEALED: i64 = 5;
+/// The samples of the longest Opus packet.
+const LONGEST: usize = 6 * FRAME;
+
+/// How sound is coded, with its payload type.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Payload {
+    /// It has no fixed number.
+    Opus(u8),
+    /// G.711 µ-law.
+    Pcmu,
+    /// G.711 A-law.
+    Pcma,
+}
+
+impl Payload {
+    fn number(self) -> u8 {
+        match self {
+            Self::Opus(number) => number,
+            Self::Pcmu => 0,
+            Self::Pcma => 8,
+        }
+    }
+}
+
+/// Makes a packet of every 20 ms that is aired.
+pub struct Sender {
+    payload: Payload,
+    ssrc: u32,
+    sequence: u16,
+    /// It runs on through a silence, in blocks.
+    clock: u32,
+    /// That of a transmission that is under way.
+    spurt: Option<Spurt>,
+}
+
+struct Spurt {
+    encoder: Encoder,
+    resampler: Resampler,
+    pending: Vec<f32>,
+    /// That of its next packet.
+    timestamp: u32,
+    is_first: bool,
+}
+
+impl Sender {
+    /// `ssrc` should be drawn at random. The numbers start from it too.
+    pub fn new(payload: Payload, ssrc: u32) -> Self {
+        Self { payload, ssrc, sequence: ssrc as u16, clock: ssrc, spurt: None }
+    }
+
+    /// Takes what is aired in each 10 ms, if anything is.
+    pub fn pack(&mut self, block: Option<&Block>) -> Option<Vec<u8>> {
+        let is_opus = matches!(self.payload, Payload::Opus(_));
+        let (rate, ticks) = if is_opus { (RATE, 960) } else { (NARROW, 160) };
+        self.clock = self.clock.wrapping_add(1);
+        let Some(block) = block else {
+            self.spurt = None;
+            return None;
+        };
+        let spurt = self.spurt.get_or_insert_with(|| Spurt {
+            encoder: Encoder::new(),
+            resampler: Resampler::new(RATE, rate),
+            pending: Vec::new(),
+            timestamp: self.clock.wrapping_mul(ticks / 2),
+            is_first: true,
+        });
+        spurt.pending.extend(spurt.resampler.convert(block));
+        let samples = spurt.pending.get(..rate as usize / 50)?.to_vec();
+        spurt.pending.drain(..samples.len());
+        let timestamp = spurt.timestamp;
+        spurt.timestamp = timestamp.wrapping_add(ticks);
+        let pcm = samples.iter().map(|sample| to_pcm(*sample));
+        let bytes = match self.payload {
+            Payload::Opus(_) => spurt.encoder.encode(&samples)?,
+            Payload::Pcmu => pcm.map(encode_ulaw).collect(),
+            Payload::Pcma => pcm.map(encode_alaw).collect(),
+        };
+        self.sequence = self.sequence.wrapping_add(1);
+        let packet = RtpPacketBuilder::<_, &[u8]>::new()
+            .payload_type(self.payload.number())
+            .marker_bit(std::mem::take(&mut spurt.is_first))
+            .sequence_number(self.sequence)
+            .timestamp(timestamp)
+            .ssrc(self.ssrc)
+            .payload(&bytes[..]);
+        packet.write_vec().ok()
+    }
+}
+
+/// Puts each talker's packets in order, and mixes them.
+pub struct Receiver {
+    /// The payload type that means Opus. G.711 is always understood.
+    opus: u8,
+    /// Multicast brings our own packets back.
+    own: u32,
+    talkers: BTreeMap<u32, Talker>,
+}
+
+struct Talker {
+    /// By a number that does not wrap, each with its arrival.
+    waiting: BTreeMap<i64, (Time, Payload, Vec<u8>)>,
+    /// The number and arrival of the last to arrive.
+    newest: (i64, Time),
+    /// The number and length of the last that was played.
+    played: Option<(i64, usize)>,
+    is_flowing: bool,
+    decoder: Box<OpusDecoder>,
+    resampler: Resampler,
+    ready: VecDeque<f32>,
+    /// None of `ready` was captured before this.
+    captured: Time,
+}
+
+impl Receiver {
+    /// For a gateway whose [`Sender`] has the id `own`.
+    pub fn new(opus: u8, own: u32) -> Self {
+        Self { opus, own, talkers: BTreeMap::new() }
+    }
+
+    /// Takes any datagram. The error is the payload type of RTP that is not understood.
+    pub fn handle(&mut self, now: Time, datagram: &[u8]) -> Result<(), u8> {
+        let Some(packet) = RtpPacket::parse(datagram).ok().filter(|it| it.ssrc() != self.own)
+        else {
+            return Ok(());
+        };
+        let known = [Payload::Opus(self.opus), Payload::Pcmu, Payload::Pcma];
+        let payload = match known.into_iter().find(|it| it.number() == packet.payload_type()) {
+            Some(payload) => payload,
+            // Comfort noise, and RTCP on the same port.
+            None if matches!(packet.payload_type(), 13 | 64..=95) => return Ok(()),
+            None => return Err(packet.payload_type()),
+        };
+        if self.talkers.len() < MAX_TALKERS || self.talkers.contains_key(&packet.ssrc()) {
+            let sequence = packet.sequence_number();
+            let talker =
+                self.talkers.entry(packet.ssrc()).or_insert_with(|| Talker::new(now, sequence));
+            let step = i64::from(sequence.wrapping_sub(talker.newest.0 as u16) as i16);
+            if step.unsigned_abs() > MAX_WAITING as u64 {
+                *talker = Talker::new(now, sequence);
+            }
+            talker.add(now, sequence, payload, packet.payload());
+        }
+        Ok(())
+    }
+
+    /// The next 10 ms, and a time before which none of it was captured.
+    pub fn play(&mut self, now: Time) -> (Time, Block) {
+        let (mut captured, mut mix) = (now, [0.0; BLOCK]);
+        self.talkers.retain(|_, talker| {
+            while talker.ready.len() < BLOCK && talker.decode(now).is_some() {}
+            if !talker.ready.is_empty() {
+                captured = captured.min(talker.captured);
+                talker.captured = talker.captured + BLOCK_TIME;
+                mix.iter_mut().for_each(|sum| *sum += talker.ready.pop_front().unwrap_or(0.0));
+            }
+            now - talker.newest.1 < GONE
+        });
+        (captured, mix)
+    }
+}
+
+impl Talker {
+    fn new(now: Time, sequence: u16) -> Self {
+        Self {
+            waiting: BTreeMap::new(),
+            newest: (sequence.into(), now),
+            played: None,
+            is_flowing: false,
+            decoder: Box::new(OpusDecoder::new(RATE as i32, 1).expect("an Opus rate")),
+            resampler: Resampler::new(NARROW, RATE),
+            ready: VecDeque::new(),
+            captured: now,
+        }
+    }
+
+    fn add(&mut self, now: Time, sequence: u16, payload: Payload, bytes: &[u8]) {
+        let number = self.newest.0 + i64::from(sequence.wrapping_sub(self.newest.0 as u16) as i16);
+        if self.played.is_none_or(|(last, _)| number > last) && self.waiting.len() < MAX_WAITING {
+            self.newest = (number, now);
+            self.waiting.entry(number).or_insert((now, payload, bytes.to_vec()));
+        }
+    }
+
+    /// Adds one packet's sound to `ready`, if one is due.
+    fn decode(&mut self, now: Time) -> Option<()> {
+        while let Some(first) = self.waiting.first_entry().filter(|it| now - it.get().0 > SURPLUS) {
+            self.played = self.played.map(|(_, length)| (*first.key(), length));
+            first.remove();
+        }
+        let first = self.waiting.first_key_value();
+        let missing = first.zip(self.played).map(|((number, _), (last, _))| number - last - 1);
+        self.is_flowing &= missing.is_some_and(|count| count <= MAX_CONCEALED);
+        let (&number, &(arrived, payload, _)) =
+            first.filter(|(_, (arrived, ..))| self.is_flowing || now - *arrived >= JITTER)?;
+        let lost = self.played.filter(|(last, _)| self.is_flowing && last + 1 < number);
+        let bytes = if lost.is_some() { Vec::new() } else { self.waiting.pop_first()?.1.2 };
+        if lost.is_none() && bytes.is_empty() {
+            // It only keeps a path open, and to Opus it would mean a loss.
+            self.played = Some((number, 0));
+            return Some(());
+        }
+        let samples = match (payload, lost) {
+            (Payload::Opus(_), None) => {
+                let mut samples = vec![0.0; LONGEST];
+                let length = self.decoder.decode(&bytes, LONGEST, &mut samples).unwrap_or(0);
+                samples.truncate(length);
+                samples
+            }
+            // The decoder panics if it is asked to make up some other lengths.
+            (Payload::Opus(_), Some((_, length))) if length % FRAME == 0 => {
+                let mut samples = vec![0.0; length];
+                samples.chunks_mut(FRAME).for_each(|it| _ = self.decoder.decode(&[], FRAME, it));
+                samples
+            }
+            (_, Some((_, length))) => vec![0.0; length],
+            (law, None) => {
+                let decode = if law == Payload::Pcmu { decode_ulaw } else { decode_alaw };
+                self.resampler
+                    .convert(&Vec::from_iter(bytes.iter().map(|it| from_pcm(decode(*it)))))
+            }
+        };
+        self.played =
+            Some(lost.map_or((number, samples.len()), |(last, length)| (last + 1, length)));
+        self.is_flowing = true;
+        self.ready.extend(samples);
+        self.captured = earlier(arrived, BLOCK_TIME * (self.ready.len() / BLOCK + 2) as u32);
+        Some(())
+    }
+}

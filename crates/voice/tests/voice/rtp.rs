@@ -1,0 +1,71 @@
+//! RTP from one gateway's sender to another's receiver. `ffmpeg` judges both in the commands' tests.
+
+use muster_voice::rtp::{Payload, Receiver, Sender};
+use muster_voice::{BLOCK, RATE};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::signal::*;
+
+const PAYLOADS: [Payload; 3] = [Payload::Opus(96), Payload::Pcmu, Payload::Pcma];
+
+/// Two seconds of talk. Its sequence numbers wrap.
+fn packets(payload: Payload) -> Vec<Vec<u8>> {
+    let mut sender = Sender::new(payload, 65_500);
+    vowel(2).as_chunks::<BLOCK>().0.iter().filter_map(|block| sender.pack(Some(block))).collect()
+}
+
+/// `arrival` gives each packet's, in blocks.
+fn receive(packets: &[Vec<u8>], own: u32, arrival: impl Fn(usize) -> usize) -> Vec<f32> {
+    let mut receiver = Receiver::new(96, own);
+    let play = |now: usize| {
+        let due = packets.iter().enumerate().filter(|(number, _)| arrival(*number) == now);
+        due.for_each(|(_, packet)| _ = receiver.handle(at(1_000 + now * 10), packet));
+        receiver.play(at(1_000 + now * 10)).1
+    };
+    (0..250).flat_map(play).collect()
+}
+
+#[test]
+fn jitter_changes_nothing_and_a_loss_only_its_own_place() {
+    for payload in PAYLOADS {
+        let packets = packets(payload);
+        let steady = receive(&packets, 1, |number| 2 * number);
+        assert!((level(&steady[..2 * RATE as usize]) / level(&vowel(2)) - 1.0).abs() < 0.15);
+        assert_eq!(receive(&packets, 1, |number| 2 * number + number % 4 * 5 % 7), steady);
+        let lossy = receive(&packets, 1, |number| if number == 20 { 999 } else { 2 * number });
+        let end = 3 * RATE as usize / 2..;
+        assert!(difference(&lossy[end.clone()], &steady[end]) < 0.02, "{payload:?}");
+        assert_eq!(level(&receive(&packets, 65_500, |number| 2 * number)), 0.0, "its own");
+    }
+}
+
+#[test]
+fn the_clock_runs_on_through_a_silence_and_each_transmission_is_marked() {
+    let (mut sender, block) = (Sender::new(Payload::Opus(111), 7), [0.1; BLOCK]);
+    let aired = (0..104).map(|at| (!(4..100).contains(&at)).then_some(&block));
+    let head = |packet: Vec<u8>| {
+        (packet[1], packet[3], u32::from_be_bytes(packet[4..8].try_into().unwrap()) / 480 - 8)
+    };
+    let heads = Vec::from_iter(aired.filter_map(|block| sender.pack(block)).map(head));
+    assert_eq!(heads, [(128 + 111, 8, 0), (111, 9, 2), (128 + 111, 10, 100), (111, 11, 102)]);
+}
+
+#[test]
+fn damaged_packets_do_no_lasting_harm() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for payload in PAYLOADS {
+        let (good, mut receiver) = (packets(payload), Receiver::new(96, 1));
+        for step in 0..5_000 {
+            let mut packet = good[step % good.len()].clone();
+            packet[random.random_range(0..16)] = random.random();
+            packet.truncate(random.random_range(0..300));
+            let _ = receiver.handle(at(step * 10), &packet);
+            assert!(receiver.play(at(step * 10)).1.iter().all(|it| it.is_finite()));
+        }
+        receiver.play(at(60_000));
+        good.iter().take(10).for_each(|packet| receiver.handle(at(60_000), packet).unwrap());
+        let played = Vec::from_iter((0..20).flat_map(|it| receiver.play(at(60_100 + it * 10)).1));
+        assert!(level(&played) > 0.1);
+    }
+}
