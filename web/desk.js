@@ -53,7 +53,7 @@ export function drawDesk(desk, send) {
   });
 }
 
-/** Calls by ticket, for somebody who stands by. @param {Send} send */
+/** Calls by ticket. @param {Send} send */
 export function wireTickets(send) {
   const ticket = findAs(entry, "input", HTMLInputElement);
   findButton(document, "#start").onclick = () => send("start");
@@ -66,6 +66,7 @@ export function wireTickets(send) {
     event.preventDefault();
     entry.close();
     send({ ticket: ticket.value });
+    focusTalk();
   };
 }
 

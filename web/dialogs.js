@@ -60,14 +60,18 @@ function offer(button, choice) {
   button.onclick = choice?.act ?? null;
 }
 
-/** @param {Invitation} invitation @param {Call} call */
-export function showInvitation({ ticket, modules }, { id, ticket_round }) {
-  write(find(invitation, ".ticket"), ticket);
-  const canvas = findAs(invitation, "canvas", HTMLCanvasElement);
+/** Draws a QR code. @param {HTMLCanvasElement} canvas @param {boolean[][]} modules */
+export function drawCode(canvas, modules) {
   canvas.width = canvas.height = modules.length;
   const pixels = modules.flat().flatMap((dark) => (dark ? [0, 0, 0, 255] : [255, 255, 255, 255]));
   const image = new ImageData(Uint8ClampedArray.from(pixels), modules.length);
   canvas.getContext("2d")?.putImageData(image, 0, 0);
+}
+
+/** @param {Invitation} invitation @param {Call} call */
+export function showInvitation({ ticket, modules }, { id, ticket_round }) {
+  write(find(invitation, ".ticket"), ticket);
+  drawCode(findAs(invitation, "canvas", HTMLCanvasElement), modules);
   const copy = find(invitation, ".copy");
   write(copy, "Copy the ticket");
   copy.onclick = () =>

@@ -1,46 +1,83 @@
 // A WebSocket to the peer that served this page.
 
-const RETRY_MS = 1000;
+const RETRY_MS = 500;
+/** How long the peer may take to say its first word. */
+const PATIENCE_MS = 5000;
+
+/** @param {string} path @param {string} key */
+function dial(path, key) {
+  const socket = new WebSocket(`${location.origin.replace("http", "ws")}${path}`, key);
+  socket.binaryType = "arraybuffer";
+  return socket;
+}
+
+/**
+ * The first word on a socket that is opened for no more, or "".
+ * @param {string} path @param {string} key @returns {Promise<string>}
+ */
+export function greeting(path, key) {
+  const socket = dial(path, key);
+  return new Promise((resolve) => {
+    socket.onmessage = ({ data }) => resolve(String(data));
+    socket.onclose = () => resolve("");
+    setTimeout(resolve, PATIENCE_MS, "");
+  }).finally(() => socket.close());
+}
 
 /**
  * Keeps a socket open. Nothing is sent or believed until the other end has shown the proof.
  * @param {string} path
- * @param {string} secret The key and the proof, with a dot between them.
+ * @param {() => string | Promise<string>} secret Gives the key and the proof, with a dot between them.
  * @param {(data: string | ArrayBuffer) => void} onMessage
  * @param {() => void} onClose
+ * @param {() => void} [onOpen]
  */
-export function connect(path, secret, onMessage, onClose) {
-  const [key, proof] = secret.split(".");
+export function connect(path, secret, onMessage, onClose, onOpen) {
   /** @type {WebSocket | undefined} */
-  let trusted;
+  let socket;
+  let trusted = false;
   let wanted = true;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let timer;
 
-  function open() {
-    const socket = new WebSocket(`ws://${location.host}${path}`, key);
-    socket.binaryType = "arraybuffer";
+  async function open() {
+    const [key = "", proof] = (await secret()).split(".");
+    if (!wanted) return;
+    socket = dial(path, key);
+    timer = setTimeout(drop, PATIENCE_MS);
+    socket.onclose = drop;
     socket.onmessage = ({ data }) => {
-      if (socket === trusted) onMessage(data);
-      else if (data === proof) trusted = socket;
-      else socket.close();
+      if (trusted) return onMessage(data);
+      if (data !== proof) return drop();
+      trusted = true;
+      clearTimeout(timer);
+      onOpen?.();
     };
-    socket.onclose = () => {
-      trusted = undefined;
-      if (!wanted) return;
-      onClose();
-      setTimeout(open, RETRY_MS);
-    };
+  }
+
+  /** It does not wait for the other end, which may be out of range. */
+  function drop() {
+    if (!socket) return;
+    clearTimeout(timer);
+    socket.onclose = socket.onmessage = null;
+    socket.close();
+    [socket, trusted] = [undefined, false];
+    if (!wanted) return;
+    setTimeout(open, RETRY_MS);
+    onClose();
   }
 
   open();
   return {
     /** Returns whether there was a peer to send to. @param {string | ArrayBuffer} data */
     send(data) {
-      trusted?.send(data);
-      return trusted !== undefined;
+      if (trusted) socket?.send(data);
+      return trusted;
     },
+    reopen: drop,
     close() {
       wanted = false;
-      trusted?.close();
+      drop();
     },
   };
 }

@@ -10,9 +10,12 @@ import {
   updateDialogs,
 } from "./dialogs.js";
 import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
+import { HandsetSound } from "./handset.js";
 import { connect } from "./line.js";
 import { wireNotes } from "./notes.js";
 import { drawPeople } from "./people.js";
+import { isHandset, renewedSecret, secret, takeSecret } from "./secret.js";
+import { wireSettings } from "./settings.js";
 import { Sound } from "./sound.js";
 import { takeBearings } from "./steady.js";
 import { wireUrgent } from "./urgent.js";
@@ -23,7 +26,9 @@ import { wireUrgent } from "./urgent.js";
 const PROBLEM_MS = 8000;
 /** The peer repeats the scene every second. After this long, the last one cannot be trusted. */
 const STALE_MS = 4000;
-const NEW_PAGE = "For a new page, open Muster from this device's list of applications.";
+const NEW_PAGE = isHandset
+  ? "If that lasts, have the laptop pair this handset again."
+  : "For a new page, open Muster from this device's list of applications.";
 /** @type {Banner} */
 const LOST = {
   mood: "bad",
@@ -36,37 +41,50 @@ const NO_KEY = {
   headline: "This address has no key",
   detail: "It cannot show a call.",
 };
+/** @type {Banner} */
+const NOT_PAIRED = {
+  mood: "doubtful",
+  headline: "This handset is not paired",
+  detail: "A code pairs one browser, within ten minutes.",
+};
+/** @type {Banner} */
+const RESTARTING = { mood: "calm", headline: "One moment", detail: "Muster is starting again." };
 
-// The secret leaves the address bar, where it could be read over a shoulder, but survives a reload.
-if (location.hash) sessionStorage.setItem("secret", location.hash.slice(1));
-history.replaceState(null, "", "/");
-addEventListener("hashchange", () => location.reload());
-const secret = sessionStorage.getItem("secret") ?? "";
+await takeSecret();
 
 const trouble = find(document, "#trouble");
-const sound = new Sound(secret, (text) => {
+const sound = new (isHandset ? HandsetSound : Sound)((text) => {
   trouble.hidden = !text;
   write(find(trouble, "p"), text);
 });
 findButton(trouble, "button").onclick = () => sound.start();
 
-const line = /^\w+\.\w+$/.test(secret) ? connect("/scene", secret, handle, () => end(LOST)) : null;
+const line = secret()
+  ? connect("/scene", renewedSecret, handle, () => hasEnded || end(LOST))
+  : null;
+const handset = sound instanceof HandsetSound ? sound : undefined;
 /** @type {Send} */
-const send = (act) => line?.send(JSON.stringify(act));
+const send = (act) => {
+  handset?.follow(act);
+  line?.send(JSON.stringify(act));
+};
 const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
 const notes = wireNotes(send);
 wireTickets(send);
+const isRestarting = line ? wireSettings(send, showProblem) : () => false;
 
 /** Unset while there is no peer. @type {Scene | undefined} */
 let scene;
+/** Whether the last peer said why it ended. */
+let hasEnded = false;
 let problem = "";
 let problemTimer = 0;
 let staleTimer = 0;
 /** The number of the latest question that has come up. */
 let lastAsked = 0;
 
-if (!line) end(NO_KEY);
+if (!line) end(isHandset ? NOT_PAIRED : NO_KEY);
 document.addEventListener("visibilitychange", stayAwake);
 
 /** @param {string | ArrayBuffer} data */
@@ -79,19 +97,16 @@ function handle(data) {
   }
   if ("problem" in word) {
     notes.handleProblem();
-    clearTimeout(problemTimer);
-    problemTimer = window.setTimeout(tellProblem, PROBLEM_MS, "");
-    return tellProblem(word.problem);
+    return showProblem(word.problem);
   }
-  if (word.scene.ending) {
-    line?.close();
-    return end(word.scene.ending);
-  }
+  hasEnded = word.scene.ending !== null;
+  if (word.scene.ending) return end(word.scene.ending);
   clearTimeout(staleTimer);
-  staleTimer = window.setTimeout(end, STALE_MS, LOST);
+  staleTimer = window.setTimeout(() => (handset ? line?.reopen() : end(LOST)), STALE_MS);
   const first = !scene;
   scene = word.scene;
   draw(scene);
+  handset?.draw(scene.button);
   if (first) {
     focusTalk();
     // Also when it is not needed yet, so that the browser does not ask in the middle of a ring.
@@ -105,7 +120,8 @@ function end(why) {
   clearTimeout(staleTimer);
   if (scene) sound.stop();
   scene = undefined;
-  const ending = { ...why, detail: `${why.detail} ${NEW_PAGE}` };
+  const isPassing = why === LOST && isRestarting();
+  const ending = isPassing ? RESTARTING : { ...why, detail: `${why.detail} ${NEW_PAGE}` };
   const nothing = { me: "", desk: null, ring: null, standby: null, calls: [], sound: false };
   draw({
     ...nothing,
@@ -115,6 +131,13 @@ function end(why) {
     notices: [],
     ending,
   });
+}
+
+/** @param {string} text */
+function showProblem(text) {
+  clearTimeout(problemTimer);
+  problemTimer = window.setTimeout(tellProblem, PROBLEM_MS, "");
+  tellProblem(text);
 }
 
 /** @param {string} text */
@@ -137,7 +160,7 @@ function draw(scene) {
   const chosen = ending ?? alert ?? ring ?? standby ?? own?.banner;
   document.title = chosen ? `${chosen.headline} · Muster` : "Muster";
   write(find(document, "#me"), me);
-  find(document, "#controls").hidden = ending !== null;
+  find(document, "#controls").hidden = find(document, "#more").hidden = ending !== null;
   for (const [id, banner] of Object.entries({ ending, standby })) {
     find(document, `#${id}`).hidden = banner === null;
     if (banner) drawBanner(find(document, `#${id}`), banner);

@@ -40,7 +40,9 @@ function plain(text) {
 }
 
 /** @param {HTMLButtonElement} button @param {Person} person @param {Call} call @param {Send} send */
-function drawPerson(button, { id, name, cited, callsign, marks, me, speaking, away }, call, send) {
+function drawPerson(button, person, call, send) {
+  const { id, name, cited, callsign, holder, marks, me, speaking, away } = person;
+  write(find(button, ".holder"), holder ? `keys with ${holder}` : "");
   write(find(button, ".name"), name);
   drawList(find(button, ".marks"), "mark", marks, String, (element, mark) => {
     element.dataset.mark = mark;

@@ -68,6 +68,7 @@ export interface Person {
   cited: string;
   spelling: string;
   callsign: string | null;
+  holder: string | null;
   marks: string[];
   me: boolean;
   speaking: boolean;
@@ -162,6 +163,38 @@ export type Act =
   | { dial: "clear_missed" | { answer: number } | { decline: number } }
   | { note: [call: string | null, NoteRequest] }
   | { order: [call: string, Order] };
+
+/** The peer's side of these is in the program's src/settings. */
+export interface Settings {
+  shift: "begin" | "end" | null;
+  handsets: { id: string; name: string }[] | null;
+  buttons: (Record<Role, { words: string; chosen: boolean }> & { trouble: string | null }) | null;
+}
+
+export type Role = "talk" | "alert";
+
+export interface Pairing {
+  name: string;
+  certificate: { address: string; modules: boolean[][] };
+  fingerprint: string;
+  page: { address: string; modules: boolean[][] };
+}
+
+export type SettingsWord =
+  | { state: Settings; lasting: string | null }
+  | { scanned: string | null }
+  | { problem: string }
+  | { pairing: Pairing }
+  | { restarting: boolean };
+
+export type SettingsAct =
+  | { card: string }
+  | "end_shift"
+  | { add_handset: string }
+  | { pair: string }
+  | { remove_handset: string }
+  | { pick_button: Role }
+  | { forget_button: Role };
 
 export type Send = (act: Act) => void;
 

@@ -1,6 +1,8 @@
 // The browser's microphone and loudspeaker. The peer decides whether anybody hears the former.
 
-const ASKING = "Allow the microphone, so that you can talk.";
+import { secret } from "./secret.js";
+
+export const ASKING = "Allow the microphone, so that you can talk.";
 /** @type {Record<string, string>} */
 const CAUSES = {
   NotAllowedError: "The microphone was refused. Allow it in the browser's site settings.",
@@ -8,10 +10,31 @@ const CAUSES = {
   NotReadableError: "The microphone cannot be read. Another program may have it.",
 };
 
+export function openMicrophone() {
+  const audio = { echoCancellation: true, noiseSuppression: true, autoGainControl: true };
+  return navigator.mediaDevices.getUserMedia({ audio });
+}
+
+/** Why there is no microphone. @param {unknown} error */
+export function explain(error) {
+  const cause = error instanceof Error && CAUSES[error.name];
+  return `${cause || `The microphone does not work: ${error}.`} You can still listen.`;
+}
+
+/** @param {AudioContext} context */
+export function playFallingTone(context) {
+  const now = context.currentTime;
+  const tone = new OscillatorNode(context);
+  tone.frequency.setValueAtTime(880, now).exponentialRampToValueAtTime(330, now + 0.5);
+  tone.connect(new GainNode(context, { gain: 0.2 })).connect(context.destination);
+  tone.start(now);
+  tone.stop(now + 0.5);
+  return tone;
+}
+
 export class Sound {
   /** At the browser's own rate, since some take a microphone at no other. The peer converts. */
   #context = new AudioContext({ latencyHint: "interactive" });
-  #secret;
   #onTrouble;
   /** @type {AudioWorkletNode | undefined} */
   #headset;
@@ -25,9 +48,8 @@ export class Sound {
   #stopped = false;
   #resting = false;
 
-  /** @param {string} secret @param {(trouble: string) => void} onTrouble Gets "" for none. */
-  constructor(secret, onTrouble) {
-    this.#secret = secret;
+  /** @param {(trouble: string) => void} onTrouble Gets "" for none. */
+  constructor(onTrouble) {
     this.#onTrouble = onTrouble;
     this.#context.onstatechange = () => this.#report();
     // A browser may play nothing until the page has been touched.
@@ -51,7 +73,7 @@ export class Sound {
     this.#headset.port.postMessage(null, [port1]);
     this.#worker?.terminate();
     this.#worker = new Worker("/worker.js", { type: "module" });
-    this.#worker.postMessage(this.#secret, [port2]);
+    this.#worker.postMessage(secret(), [port2]);
     this.#elsewhere = false;
     this.#worker.onmessage = ({ data }) => {
       this.#elsewhere = data;
@@ -77,20 +99,14 @@ export class Sound {
     this.#stopped = true;
     this.#worker?.terminate();
     this.#drop("");
-    const now = this.#context.currentTime;
-    const tone = new OscillatorNode(this.#context);
-    tone.frequency.setValueAtTime(880, now).exponentialRampToValueAtTime(330, now + 0.5);
-    tone.connect(new GainNode(this.#context, { gain: 0.2 })).connect(this.#context.destination);
-    tone.start(now);
-    tone.stop(now + 0.5);
+    playFallingTone(this.#context);
   }
 
   async #listen() {
     if (this.#microphone) return this.#report();
     this.#drop(ASKING);
     try {
-      const audio = { echoCancellation: true, noiseSuppression: true, autoGainControl: true };
-      const mediaStream = await navigator.mediaDevices.getUserMedia({ audio });
+      const mediaStream = await openMicrophone();
       this.#drop("");
       this.#microphone = new MediaStreamAudioSourceNode(this.#context, { mediaStream });
       if (this.#stopped || this.#resting || !this.#headset) return this.#drop("");
@@ -103,8 +119,7 @@ export class Sound {
       }
       this.#context.resume();
     } catch (error) {
-      const cause = error instanceof Error && CAUSES[error.name];
-      this.#drop(`${cause || `The microphone does not work: ${error}.`} You can still listen.`);
+      this.#drop(explain(error));
     }
   }
 

@@ -11,7 +11,7 @@ self.onmessage = ({ data: secret, ports: [worklet] }) => {
   let elsewhere = false;
   const line = connect(
     "/sound",
-    secret,
+    () => secret,
     (block) => {
       unanswered--;
       if (typeof block === "string") return;

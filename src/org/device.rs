@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use muster_node::{
     Card, Entry, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store, read_setting,
+    save_setting,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{Cardholder, Disowned, OrgReport};
@@ -21,27 +22,48 @@ const AT_ONCE: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, Failure> {
-    let card: Card = files::read_words(words, Reason::BadCard)?.parse().map_err(bad_card)?;
+    let text = files::read_words(words, Reason::BadCard)?;
     crate::destination::conceal(words);
-    if Home::peek_notices(path)?.iter().any(|notice| notice.device == card.credential().device) {
-        return Err(muster_node::Refusal::Revoked.into());
+    let card = check_card(path, &text)?;
+    take_card(path, &card, replace).map(|()| OrgReport::Initialised(Cardholder::of(&card)))
+}
+
+/// The card in `text`, unless the home at `path` knows it to be revoked.
+pub fn check_card(path: &Path, text: &str) -> Result<Card, Failure> {
+    let card: Card = text.parse().map_err(bad_card)?;
+    match Home::peek_notices(path)?.iter().any(|it| it.device == card.credential().device) {
+        true => Err(muster_node::Refusal::Revoked.into()),
+        false => Ok(card),
     }
+}
+
+/// Makes a home nobody's. The card goes last, so a crash cannot leave the rest to the next person.
+pub fn end_shift(path: &Path) -> Result<(), Failure> {
+    let (home, failed) = (Home::open(path)?, |error| HomeError::Io(path.to_owned(), error));
+    let mut store = Store::new(home.calls()?);
+    store.load()?.iter().try_for_each(|record| store.forget(record.call))?;
+    store.forget_notes()?;
+    Standby::forget(path).and_then(|()| save_setting(path, NAME, "")).map_err(failed)?;
+    Ok(home.disown().map_err(failed)?)
+}
+
+pub fn take_card(path: &Path, card: &Card, replace: bool) -> Result<(), Failure> {
     match Home::open(path) {
         Ok(home) if home.identity().device() != card.credential().device => {
-            make_way(path, home.card(), &card, replace)?
+            make_way(path, home.card(), card, replace)?
         }
-        Ok(home) => give_up_channels(path, home.card(), &card)?,
-        Err(HomeError::DamagedCard(_)) => mend(path, &card, replace)?,
-        Err(HomeError::DamagedIdentity(_)) => make_way(path, None, &card, replace)?,
+        Ok(home) => give_up_channels(path, home.card(), card)?,
+        Err(HomeError::DamagedCard(_)) => mend(path, card, replace)?,
+        Err(HomeError::DamagedIdentity(_)) => make_way(path, None, card, replace)?,
         Err(error @ HomeError::InUse(_)) => {
             return Err(Reason::HomeInUse.because(format!("{error}: stop that one first")));
         }
         Err(error) => return Err(error.into()),
     }
-    Home::enrol(path, &card)?;
+    Home::enrol(path, card)?;
     // A peer cannot start without it, and the disk may be full by then.
     muster_node::Folder::open(path.join(muster_session::control::FOLDER))?;
-    Ok(OrgReport::Initialised(Cardholder::of(&card)))
+    Ok(())
 }
 
 /// The home becomes another device, and its saved calls are of no use to that. A person's own

@@ -20,6 +20,7 @@ use muster_session::failure::{Failure, Reason};
 use muster_session::org::OrgReport;
 use muster_session::report::Report;
 
+pub use self::device::{check_card, end_shift, take_card};
 use self::office::Office;
 use crate::args::HomeArgs;
 use crate::output::Printer;

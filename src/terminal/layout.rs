@@ -296,7 +296,8 @@ fn speakers(call: &CallScene) -> String {
 fn person(person: &MemberRow, picked: bool, width: usize) -> StyledContent<String> {
     let pointer = if picked { '>' } else { ' ' };
     let text = format!("{pointer}{:>13}| {}", person.marks.join(", ") + " ", person.name);
-    let text = fit(&text, width);
+    let holder = person.holder.as_ref().map(|it| format!(", keys with {it}"));
+    let text = fit(&(text + &holder.unwrap_or_default()), width);
     if person.speaking { text.bold().reverse() } else { text.stylize() }
 }
 

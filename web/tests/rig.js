@@ -58,6 +58,9 @@ export async function eventually(what, look) {
 /** A device and its home. */
 export class Peer {
   home = mkdtempSync(join(folder, "home-"));
+  listen = "127.0.0.1:0";
+  /** The command that `start` runs Muster under. @type {string[]} */
+  wrapper = [];
 
   /** @param {TestContext} test @param {string} name */
   constructor(test, name) {
@@ -67,7 +70,7 @@ export class Peer {
 
   /** @param {string[]} args */
   options(...args) {
-    return [...args, `--name=${this.name}`, "--listen=127.0.0.1:0", `--home=${this.home}`];
+    return [...args, `--name=${this.name}`, `--listen=${this.listen}`, `--home=${this.home}`];
   }
 
   /** Runs `up` with the address of `other`, who is given ours. @param {Peer} [other] */
@@ -80,7 +83,8 @@ export class Peer {
 
   /** Runs `call`, `join` or `up`, and waits until the peer is up. @param {string[]} args */
   async start(...args) {
-    const child = spawn(MUSTER, this.options(...args, "--json"), { env: ENV });
+    const [program = "", ...words] = [...this.wrapper, MUSTER, ...this.options(...args, "--json")];
+    const child = spawn(program, words, { env: ENV });
     this.child = child;
     this.test.after(() => child.kill("SIGKILL"));
     await once(child.stdout, "data");
@@ -142,9 +146,9 @@ export function enrol(test, first, second) {
 /**
  * Opens `address` in a browser of its own. An error in the page's code fails the test.
  * @param {TestContext} test @param {string} address
- * @param {{microphone?: "file" | "refused" | "missing"}} [options]
+ * @param {{microphone?: "file" | "refused" | "missing", args?: string[], program?: string}} [options]
  */
-export async function browse(test, address, { microphone = "file" } = {}) {
+export async function browse(test, address, { microphone = "file", args = [], program } = {}) {
   const folders = (process.env.PATH ?? "").split(delimiter);
   const found = folders.map((folder) => join(folder, "chromium")).find(existsSync);
   const device = [
@@ -157,9 +161,9 @@ export async function browse(test, address, { microphone = "file" } = {}) {
     missing: ["--use-fake-ui-for-media-stream"],
   };
   const browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? found,
+    executablePath: program ?? process.env.CHROMIUM ?? found,
     env: ENV,
-    args: [...QUIET, ...flags[microphone]],
+    args: [...QUIET, ...flags[microphone], ...args],
   });
   const context = await browser.newContext({ viewport: TABLET, hasTouch: true });
   context.setDefaultTimeout(PATIENCE_MS);

@@ -15,6 +15,38 @@ export function synthesize(path) {
   execFileSync("espeak-ng", ["-w", path, SENTENCE]);
 }
 
+/** Runs in the page. Its microphone becomes a tone, which is silent until `volume` is raised. */
+function fakeMicrophone() {
+  navigator.mediaDevices.getUserMedia = async () => {
+    const context = new AudioContext();
+    const [tone, gain] = [new OscillatorNode(context), new GainNode(context, { gain: 0 })];
+    const microphone = context.createMediaStreamDestination();
+    tone.connect(gain).connect(microphone);
+    tone.start();
+    addEventListener("pointerdown", () => context.resume());
+    Object.assign(window, { volume: gain.gain });
+    return microphone.stream;
+  };
+}
+
+/** Reloads `page` with a tone as its microphone, and returns what sets its volume. @param {Page} page */
+export async function useTone(page) {
+  await page.addInitScript(fakeMicrophone);
+  await page.reload();
+  await page.click("#me");
+  await page.waitForFunction(() => "volume" in window);
+  return (/** @type {number} */ level) =>
+    page.evaluate((to) => (Reflect.get(window, "volume").value = to), level);
+}
+
+/** Whether a recording holds anything but silence. @param {string} path */
+export function isLoud(path) {
+  const wav = readFileSync(path);
+  return new Int16Array(wav.buffer, wav.byteOffset + 44, (wav.length - 44) >> 1).some(
+    (sample) => sample > 1500,
+  );
+}
+
 /** Runs in the page before its own code, and keeps all that goes to the loudspeaker. */
 export function recordOutput() {
   /** @type {number[]} */

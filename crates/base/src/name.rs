@@ -9,6 +9,7 @@ use unicode_normalization::UnicodeNormalization;
 const MAX_CHARS: usize = 64;
 /// Three long words in an Indic script, whose letters and vowel signs take three bytes each.
 const MAX_BYTES: usize = 128;
+const SHORT_BYTES: usize = 24;
 
 /// The name of a member or a call. It holds nothing that could steer a terminal or reorder the
 /// text around it, whether it was typed here or came from a peer.
@@ -93,5 +94,39 @@ impl TryFrom<String> for Name {
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&self.0)
+    }
+}
+
+/// The start of a [`Name`], for where there is no room for a second whole one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Name", into = "Name")]
+pub struct ShortName([u8; SHORT_BYTES]);
+
+impl From<Name> for ShortName {
+    fn from(Name(mut text): Name) -> Self {
+        if text.len() > SHORT_BYTES {
+            text.truncate(text.floor_char_boundary(SHORT_BYTES - '…'.len_utf8()));
+            text.push('…');
+        }
+        Self(std::array::from_fn(|at| text.as_bytes().get(at).copied().unwrap_or(0)))
+    }
+}
+
+impl From<ShortName> for Name {
+    fn from(ShortName(bytes): ShortName) -> Self {
+        Self(String::from_utf8_lossy(&bytes).trim_end_matches('\0').to_owned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_name_is_cut_between_letters_and_only_once() {
+        let short = |text: &str| Name::from(ShortName::from(text.parse::<Name>().unwrap())).0;
+        assert_eq!(short(&"x".repeat(SHORT_BYTES)), "x".repeat(SHORT_BYTES));
+        assert_eq!(short("Александра Петрова"), "Александра …");
+        assert_eq!(short("Александра …"), "Александра …");
     }
 }

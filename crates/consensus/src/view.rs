@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Name};
+use muster_base::{CallId, DeviceId, Digest, Incarnation, Name, ShortName};
 use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +119,20 @@ pub enum Kind {
     Gateway,
     /// A gateway that puts what it hears on the air, or on a network, unencrypted.
     Radio,
+    /// Somebody at a browser, whose keys are on the laptop that has this name.
+    Handset(ShortName),
+}
+
+impl Kind {
+    /// Whether there is somebody who can be asked.
+    pub fn is_person(self) -> bool {
+        matches!(self, Self::Person | Self::Handset(_))
+    }
+
+    /// The laptop that holds a handset's keys.
+    pub fn holder(self) -> Option<Name> {
+        if let Self::Handset(holder) = self { Some(holder.into()) } else { None }
+    }
 }
 
 /// A former member that the view still remembers.

@@ -1,4 +1,4 @@
-//! All that a running peer asks of the system: a [`Machine`], sound devices, and a door for commands.
+//! All that a running peer asks of the system beside a [`muster_node::Machine`]: sound devices, and a door for commands.
 
 #[cfg_attr(all(unix, not(feature = "portable")), path = "host/unix_door.rs")]
 #[cfg_attr(any(not(unix), feature = "portable"), path = "host/tcp_door.rs")]
@@ -8,13 +8,15 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use muster_node::{Machine, System};
+use muster_node::System;
 use muster_voice::device::{self, Capture, Playback};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fd::AsFd;
 use socket2::Socket;
 
-pub trait Host: Machine {
+const NOT_CONNECTED: &str = "the handset's sound is not connected";
+
+pub trait Host: Send + Sync {
     fn microphone(&self) -> io::Result<Box<dyn Capture>>;
     fn loudspeaker(&self) -> io::Result<Box<dyn Playback>>;
     /// Opens a door for whoever can use `path`, which is free and in a private folder.
@@ -45,6 +47,27 @@ impl Host for System {
 
     fn enter(&self, path: &Path, patience: Duration) -> io::Result<Socket> {
         door::enter(path, patience)
+    }
+}
+
+/// The host of a handset's peer, which must never have the laptop's microphone or loudspeaker.
+pub struct WithoutSound;
+
+impl Host for WithoutSound {
+    fn microphone(&self) -> io::Result<Box<dyn Capture>> {
+        Err(io::Error::other(NOT_CONNECTED))
+    }
+
+    fn loudspeaker(&self) -> io::Result<Box<dyn Playback>> {
+        Err(io::Error::other(NOT_CONNECTED))
+    }
+
+    fn open_door(&self, path: &Path) -> io::Result<Box<dyn Door>> {
+        System.open_door(path)
+    }
+
+    fn enter(&self, path: &Path, patience: Duration) -> io::Result<Socket> {
+        System.enter(path, patience)
     }
 }
 

@@ -4,7 +4,7 @@ mod looks;
 
 use std::fmt::Display;
 
-use muster_node::{DeviceId, Name, View};
+use muster_node::{DeviceId, Kind, Name, View};
 use unicode_normalization::UnicodeNormalization;
 
 use self::looks::Looks;
@@ -52,11 +52,14 @@ pub fn labels<'a>(people: impl Iterator<Item = (&'a DeviceId, &'a Name)> + Clone
 }
 
 pub fn members(view: &View) -> ViewReport {
+    let kind = |kind: Kind| if kind.is_person() { Kind::Person } else { kind };
+    let holders = view.seats.iter().filter_map(|seat| Some((seat.device, seat.kind.holder()?)));
     ViewReport {
         number: view.number.0,
         members: labels(view.seats.iter().map(|seat| (&seat.device, &seat.name))),
         devices: view.seats.iter().map(|seat| seat.device.to_string()).collect(),
-        kinds: view.seats.iter().map(|seat| seat.kind).collect(),
+        kinds: view.seats.iter().map(|seat| kind(seat.kind)).collect(),
+        holders: holders.map(|(device, name)| (device.to_string(), name.to_string())).collect(),
         leader: label(view, &view.leader),
         call: view.call().to_string(),
         call_name: view.charter.name.to_string(),

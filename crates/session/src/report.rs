@@ -266,6 +266,9 @@ pub struct ViewReport {
     pub devices: Vec<String>,
     /// Whether each is a person, a recorder or a gateway, in the same order.
     pub kinds: Vec<Kind>,
+    /// By the id of each handset, the name of the laptop that holds its keys.
+    #[serde(default)]
+    pub holders: std::collections::BTreeMap<String, String>,
     pub leader: String,
     pub call: String,
     pub call_name: String,

@@ -386,6 +386,8 @@ fn state(call: &CallState) -> String {
         ];
         let notes: String = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
         let mark = call.vetting.mark(device).map(|mark| format!("{mark:10}")).unwrap_or_default();
+        let holder = view.holders.get(device).map(|it| format!("  handset, keys with {it}"));
+        let notes = notes + &holder.unwrap_or_default();
         lines.push(format!("  {mark}{:width$}  {device:.8}{notes}", title((name, device))));
     }
     let gone = |name| format!("URGENT press by {name}, who has no seat.");
@@ -401,15 +403,16 @@ fn state(call: &CallState) -> String {
     lines.join("\n")
 }
 
-/// The members' names, each with a mark if it is not a person.
+/// The members' names, each with a mark if it is not a person at their own device.
 fn marked(view: &ViewReport) -> Vec<String> {
-    let mark = |(name, kind): (&String, &Kind)| match kind {
-        Kind::Person => name.clone(),
+    let mark = |((name, device), kind): ((&String, &String), &Kind)| match kind {
+        _ if view.holders.contains_key(device) => format!("{name} (handset)"),
+        Kind::Person | Kind::Handset(_) => name.clone(),
         Kind::Recorder => format!("{name} (recorder)"),
         Kind::Gateway => format!("{name} (gateway)"),
         Kind::Radio => format!("{name} (radio: it passes on what is said, unencrypted)"),
     };
-    view.members.iter().zip(&view.kinds).map(mark).collect()
+    view.members.iter().zip(&view.devices).zip(&view.kinds).map(mark).collect()
 }
 
 fn heard(speakers: &[SpeakerReport]) -> Vec<String> {

@@ -52,6 +52,8 @@ pub struct MemberRow {
     pub spelling: String,
     /// What to ring, if this is somebody else of the organisation.
     pub callsign: Option<String>,
+    /// The laptop that holds its keys, if it is a handset.
+    pub holder: Option<String>,
     pub marks: Vec<&'static str>,
     pub me: bool,
     pub speaking: bool,
@@ -207,6 +209,7 @@ fn people(
             (*kind == Kind::Recorder, "recorder"),
             (*kind == Kind::Gateway, "gateway"),
             (*kind == Kind::Radio, "radio"),
+            (view.holders.contains_key(id), "handset"),
             (speaking, "speaking"),
             (away, "out of touch"),
             (!away && call.not_following.contains(id), "cannot hear"),
@@ -222,6 +225,7 @@ fn people(
             cited: call.vetting.cite(name, id),
             spelling: Name::plain(name),
             callsign,
+            holder: view.holders.get(id).cloned(),
             marks,
             me,
             speaking,
@@ -241,6 +245,7 @@ fn people(
             cited: tag.clone(),
             spelling: Name::plain(tag),
             callsign: None,
+            holder: None,
             marks: marks.iter().filter(|mark| mark.0).map(|mark| mark.1).collect(),
             me: false,
             speaking,

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::button::Button;
 use self::feedback::Feedback;
 use self::page::Page;
+pub use self::page::{CERTIFICATE, HandsetDoor, Settings};
 use self::scene::Scene;
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
@@ -40,6 +41,7 @@ pub struct Screens {
     sound: Option<Arc<Sound>>,
     home: PathBuf,
     page: Mutex<Option<Arc<Page>>>,
+    settings: OnceLock<Arc<dyn Settings>>,
     feedback: Mutex<Feedback>,
     /// What the screens are left showing once the session is over.
     ending: OnceLock<Scene>,
@@ -92,12 +94,28 @@ impl Screens {
             sound,
             home: home.to_owned(),
             page: Mutex::default(),
+            settings: OnceLock::new(),
             feedback: Mutex::default(),
             ending: OnceLock::new(),
         })
     }
 
-    /// The page's secret address. The first call starts to serve it.
+    /// Serves the page at once if it is a handset's, or if one may still be open from an earlier peer.
+    pub fn begin(
+        self: &Arc<Self>,
+        settings: Arc<dyn Settings>,
+        handset: Option<HandsetDoor>,
+    ) -> io::Result<()> {
+        self.settings.get_or_init(|| settings);
+        match handset {
+            Some(_) => *lock(&self.page) = Some(Page::serve(self.clone(), handset)?),
+            // Whoever asks for it is told of a failure.
+            None => _ = Page::is_awaited(&self.home).then(|| self.page()),
+        }
+        Ok(())
+    }
+
+    /// The page's secret address, which for a handset is a new pairing code. The first call starts to serve it.
     pub fn address(self: &Arc<Self>) -> Result<String, Failure> {
         Ok(self.page()?.address())
     }
@@ -119,7 +137,7 @@ impl Screens {
         let mut page = lock(&self.page);
         let page = match &mut *page {
             Some(page) => page,
-            none => none.insert(Page::serve(self.clone())?),
+            none => none.insert(Page::serve(self.clone(), None)?),
         };
         Ok(page.clone())
     }

@@ -53,25 +53,43 @@ impl Headset {
     /// and returns one for its loudspeaker. None while a newer page has the sound, or this one has
     /// no microphone and the system's devices work.
     pub fn exchange(&self, microphone: Option<(Time, &Block)>) -> Option<Block> {
+        self.hold(microphone.is_some()).then(|| {
+            microphone.inspect(|(captured, block)| self.capture(*captured, block));
+            self.play()
+        })
+    }
+
+    /// Offers to stand in for the devices for a moment, and returns whether it does.
+    pub fn hold(&self, has_microphone: bool) -> bool {
         let (sound, now) = (&self.sound, muster_node::now());
         lock(&sound.pages).insert(self.number, Pulse { heard_at: now, missed_at: None });
         let works = |state: &&SoundState| state.condition == Condition::Working;
-        if microphone.is_none() && lock(&sound.states).iter().filter(works).count() == 2 {
-            return None;
+        if !has_microphone && lock(&sound.states).iter().filter(works).count() == 2 {
+            return false;
         }
         {
             let mut lease = lock(&sound.lease);
             if lease.is_some_and(|(holder, at)| holder > self.number && now < at + LEASE) {
-                return None;
+                return false;
             }
             *lease = Some((self.number, now));
         }
         sound.end_press_of_hung_page(now);
-        sound.page_microphone.store(microphone.is_some(), Ordering::Relaxed);
-        if let Some((captured, block)) = microphone.filter(|_| sound.options.has_button()) {
-            sound.capture(captured, block);
+        sound.page_microphone.store(has_microphone, Ordering::Relaxed);
+        true
+    }
+
+    /// Takes a block from its microphone, if it was the last to hold the sound.
+    pub fn capture(&self, captured: Time, block: &Block) {
+        let holds = lock(&self.sound.lease).is_some_and(|(holder, _)| holder == self.number);
+        if holds && self.sound.options.has_button() {
+            self.sound.capture(captured, block);
         }
-        Some(if sound.options.plays_aloud() { sound.play() } else { [0.0; BLOCK] })
+    }
+
+    /// The next block for its loudspeaker. It must [`Self::hold`] the sound.
+    pub fn play(&self) -> Block {
+        if self.sound.options.plays_aloud() { self.sound.play() } else { [0.0; BLOCK] }
     }
 }
 

@@ -52,7 +52,7 @@ impl Membership {
 
     /// Knocks where the offer leads. On a large side our turn at that door would be long in coming.
     pub(super) fn ask_at_offer(&mut self, now: Time, net: &mut dyn Net) {
-        let offer = self.offer.as_ref().filter(|it| it.shown && self.who.kind != Kind::Person);
+        let offer = self.offer.as_ref().filter(|it| it.shown && !self.who.kind.is_person());
         if let Some(offer) = offer
             && self.seeker.unattended.asking.poll(now, REPEAT_EVERY, GUEST_LIFE, &mut self.random)
         {
@@ -80,7 +80,7 @@ impl Membership {
             Kind::Recorder => false,
             Kind::Gateway | Kind::Radio if !self.has_voice() => true,
             Kind::Gateway | Kind::Radio if heard >= seat.since => false,
-            Kind::Gateway | Kind::Radio | Kind::Person => return,
+            Kind::Gateway | Kind::Radio | Kind::Person | Kind::Handset(_) => return,
         };
         if self.record.is_some()
             && self.is_stranded(now)

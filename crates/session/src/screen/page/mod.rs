@@ -1,24 +1,35 @@
-//! The page's server: a few fixed files for anybody, and two WebSockets for whoever has the key.
+//! The page's server: a few fixed files for anybody, and WebSockets for whoever has the key.
 
 mod carrier;
 mod gate;
+mod handset;
+mod keys;
 mod launch;
+mod settings;
 mod sockets;
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
 
+use muster_handset::{Root, Tls};
+
 use self::gate::{PageGuard, PageVerdict};
+use self::keys::{Greeting, Keys};
 use self::launch::Launch;
 pub use self::launch::{browser, start_browser};
-use super::Screens;
+pub use self::settings::Settings;
+use self::sockets::Wire;
+use super::{REFRESH, Screens};
 use crate::control::connections;
 
+/// Where a handset fetches the root.
+pub const CERTIFICATE: &str = "/muster.crt";
 /// Connections that have not shown the key. One more closes the oldest, so idle ones block nobody.
 const MAX_STRANGERS: usize = 32;
 /// How long a read or a write may stall.
@@ -31,7 +42,7 @@ macro_rules! web_file {
 }
 
 /// Path, media type and text. None holds anything about this peer.
-const FILES: [(&str, &str, &str); 17] = [
+const FILES: &[(&str, &str, &str)] = &[
     web_file!("/", "index.html", "text/html"),
     web_file!("/icon.svg", "icon.svg", "image/svg+xml"),
     web_file!("/page.css", "page.css", "text/css"),
@@ -39,11 +50,15 @@ const FILES: [(&str, &str, &str); 17] = [
     web_file!("/desk.js", "desk.js", "text/javascript"),
     web_file!("/dialogs.js", "dialogs.js", "text/javascript"),
     web_file!("/draw.js", "draw.js", "text/javascript"),
+    web_file!("/handset.js", "handset.js", "text/javascript"),
     web_file!("/hint.js", "hint.js", "text/javascript"),
     web_file!("/line.js", "line.js", "text/javascript"),
     web_file!("/notes.js", "notes.js", "text/javascript"),
     web_file!("/page.js", "page.js", "text/javascript"),
     web_file!("/people.js", "people.js", "text/javascript"),
+    web_file!("/scan.js", "scan.js", "text/javascript"),
+    web_file!("/secret.js", "secret.js", "text/javascript"),
+    web_file!("/settings.js", "settings.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),
     web_file!("/steady.js", "steady.js", "text/javascript"),
     web_file!("/urgent.js", "urgent.js", "text/javascript"),
@@ -54,6 +69,8 @@ const FILES: [(&str, &str, &str); 17] = [
 /// The page of one peer, served until the process ends.
 pub struct Page {
     gate: PageGuard,
+    /// Only for a handset.
+    tls: Option<(Tls, Root)>,
     launch: Mutex<Option<Launch>>,
     /// The pages that are being sent scenes.
     watchers: AtomicUsize,
@@ -61,11 +78,28 @@ pub struct Page {
     watched: AtomicBool,
 }
 
+/// How a handset's page is reached: by TLS, under the name of the laptop's root.
+pub struct HandsetDoor {
+    pub root: Root,
+    /// The address to listen on.
+    pub ip: IpAddr,
+}
+
 impl Page {
-    pub fn serve(screens: Arc<Screens>) -> io::Result<Arc<Self>> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    /// Whether a page of this home may be open, and waiting for its peer.
+    pub fn is_awaited(home: &Path) -> bool {
+        Keys::are_awaited(home)
+    }
+
+    pub fn serve(screens: Arc<Screens>, handset: Option<HandsetDoor>) -> io::Result<Arc<Self>> {
+        let ip = handset.as_ref().map_or(Ipv4Addr::LOCALHOST.into(), |door| door.ip);
+        let (keys, listener) = Keys::open(&screens.home, ip, handset.is_some())?;
+        let name = handset.as_ref().map_or(ip.to_string(), |door| door.root.name().to_owned());
+        let host = format!("{name}:{}", listener.local_addr()?.port());
+        let secure = |HandsetDoor { root, .. }| root.tls().map(|tls| (tls, root));
         let page = Arc::new(Self {
-            gate: PageGuard::new(listener.local_addr()?)?,
+            gate: PageGuard::new(host, handset.is_some(), keys),
+            tls: handset.map(secure).transpose()?,
             launch: Mutex::default(),
             watchers: AtomicUsize::new(0),
             watched: AtomicBool::new(false),
@@ -99,22 +133,71 @@ impl Page {
         stream.set_nodelay(true).ok()?;
         stream.set_read_timeout(Some(PATIENCE)).ok()?;
         stream.set_write_timeout(Some(PATIENCE)).ok()?;
-        let response = match self.gate.judge(&*stream).ok()? {
-            PageVerdict::Socket { path, response } => {
-                (&*stream).write_all(response.as_bytes()).ok()?;
-                let socket = sockets::open(Arc::into_inner(stream)?, self.gate.proof()).ok()?;
-                return match &*path {
-                    "/scene" => self.watch(socket, screens).ok(),
-                    "/sound" => sockets::carry_sound(socket, screens.sound.as_ref()?).ok(),
-                    _ => None,
-                };
-            }
-            PageVerdict::File(path) => match FILES.iter().find(|file| file.0 == path) {
-                Some((_, kind, text)) => self.gate.response("200 OK", kind, text),
-                None => self.gate.response("404 Not Found", "text/plain", "No such file.\n"),
-            },
-            PageVerdict::Refused => self.gate.response("403 Forbidden", "text/plain", "Refused.\n"),
+        let tls = self.tls.as_ref().filter(|_| is_tls(&stream));
+        let mut wire: Box<dyn Wire> = match tls {
+            Some((tls, _)) => Box::new(tls.accept(stream.try_clone().ok()?).ok()?),
+            None => Box::new(stream.try_clone().ok()?),
         };
-        (&*stream).write_all(response.as_bytes()).ok()
+        // A handset fetches the certificate in the clear, and nothing else.
+        let is_open = tls.is_some() || self.tls.is_none();
+        let text = |status, text: &str| self.gate.response(status, "text/plain", text.as_bytes());
+        let response = match (self.gate.judge(&mut wire, is_open).ok()?, &self.tls) {
+            (PageVerdict::Socket { path, response, greeting }, _) => {
+                wire.write_all(response.as_bytes()).ok()?;
+                return self.converse(&path, wire, Arc::into_inner(stream)?, greeting, screens);
+            }
+            (PageVerdict::File(path), Some((_, root))) if path == CERTIFICATE => {
+                self.gate.response("200 OK", "application/x-x509-ca-cert", root.certificate())
+            }
+            (PageVerdict::File(path), _) => {
+                match FILES.iter().find(|file| file.0 == path && is_open) {
+                    Some((_, kind, text)) => self.gate.response("200 OK", kind, text.as_bytes()),
+                    None => text("404 Not Found", "No such file.\n"),
+                }
+            }
+            (PageVerdict::Refused, _) => text("403 Forbidden", "Refused.\n"),
+        };
+        wire.write_all(&response).and_then(|()| wire.flush()).ok()
     }
+
+    /// `wire` reads and writes `stream`.
+    fn converse(
+        &self,
+        path: &str,
+        wire: Box<dyn Wire>,
+        stream: TcpStream,
+        greeting: Greeting,
+        screens: &Screens,
+    ) -> Option<()> {
+        let proof = match greeting {
+            Greeting::Proof(proof) => proof,
+            Greeting::Only(word) => return sockets::open(wire, 0, &word).ok().map(drop),
+        };
+        let open = |patience, longest| {
+            stream.set_read_timeout(patience).ok()?;
+            sockets::open(wire, longest, &proof).ok()
+        };
+        let (keys, usual) = (&self.gate.keys, sockets::MAX_MESSAGE);
+        let is_paired = &|| keys.still_hold(&proof);
+        let result = match (path, &self.tls) {
+            ("/scene", _) => self.watch(open(Some(REFRESH), usual)?, screens, is_paired),
+            ("/settings", _) => {
+                let socket = open(Some(settings::LOOK_EVERY), settings::MAX_MESSAGE)?;
+                settings::converse(socket, &**screens.settings.get()?, keys.lasting(), is_paired)
+            }
+            ("/sound", None) => sockets::carry_sound(open(None, usual)?, screens.sound.as_ref()?),
+            ("/handset", Some(_)) => {
+                let (socket, own) = (open(Some(PATIENCE), usual)?, stream.local_addr().ok()?.ip());
+                handset::carry_sound(socket, own, screens.sound.as_ref()?, is_paired)
+            }
+            _ => return None,
+        };
+        result.ok()
+    }
+}
+
+/// Whether the first byte begins a handshake.
+fn is_tls(stream: &TcpStream) -> bool {
+    let mut first = [0];
+    stream.peek(&mut first).is_ok() && first == [22]
 }

@@ -1,8 +1,8 @@
-//! What passes on a page's two sockets: scenes and acts on one, and sound on the other.
+//! What passes on a page's main sockets: scenes and acts on one, and sound on the other.
 
 use std::io;
 use std::io::ErrorKind::Interrupted;
-use std::net::TcpStream;
+use std::io::{Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -13,19 +13,25 @@ use tungstenite::{Error, Message, Result, WebSocket};
 
 use super::Page;
 use super::carrier::Carrier;
+use crate::failure::Failure;
 use crate::host::is_timeout;
 use crate::screen::scene::Scene;
-use crate::screen::{Gesture, Invitation, REFRESH, Screens};
+use crate::screen::{Gesture, Invitation, Screens};
 use crate::session::{CallRequest, Dial, Session};
 use crate::sound::Sound;
 use crate::wording::{sentence, without_commands};
 
 /// Room for 10 ms of sound at the highest rate, or a ticket in the message that it came in.
-const MAX_MESSAGE: usize = 16_384;
+pub const MAX_MESSAGE: usize = 16_384;
 /// How often an unchanged scene is repeated, so that a page can tell a quiet call from a dead peer.
 const PULSE: Duration = Duration::from_secs(1);
 
-type PageSocket = WebSocket<TcpStream>;
+pub type PageSocket = WebSocket<Box<dyn Wire>>;
+
+/// A connection, with or without TLS.
+pub trait Wire: Read + Write {}
+
+impl<T: Read + Write> Wire for T {}
 
 /// What the peer tells a page.
 #[derive(Serialize)]
@@ -46,23 +52,28 @@ struct Doings {
     dialled: bool,
 }
 
-pub fn open(stream: TcpStream, proof: &str) -> Result<PageSocket> {
+pub fn open(wire: Box<dyn Wire>, longest: usize, greeting: &str) -> Result<PageSocket> {
     let config = WebSocketConfig::default()
         .read_buffer_size(MAX_MESSAGE)
-        .max_frame_size(Some(MAX_MESSAGE))
-        .max_message_size(Some(MAX_MESSAGE));
-    let mut socket = WebSocket::from_raw_socket(stream, Role::Server, Some(config));
-    socket.send(Message::text(proof))?;
+        .max_frame_size(Some(longest))
+        .max_message_size(Some(longest));
+    let mut socket = WebSocket::from_raw_socket(wire, Role::Server, Some(config));
+    socket.send(Message::text(greeting))?;
     Ok(socket)
 }
 
 impl Page {
     /// Sends each new scene and carries out each act, until the page or the session ends.
-    pub(super) fn watch(&self, mut socket: PageSocket, screens: &Screens) -> Result<()> {
+    pub(super) fn watch(
+        &self,
+        mut socket: PageSocket,
+        screens: &Screens,
+        is_paired: &dyn Fn() -> bool,
+    ) -> Result<()> {
         self.watchers.fetch_add(1, Ordering::SeqCst);
         self.watched.store(true, Ordering::SeqCst);
         let mut doings = Doings::default();
-        let result = converse(&mut socket, screens, &mut doings);
+        let result = converse(&mut socket, screens, is_paired, &mut doings);
         // Nothing is left to show the person that the microphone is live.
         if doings.dialled {
             let _ = screens.session.call(Session::desert_ring);
@@ -75,8 +86,12 @@ impl Page {
     }
 }
 
-fn converse(socket: &mut PageSocket, screens: &Screens, doings: &mut Doings) -> Result<()> {
-    socket.get_ref().set_read_timeout(Some(REFRESH))?;
+fn converse(
+    socket: &mut PageSocket,
+    screens: &Screens,
+    is_paired: &dyn Fn() -> bool,
+    doings: &mut Doings,
+) -> Result<()> {
     let (mut shown, mut shown_at) = (None, Instant::now());
     loop {
         shown.take_if(|_| shown_at.elapsed() >= PULSE);
@@ -87,7 +102,11 @@ fn converse(socket: &mut PageSocket, screens: &Screens, doings: &mut Doings) -> 
                 return socket.close(None);
             }
         }
-        let Some(Message::Text(text)) = read(socket)? else { continue };
+        let text = match read(socket)? {
+            _ if !is_paired() => return socket.close(None),
+            Some(Message::Text(text)) => text,
+            _ => continue,
+        };
         let act = serde_json::from_str(&text).map_err(io::Error::from)?;
         match act {
             Gesture::Press => doings.pressed = true,
@@ -105,16 +124,13 @@ fn converse(socket: &mut PageSocket, screens: &Screens, doings: &mut Doings) -> 
         match screens.act(act) {
             Ok(None) => {}
             Ok(Some(invitation)) => tell(socket, &ToPage::Invitation(invitation))?,
-            Err(failure) => {
-                tell(socket, &ToPage::Problem(without_commands(&sentence(&failure.message))))?
-            }
+            Err(failure) => tell(socket, &ToPage::Problem(words_for(&failure)))?,
         }
     }
 }
 
 /// Answers each stretch of the page's microphone with one for its loudspeaker.
 pub fn carry_sound(mut socket: PageSocket, sound: &Arc<Sound>) -> Result<()> {
-    socket.get_ref().set_read_timeout(None)?;
     let mut carrier = Carrier::new(sound.headset());
     loop {
         let Some(Message::Binary(message)) = read(&mut socket)? else { continue };
@@ -123,12 +139,16 @@ pub fn carry_sound(mut socket: PageSocket, sound: &Arc<Sound>) -> Result<()> {
     }
 }
 
+pub fn words_for(failure: &Failure) -> String {
+    without_commands(&sentence(&failure.message))
+}
+
 fn tell(socket: &mut PageSocket, word: &ToPage) -> Result<()> {
     socket.send(Message::text(serde_json::to_string(word).map_err(io::Error::from)?))
 }
 
 /// None if nothing came in time.
-fn read(socket: &mut PageSocket) -> Result<Option<Message>> {
+pub fn read(socket: &mut PageSocket) -> Result<Option<Message>> {
     match socket.read() {
         Err(Error::Io(error)) if is_timeout(&error) || error.kind() == Interrupted => Ok(None),
         other => other.map(Some),

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use muster_node::{Body, CallId, Context, DeviceId, Held, Kind, Name};
+use muster_node::{Body, CallId, Context, DeviceId, Held, Name};
 
 use super::{People, time_of};
 use crate::report::{
@@ -83,7 +83,7 @@ impl Session {
     /// Those out of touch come first. Whoever has hung up is not missing, and nor is a recorder.
     fn unanswered(&self, cx: &Context, held: &Held, people: &People) -> Vec<Unanswered> {
         let Some(view) = people.view() else { return Vec::new() };
-        let seated = view.seats.iter().filter(|it| it.kind == Kind::Person).map(|it| it.device);
+        let seated = view.seats.iter().filter(|it| it.kind.is_person()).map(|it| it.device);
         let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.device);
         let is_due =
             |it: &DeviceId| *it != self.device && held.answers().iter().all(|(by, _)| by != it);

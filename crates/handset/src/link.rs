@@ -1,0 +1,184 @@
+//! One WebRTC connection: Opus both ways, and a channel on which the page shows that it is awake.
+//!
+//! Twice a second the peer sends its time on that channel, as 8 bytes. The page sends them back with 4
+//! more, the count of packets that it has sent. Both are little-endian.
+
+use std::io;
+use std::net::{IpAddr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use muster_base::{Time, ms};
+use muster_voice::{BLOCK, Block};
+use str0m::change::SdpOffer;
+use str0m::channel::ChannelId;
+use str0m::media::{Frequency, MediaData, MediaTime, Mid};
+use str0m::net::{Protocol, Receive};
+use str0m::{Candidate, Event, Input, Output, Rtc, RtcError};
+
+use crate::capture_time::CaptureTime;
+use crate::speech::{Incoming, Outgoing, PERIOD};
+
+const STAMP_EVERY: Duration = ms(500);
+/// Until one has been answered, nothing that the handset says can be used.
+const FIRST_STAMPS_EVERY: Duration = ms(120);
+/// A page that answers none for this long is locked, hung or out of range.
+const PATIENCE: Duration = ms(3_000);
+/// How long the handshakes may take.
+const SETTING_UP: Duration = ms(10_000);
+/// After a longer stall, the rest of the lost time is not made up.
+const MAX_BACKLOG: Duration = ms(200);
+
+/// The peer's side of a link.
+pub trait Earpiece {
+    /// The peer's clock.
+    fn now(&self) -> Time;
+    /// Takes a block from the handset's microphone, none of which is from before `captured`.
+    fn capture(&mut self, captured: Time, block: &Block);
+    /// The next block for its loudspeaker. None ends the link.
+    fn play(&mut self) -> Option<Block>;
+}
+
+/// A connection that has been offered and answered.
+pub struct Link {
+    rtc: Rtc,
+    socket: UdpSocket,
+    audio: Option<Mid>,
+    channel: Option<ChannelId>,
+    incoming: Incoming,
+    outgoing: Outgoing,
+    clock: CaptureTime,
+    /// Less than a block, and a time before which none of it was captured.
+    pending: (Vec<f32>, Time),
+    /// The frames that have been played.
+    played: u64,
+    /// When the link is given up.
+    deadline: Instant,
+    is_awake: bool,
+}
+
+impl Link {
+    /// Answers a browser's `offer`, with a port of its own on the address that the browser has reached.
+    pub fn answer(offer: &str, own: IpAddr) -> io::Result<(Self, String)> {
+        let socket = UdpSocket::bind((own.to_canonical(), 0))?;
+        let config = Rtc::builder().set_ice_lite(true).clear_codecs().enable_opus(true, false);
+        let mut rtc = config.set_reordering_size_audio(0).build(Instant::now());
+        let candidate = Candidate::host(socket.local_addr()?, "udp").map_err(io::Error::other)?;
+        rtc.add_local_candidate(candidate);
+        let offer = SdpOffer::from_sdp_string(offer).map_err(io::Error::other)?;
+        let answer = rtc.sdp_api().accept_offer(offer).map_err(io::Error::other)?.to_sdp_string();
+        let link = Self {
+            rtc,
+            socket,
+            audio: None,
+            channel: None,
+            incoming: Incoming::new(),
+            outgoing: Outgoing::new(),
+            clock: CaptureTime::default(),
+            pending: Default::default(),
+            played: 0,
+            deadline: Instant::now() + SETTING_UP,
+            is_awake: false,
+        };
+        Ok((link, answer))
+    }
+
+    /// Carries sound until either side ends the link, or the page stops answering.
+    pub fn run(mut self, peer: &mut impl Earpiece) -> Result<(), RtcError> {
+        let (mut frame_at, mut stamp_at, mut datagram) =
+            (Instant::now(), Instant::now(), [0; 1_500]);
+        loop {
+            let timer = self.carry_out(peer)?;
+            let now = Instant::now();
+            if now >= self.deadline || !self.rtc.is_alive() {
+                return Ok(());
+            } else if now >= frame_at {
+                frame_at = frame_at.max(now.checked_sub(MAX_BACKLOG).unwrap_or(now)) + PERIOD;
+                self.play(peer, now)?;
+            } else if let Some(mut channel) =
+                self.channel.filter(|_| now >= stamp_at).and_then(|id| self.rtc.channel(id))
+            {
+                stamp_at =
+                    now + if self.clock.is_known() { STAMP_EVERY } else { FIRST_STAMPS_EVERY };
+                channel.write(true, &peer.now().as_micros().to_le_bytes())?;
+            } else if now >= timer {
+                self.rtc.handle_input(Input::Timeout(now))?;
+            } else {
+                self.socket.set_read_timeout(Some(timer.min(frame_at) - now))?;
+                // Anybody can send to the port, so what makes no sense is passed over.
+                if let Ok((length, from)) = self.socket.recv_from(&mut datagram)
+                    && let Ok(received) = Receive::new(
+                        Protocol::Udp,
+                        from,
+                        self.socket.local_addr()?,
+                        &datagram[..length],
+                    )
+                    && let input = Input::Receive(Instant::now(), received)
+                    && self.rtc.accepts(&input)
+                {
+                    self.rtc.handle_input(input)?;
+                }
+            }
+        }
+    }
+
+    /// Returns when the library next needs a turn.
+    fn carry_out(&mut self, peer: &mut impl Earpiece) -> Result<Instant, RtcError> {
+        loop {
+            match self.rtc.poll_output()? {
+                Output::Timeout(due) => return Ok(due),
+                Output::Transmit(it) => _ = self.socket.send_to(&it.contents, it.destination),
+                Output::Event(Event::MediaAdded(media)) => self.audio = Some(media.mid),
+                Output::Event(Event::ChannelOpen(id, _)) => self.channel = Some(id),
+                Output::Event(Event::ChannelData(answer)) => {
+                    self.handle_answer(peer.now(), &answer.data)
+                }
+                Output::Event(Event::MediaData(packet)) => self.handle_packet(peer, &packet),
+                Output::Event(Event::Closed | Event::ChannelClose(_)) => self.rtc.disconnect(),
+                Output::Event(_) => {}
+            }
+        }
+    }
+
+    fn handle_answer(&mut self, now: Time, answer: &[u8]) {
+        let Some((stamp, Ok(sent))) = answer.split_first_chunk().map(|it| (it.0, it.1.try_into()))
+        else {
+            return;
+        };
+        let stamp = Time::from_micros(u64::from_le_bytes(*stamp)).min(now);
+        self.clock.handle_answer(stamp, u32::from_le_bytes(sent).into());
+        (self.deadline, self.is_awake) = (Instant::now() + PATIENCE, true);
+    }
+
+    fn handle_packet(&mut self, peer: &mut impl Earpiece, packet: &MediaData) {
+        let place = Duration::from_micros(packet.time.as_micros());
+        let Some(captured) = self.clock.date(peer.now(), **packet.seq_range.start(), place) else {
+            return;
+        };
+        for (captured, samples) in self.incoming.decode(captured, place, &packet.data) {
+            let (pending, from) = &mut self.pending;
+            *from = if pending.is_empty() { captured } else { captured.min(*from) };
+            pending.extend(samples);
+            pending.as_chunks::<BLOCK>().0.iter().for_each(|block| peer.capture(*from, block));
+            if pending.drain(..pending.len() / BLOCK * BLOCK).count() > 0 {
+                *from = captured;
+            }
+        }
+    }
+
+    fn play(&mut self, peer: &mut impl Earpiece, now: Instant) -> Result<(), RtcError> {
+        let Some(audio) = self.audio.filter(|_| self.is_awake) else { return Ok(()) };
+        let (Some(first), Some(second)) = (peer.play(), peer.play()) else {
+            self.rtc.disconnect();
+            return Ok(());
+        };
+        self.played += 1;
+        if let Some((packet, is_first)) = self.outgoing.encode(&[first, second].concat())
+            && let Some(writer) = self.rtc.writer(audio)
+            && let Some(opus) = { writer.payload_params().next().map(|it| it.pt()) }
+        {
+            let place = MediaTime::new(self.played * 960, Frequency::FORTY_EIGHT_KHZ);
+            writer.start_of_talkspurt(is_first).write(opus, now, place, packet)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,234 @@
+//! The handsets that a laptop carries. Each is a peer in a process of its own, with its own home,
+//! port and page, so nothing that its browser can ask reaches the laptop or another handset.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{self, ChildStdin, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use data_encoding::HEXLOWER;
+use muster_handset::{Announcement, Root};
+use muster_node::{Name, addresses, fresh_random, read_setting, save_setting};
+use muster_session::control::converse;
+use muster_session::failure::{Failure, Reason};
+use muster_session::qr::{Medium, modules};
+use muster_session::report::Report;
+use muster_session::screen::CERTIFICATE;
+use muster_session::session::ControlRequest;
+use muster_session::sound::lock;
+use serde_json::{Value, json};
+
+use super::unsaved;
+
+/// The folder of their homes, and of the setting that holds the root.
+const FOLDER: &str = "handsets";
+const ROOT: &str = "root";
+/// The setting of a handset's home that holds the name which it was given.
+const LABEL: &str = "handset";
+const MOST: usize = 24;
+/// How long after a handset's process has ended it is started again.
+const REST: Duration = Duration::from_millis(500);
+/// How long one may take to start.
+const STARTING: Duration = Duration::from_secs(10);
+
+/// What a laptop passes on to its handsets.
+pub struct Carrying {
+    pub holder: Name,
+    pub listen: SocketAddr,
+    pub via: Vec<String>,
+    pub discovery: bool,
+}
+
+pub struct Handsets {
+    folder: PathBuf,
+    laptop: Arc<Carrying>,
+    running: Mutex<BTreeMap<String, Handset>>,
+    announcement: Mutex<Option<Announcement>>,
+}
+
+struct Handset {
+    name: String,
+    tether: Arc<Mutex<Tether>>,
+    keeper: JoinHandle<()>,
+}
+
+/// A handset's standard input. A byte has it hang up, and the end is the laptop's own crash.
+#[derive(Default)]
+struct Tether {
+    input: Option<ChildStdin>,
+    is_cut: bool,
+}
+
+impl Handsets {
+    /// Starts those that `home` has.
+    pub fn start(home: &Path, laptop: Carrying) -> Self {
+        let (folder, (running, announcement)) = (home.join(FOLDER), Default::default());
+        let handsets = Self { folder, laptop: Arc::new(laptop), running, announcement };
+        for found in fs::read_dir(&handsets.folder).into_iter().flatten().flatten() {
+            if let (Ok(id), Ok(Some(name))) =
+                (found.file_name().into_string(), read_setting(found.path(), LABEL))
+            {
+                handsets.run(&mut lock(&handsets.running), id, name);
+            }
+        }
+        handsets
+    }
+
+    pub fn is_empty(&self) -> bool {
+        lock(&self.running).is_empty()
+    }
+
+    pub fn state(&self) -> Value {
+        let running = lock(&self.running);
+        let mut all = Vec::from_iter(running.iter());
+        all.sort_by_key(|(_, it)| &it.name);
+        all.into_iter().map(|(id, it)| json!({"id": id, "name": it.name})).collect()
+    }
+
+    /// Returns its id.
+    pub fn add(&self, name: &Name) -> Result<String, Failure> {
+        let (mut running, id) =
+            (lock(&self.running), HEXLOWER.encode(&fresh_random().bytes::<4>()));
+        if running.len() >= MOST {
+            return Err(
+                Reason::NotPossible.because(format!("a laptop carries {MOST} handsets at most"))
+            );
+        }
+        let save = || {
+            if root_in(&self.folder).is_none() {
+                save_setting(&self.folder, ROOT, &Root::new(&mut fresh_random())?.text())?;
+            }
+            save_setting(self.folder.join(&id), LABEL, name.as_str())
+        };
+        save().map_err(|error| unsaved(&self.folder, error))?;
+        self.run(&mut running, id.clone(), name.to_string());
+        Ok(id)
+    }
+
+    /// What the page shows so that a browser can be paired.
+    pub fn pair(&self, id: &str) -> Result<Value, Failure> {
+        let name = lock(&self.running).get(id).map(|it| it.name.clone()).ok_or_else(unknown)?;
+        let (root, began, mut address) =
+            (root_of(&self.folder.join(id))?, Instant::now(), String::new());
+        while let Err(failure) = converse(&self.folder.join(id), &ControlRequest::Page, |report| {
+            if let Report::Page { address: given } = report {
+                address = given;
+            }
+            Ok(())
+        }) {
+            if failure.reason != Reason::NoPeer || began.elapsed() > STARTING {
+                return Err(failure);
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+        let host = address.split('/').nth(2).unwrap_or_default();
+        let code = |address: &str| {
+            modules(address, Medium::Screen).map(|it| json!({"address": address, "modules": it}))
+        };
+        let (certificate, page) = (code(&format!("http://{host}{CERTIFICATE}"))?, code(&address)?);
+        let fingerprint = root.fingerprint();
+        Ok(
+            json!({"pairing": {"name": name, "certificate": certificate, "fingerprint": fingerprint, "page": page}}),
+        )
+    }
+
+    /// Has it hang up, and deletes its identity, its card and its log.
+    pub fn remove(&self, id: &str) -> Result<(), Failure> {
+        let handset = lock(&self.running).remove(id).ok_or_else(unknown)?;
+        handset.hang_up();
+        let _ = handset.keeper.join();
+        lock(&self.announcement).take_if(|_| self.is_empty());
+        fs::remove_dir_all(self.folder.join(id)).map_err(|error| unsaved(&self.folder, error))
+    }
+
+    /// Has all hang up, and waits for that.
+    pub fn stop(&self) {
+        let running = std::mem::take(&mut *lock(&self.running));
+        running.values().for_each(Handset::hang_up);
+        running.into_values().for_each(|handset| drop(handset.keeper.join()));
+        lock(&self.announcement).take();
+    }
+
+    fn run(&self, running: &mut BTreeMap<String, Handset>, id: String, name: String) {
+        let ip = self.laptop.listen.ip();
+        if running.is_empty() && self.laptop.discovery && !ip.to_canonical().is_loopback() {
+            *lock(&self.announcement) =
+                root_in(&self.folder).and_then(|root| Announcement::start(root.name(), ip).ok());
+        }
+        let (home, laptop, tether) = (self.folder.join(&id), self.laptop.clone(), Arc::default());
+        let (label, held) = (name.clone(), Arc::clone(&tether));
+        let keeper = thread::spawn(move || keep_running(&home, &label, &laptop, &held));
+        running.insert(id, Handset { name, tether, keeper });
+    }
+}
+
+impl Handset {
+    fn hang_up(&self) {
+        let mut tether = lock(&self.tether);
+        tether.is_cut = true;
+        let _ = tether.input.as_mut().map(|input| input.write_all(b"\n"));
+    }
+}
+
+fn keep_running(home: &Path, name: &str, laptop: &Carrying, tether: &Mutex<Tether>) {
+    loop {
+        let mut held = lock(tether);
+        if held.is_cut {
+            return;
+        }
+        if let Ok(mut peer) = command(home, name, laptop).and_then(|mut it| it.spawn()) {
+            held.input = peer.stdin.take();
+            drop(held);
+            let _ = peer.wait();
+        } else {
+            drop(held);
+        }
+        if !lock(tether).is_cut {
+            thread::sleep(REST);
+        }
+    }
+}
+
+fn command(home: &Path, name: &str, laptop: &Carrying) -> io::Result<Command> {
+    let mut command = Command::new(env::current_exe()?);
+    command.args(["up", "--json", "--home"]).arg(home).arg(format!("--name={name}"));
+    command.arg(format!("--handset-of={}", laptop.holder));
+    command.arg(format!("--listen={}", SocketAddr::new(laptop.listen.ip(), 0)));
+    let own = addresses(laptop.listen).into_iter().take(1).map(|it| it.to_string());
+    command.args(own.chain(laptop.via.iter().cloned()).map(|via| format!("--via={via}")));
+    command.args((!laptop.discovery).then_some("--no-discovery"));
+    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    // Ctrl-C is the laptop's, which passes it on once.
+    #[cfg(unix)]
+    std::os::unix::process::CommandExt::process_group(&mut command, 0);
+    #[cfg(windows)]
+    std::os::windows::process::CommandExt::creation_flags(&mut command, 0x200);
+    Ok(command)
+}
+
+/// In a handset's process: hangs up when the laptop does, and dies when it dies.
+pub fn follow_laptop() {
+    thread::spawn(|| match io::stdin().read(&mut [0]) {
+        Ok(1) => drop(crate::signals::interrupt()),
+        _ => process::exit(1),
+    });
+}
+
+/// The root of the laptop that has this handset's home.
+pub fn root_of(handset: &Path) -> Result<Root, Failure> {
+    let problem = "the laptop's certificate is damaged: add a handset, which makes a new one";
+    handset.parent().and_then(root_in).ok_or(Reason::BadHome.because(problem))
+}
+
+fn root_in(folder: &Path) -> Option<Root> {
+    Root::parse(&read_setting(folder, ROOT).ok()??)
+}
+
+fn unknown() -> Failure {
+    Reason::NotPossible.because("this laptop has no such handset")
+}

@@ -1,0 +1,134 @@
+//! What a person can change of the device itself from its page, so that nobody needs a terminal.
+
+mod buttons;
+mod handsets;
+mod scan;
+mod shift;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use muster_node::{Handle, Home, Name};
+use muster_session::failure::{Failure, Reason};
+use muster_session::screen::{Screens, Settings};
+use muster_session::session::Session;
+use muster_session::sound::lock;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use self::buttons::{Buttons, Role};
+pub use self::handsets::{Carrying, Handsets, follow_laptop, root_of};
+pub use self::scan::read_code;
+pub use self::shift::{ShiftChange, is_restarted, restart};
+
+pub struct DeviceSettings {
+    home: PathBuf,
+    session: Handle<Session>,
+    /// Whether the peer stays up with no call. Only such a one starts again as somebody else.
+    stays_up: bool,
+    has_card: bool,
+    /// What to do once the peer has stopped.
+    change: Mutex<Option<ShiftChange>>,
+    handsets: Option<Handsets>,
+    buttons: Option<Arc<Buttons>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Act {
+    /// Become the device of the card in this text.
+    Card(String),
+    EndShift,
+    /// Carry a handset for the person of this name.
+    AddHandset(String),
+    /// Offer the handset with this id to a browser.
+    Pair(String),
+    RemoveHandset(String),
+    /// Take the next key that goes down.
+    PickButton(Role),
+    ForgetButton(Role),
+}
+
+impl DeviceSettings {
+    /// A handset has no `handsets` of its own, and no `screens` for buttons to act on.
+    pub fn new(
+        home: &Home,
+        session: Handle<Session>,
+        stays_up: bool,
+        handsets: Option<Handsets>,
+        screens: Option<Arc<Screens>>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            home: home.path().to_owned(),
+            session,
+            stays_up,
+            has_card: home.card().is_some(),
+            change: Mutex::default(),
+            handsets,
+            buttons: screens.and_then(|screens| Buttons::start(home.path(), screens)),
+        })
+    }
+
+    /// Has the handsets hang up, and returns what the person asked to follow the peer's end.
+    pub fn finish(&self) -> Option<ShiftChange> {
+        self.handsets.iter().for_each(Handsets::stop);
+        lock(&self.change).take()
+    }
+
+    fn change_shift(&self, change: ShiftChange) -> Result<(), Failure> {
+        let problem = match change {
+            _ if !self.stays_up => {
+                "this device was started for one call: start it with `muster up`"
+            }
+            ShiftChange::Begin(_) if self.has_card => "this device has a card: end the shift first",
+            ShiftChange::End if !self.has_card => "this device has no card",
+            _ if self.handsets.as_ref().is_some_and(|it| !it.is_empty()) => {
+                "the handsets' members know this laptop by its present name: remove them first"
+            }
+            _ => {
+                lock(&self.change).get_or_insert(change);
+                self.session.post(Session::hang_up_all);
+                return Ok(());
+            }
+        };
+        Err(Reason::NotPossible.because(problem))
+    }
+}
+
+impl Settings for DeviceSettings {
+    fn state(&self) -> Value {
+        json!({
+            "shift": self.stays_up.then_some(if self.has_card { "end" } else { "begin" }),
+            "handsets": self.handsets.as_ref().map(Handsets::state),
+            "buttons": self.buttons.as_ref().map(|it| it.state()),
+        })
+    }
+
+    fn act(&self, act: Value) -> Result<Value, Failure> {
+        let refused = || Reason::NotPossible.because("this device cannot do that");
+        let handsets = || self.handsets.as_ref().ok_or_else(refused);
+        let buttons = || self.buttons.as_ref().ok_or_else(refused);
+        match serde_json::from_value(act).map_err(|_| refused())? {
+            Act::Card(text) => self.change_shift(ShiftChange::begin(&self.home, &text)?)?,
+            Act::EndShift => self.change_shift(ShiftChange::End)?,
+            Act::AddHandset(name) => {
+                let name: Name =
+                    name.trim().parse().map_err(|it| Reason::NotPossible.because(it))?;
+                return handsets()?.pair(&handsets()?.add(&name)?);
+            }
+            Act::Pair(id) => return handsets()?.pair(&id),
+            Act::RemoveHandset(id) => handsets()?.remove(&id)?,
+            Act::PickButton(role) => buttons()?.pick(role),
+            Act::ForgetButton(role) => buttons()?.forget(role)?,
+        }
+        Ok(json!({"restarting": lock(&self.change).is_some()}))
+    }
+
+    fn scan(&self, picture: &[u8]) -> Option<String> {
+        scan::scan(picture)
+    }
+}
+
+fn unsaved(home: &Path, error: std::io::Error) -> Failure {
+    muster_node::HomeError::Io(home.to_owned(), error).into()
+}

@@ -1,0 +1,162 @@
+// A handset's microphone and loudspeaker, by WebRTC. The peer's side is in crates/handset.
+
+import { connect } from "./line.js";
+import { secret } from "./secret.js";
+import { ASKING, explain, openMicrophone, playFallingTone } from "./sound.js";
+
+/** @import { Act, TalkButton } from "./scene.js" */
+
+/** The peer sends its time twice a second. */
+const PATIENCE_MS = 3000;
+/** How long the handshakes may take. */
+const SETTING_UP_MS = 6000;
+/** A browser gives the same statistics again if it is asked sooner. */
+const STATISTICS_MS = 100;
+/** Speech at one size, since sizes that vary give away what is said. */
+const OPUS = "maxplaybackrate=16000;maxaveragebitrate=20000;cbr=1;useinbandfec=1";
+
+export class HandsetSound {
+  #onTrouble;
+  #speaker = new Audio();
+  /** @type {MediaStreamTrack | undefined} */
+  #microphone;
+  /** Ends the present link. @type {(() => void) | undefined} */
+  #hangUp;
+  #timer = 0;
+  /** Counts the links, so that one which is given up while it is set up goes no further. */
+  #turn = 0;
+  #needed = false;
+  #pressed = false;
+  #open = false;
+  /** Why there is no microphone. */
+  #cause = "";
+  #silent = false;
+  #linked = false;
+
+  /** @param {(trouble: string) => void} onTrouble Gets "" for none. */
+  constructor(onTrouble) {
+    this.#onTrouble = onTrouble;
+    // Nobody hears a locked screen's sound for sure, so it must not count as listening.
+    document.addEventListener("visibilitychange", () => this.#relink());
+    addEventListener("pointerup", () => this.#silent && this.#play());
+  }
+
+  start() {
+    this.#needed = true;
+    this.#relink();
+  }
+
+  /** @param {boolean} needed */
+  setNeeded(needed) {
+    // The browser's first question about the microphone is left to be answered.
+    if (needed === this.#needed || this.#cause === ASKING) return;
+    this.#needed = needed;
+    this.#relink();
+  }
+
+  stop() {
+    this.#needed = this.#pressed = this.#open = false;
+    this.#relink();
+    const context = new AudioContext();
+    playFallingTone(context).onended = () => context.close();
+  }
+
+  /**
+   * The laptop gets silence unless the microphone is live, however late it hears of a release.
+   * @param {Act} act
+   */
+  follow(act) {
+    if (act === "press" || act === "release") this.#pressed = act === "press";
+    if (act === "open" || act === "mute" || act === "press") this.#open = act === "open";
+    this.#gate();
+  }
+
+  /** @param {TalkButton} button */
+  draw({ state, urgent }) {
+    this.#open = state === "open" || urgent;
+    this.#gate();
+  }
+
+  #gate() {
+    if (this.#microphone) this.#microphone.enabled = this.#pressed || this.#open;
+  }
+
+  async #relink() {
+    const turn = ++this.#turn;
+    this.#hangUp?.();
+    clearTimeout(this.#timer);
+    this.#microphone?.stop();
+    this.#hangUp = this.#microphone = undefined;
+    this.#linked = false;
+    this.#cause = this.#needed && !document.hidden ? ASKING : "";
+    this.#report();
+    if (!this.#cause) return;
+    const found = await openMicrophone().then((stream) => stream.getAudioTracks()[0], explain);
+    if (turn !== this.#turn) return typeof found === "object" ? found.stop() : undefined;
+    this.#cause = typeof found === "string" ? found : "";
+    if (typeof found === "object") {
+      this.#microphone = found;
+      found.onended = () => this.#relink();
+      this.#gate();
+    }
+    this.#link();
+    this.#report();
+  }
+
+  #link() {
+    const link = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+    const direction = this.#microphone ? "sendrecv" : "recvonly";
+    const { sender, receiver } = link.addTransceiver(this.#microphone ?? "audio", { direction });
+    const channel = link.createDataChannel("time", { ordered: false, maxRetransmits: 0 });
+    channel.binaryType = "arraybuffer";
+    const expect = (/** @type {number} */ limit) => {
+      clearTimeout(this.#timer);
+      this.#timer = window.setTimeout(() => this.#relink(), limit);
+    };
+    let countedAt = -Infinity;
+    channel.onmessage = async ({ data: stamp }) => {
+      expect(PATIENCE_MS);
+      if (!this.#linked) this.#play();
+      this.#linked = true;
+      if (performance.now() < countedAt + STATISTICS_MS) return;
+      countedAt = performance.now();
+      const answer = new Uint8Array(12);
+      answer.set(new Uint8Array(stamp));
+      (await sender.getStats()).forEach(({ type, packetsSent }) => {
+        if (type === "outbound-rtp") new DataView(answer.buffer).setUint32(8, packetsSent, true);
+      });
+      if (channel.readyState === "open") channel.send(answer);
+    };
+    this.#speaker.srcObject = new MediaStream([receiver.track]);
+
+    const offer = async () => {
+      await link.setLocalDescription();
+      line.send(link.localDescription?.sdp ?? "");
+    };
+    const takeAnswer = (/** @type {string | ArrayBuffer} */ answer) => {
+      line.close();
+      const sdp = String(answer).replace(/(a=fmtp:\d+) .*/, `$1 ${OPUS}`);
+      link.setRemoteDescription({ type: "answer", sdp });
+    };
+    const line = connect("/handset", secret, takeAnswer, () => {}, offer);
+    expect(SETTING_UP_MS);
+    this.#hangUp = () => {
+      line.close();
+      link.close();
+    };
+  }
+
+  async #play() {
+    this.#silent = await this.#speaker.play().then(
+      () => false,
+      ({ name }) => name === "NotAllowedError",
+    );
+    this.#report();
+  }
+
+  #report() {
+    const silent = this.#silent && "This window is silent until you tap it.";
+    const waiting = this.#hangUp && !this.#linked && "The sound is being connected.";
+    this.#onTrouble(this.#needed ? [this.#cause, silent, waiting].filter(Boolean).join(" ") : "");
+  }
+}

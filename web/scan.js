@@ -1,0 +1,57 @@
+// Reading a QR code, from the camera or a picture. The peer does the reading, since few browsers can.
+
+import { show } from "./dialogs.js";
+import { find, findAs, findButton, write } from "./draw.js";
+
+/** @typedef {(picture: ArrayBuffer) => Promise<string | null>} Read */
+
+/** The longest side of a picture that is sent. A card's code needs about 500 points. */
+const SIDE = 1600;
+const REST_MS = 150;
+
+const dialog = findAs(document, "#scanner", HTMLDialogElement);
+const video = findAs(dialog, "video", HTMLVideoElement);
+findButton(dialog, ".close").onclick = () => dialog.close();
+
+/**
+ * Its width in two bytes, and a grey byte for each point.
+ * @param {CanvasImageSource} source @param {number} fullWidth @param {number} fullHeight
+ */
+export function greyPicture(source, fullWidth, fullHeight) {
+  const scale = Math.min(1, SIDE / Math.max(fullWidth, fullHeight));
+  const [width, height] = [Math.floor(fullWidth * scale), Math.floor(fullHeight * scale)];
+  const context = new OffscreenCanvas(width, height).getContext("2d");
+  context?.drawImage(source, 0, 0, width, height);
+  const points = context?.getImageData(0, 0, width, height).data ?? [];
+  const picture = new Uint8Array(2 + points.length / 4);
+  picture.set([width & 255, width >> 8]);
+  // What is transparent counts as paper.
+  for (let at = 0; at < points.length; at += 4) {
+    picture[2 + at / 4] = points[at + 3] ? (points[at + 1] ?? 0) : 255;
+  }
+  return picture.buffer;
+}
+
+/** Shows the camera until it has read a code. Null if the person goes back. @param {Read} read */
+export async function scan(read) {
+  const words = find(dialog, "p");
+  write(words, "Hold the code in front of the camera.");
+  show(dialog, (scene) => !scene.ending);
+  const wanted = { facingMode: "environment", width: { ideal: 1280 } };
+  const stream = await navigator.mediaDevices.getUserMedia({ video: wanted }).catch(() => {
+    write(words, "The camera is missing, in use or refused. Go back, and paste the text.");
+  });
+  if (!stream) return null;
+  video.srcObject = stream;
+  let text = null;
+  while (dialog.open && !text) {
+    await new Promise((resolve) => setTimeout(resolve, REST_MS));
+    if (video.videoWidth)
+      text = await read(greyPicture(video, video.videoWidth, video.videoHeight));
+  }
+  for (const track of stream.getTracks()) track.stop();
+  video.srcObject = null;
+  const isWanted = dialog.open;
+  dialog.close();
+  return isWanted ? text : null;
+}

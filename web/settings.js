@@ -1,0 +1,168 @@
+// The device itself: whose it is, the handsets that it carries, and its buttons.
+
+import { focusTalk } from "./button.js";
+import { confirm, drawCode, show } from "./dialogs.js";
+import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
+import { connect } from "./line.js";
+import { greyPicture, scan } from "./scan.js";
+import { keepLasting, secret } from "./secret.js";
+
+/** @import { Pairing, Send, Settings, SettingsAct, SettingsWord } from "./scene.js" */
+
+/** No card's file is longer, even with a whole message around it. */
+const MAX_CARD = 200_000;
+/** How long the peer may take to start again as somebody else. */
+const RESTART_MS = 10_000;
+
+const dialog = findAs(document, "#settings", HTMLDialogElement);
+const card = findAs(document, "#card", HTMLDialogElement);
+const pairing = findAs(document, "#pairing", HTMLDialogElement);
+
+/** Shows `next` in the place of whatever is up. @param {HTMLDialogElement} [next] */
+function turnTo(next) {
+  for (const open of document.querySelectorAll("dialog")) open.close();
+  if (next) show(next, (scene) => !scene.ending);
+}
+
+/**
+ * Returns the function that tells whether the peer has gone only to start again.
+ * @param {Send} sendGesture @param {(text: string) => void} tellProblem
+ */
+export function wireSettings(sendGesture, tellProblem) {
+  let restartedAt = -Infinity;
+  /** Takes what the last picture said. @type {(text: string | null) => void} */
+  let scanned = () => {};
+  const line = connect("/settings", secret, handle, () => scanned(null));
+  const send = (/** @type {SettingsAct} */ act) => line.send(JSON.stringify(act));
+  /** @param {ArrayBuffer} picture @returns {Promise<string | null>} */
+  const read = (picture) =>
+    new Promise((resolve) => {
+      scanned = resolve;
+      if (!line.send(picture)) resolve(null);
+    });
+
+  /** @param {string | ArrayBuffer} data */
+  function handle(data) {
+    /** @type {SettingsWord} */
+    const word = JSON.parse(String(data));
+    if ("state" in word) {
+      keepLasting(word.lasting ?? "");
+      draw(word.state, send);
+    } else if ("scanned" in word) scanned(word.scanned);
+    else if ("problem" in word) tellProblem(word.problem);
+    else if ("pairing" in word) showPairing(word.pairing);
+    else if (word.restarting) restartedAt = performance.now();
+  }
+
+  /** @param {string | null} text */
+  function takeCard(text) {
+    if (text === null) return;
+    turnTo();
+    send({ card: text });
+  }
+
+  for (const one of [dialog, card, pairing]) findButton(one, ".close").onclick = () => one.close();
+  findButton(document, "#device").onclick = () => turnTo(dialog);
+  const [pasted, file] = [
+    findAs(card, ".text", HTMLInputElement),
+    findAs(card, ".file", HTMLInputElement),
+  ];
+  findButton(document, "#begin").onclick = () => turnTo(card);
+  // A card is its holder's key, and the next person may open this dialog.
+  card.addEventListener("close", () => findAs(card, "form", HTMLFormElement).reset());
+  findAs(card, "form", HTMLFormElement).onsubmit = (event) => {
+    event.preventDefault();
+    takeCard(pasted.value);
+  };
+  findButton(card, ".choose-file").onclick = () => file.click();
+  file.onchange = async () => {
+    const chosen = file.files?.[0];
+    if (!chosen) return;
+    const image = await createImageBitmap(chosen).catch(() => {});
+    const text = image
+      ? await read(greyPicture(image, image.width, image.height))
+      : await textOf(chosen);
+    file.value = "";
+    if (text === null) tellProblem("No QR code can be read in that picture.");
+    takeCard(text);
+  };
+  findButton(card, ".scan").onclick = async () => {
+    turnTo();
+    takeCard(await scan(read));
+  };
+  findButton(document, "#entry .scan").onclick = async () => {
+    turnTo();
+    const ticket = await scan(read);
+    if (ticket) sendGesture({ ticket });
+    focusTalk();
+  };
+  return () => performance.now() < restartedAt + RESTART_MS;
+}
+
+/** Notepad saves in UTF-16 too. @param {File} file */
+async function textOf(file) {
+  const bytes = new Uint8Array(await file.slice(0, MAX_CARD).arrayBuffer());
+  const encoding = { 255: "utf-16le", 254: "utf-16be" }[bytes[0] ?? 0] ?? "utf-8";
+  return new TextDecoder(encoding).decode(bytes);
+}
+
+/** @param {Settings} settings @param {(act: SettingsAct) => void} send */
+function draw({ shift, handsets, buttons }, send) {
+  /** @param {string} question @param {string} detail @param {string} verb @param {SettingsAct} act */
+  const ask = (question, detail, verb, act) => {
+    turnTo();
+    confirm({
+      question,
+      detail,
+      grave: { verb, act: () => send(act) },
+      applies: (it) => !it.ending,
+    });
+  };
+  find(document, "#device").hidden = shift !== "end" && !handsets && !buttons;
+  find(document, "#begin").hidden = shift !== "begin";
+  find(dialog, ".shift").hidden = shift !== "end";
+  findButton(dialog, ".shift").onclick = () => {
+    const detail = "It hangs up, and forgets your card, calls and texts. The log stays.";
+    ask("End your shift?", detail, "End shift", "end_shift");
+  };
+
+  find(dialog, ".handsets").hidden = !handsets;
+  const name = findAs(dialog, ".handsets input", HTMLInputElement);
+  findAs(dialog, ".handsets form", HTMLFormElement).onsubmit = (event) => {
+    event.preventDefault();
+    send({ add_handset: name.value });
+    name.value = "";
+  };
+  drawList(find(dialog, ".handsets ul"), "handset", handsets ?? [], idOf, (item, { id, name }) => {
+    write(find(item, "bdi"), name);
+    const [pair, remove] = [findButton(item, ".pair"), findButton(item, ".remove")];
+    [pair.ariaLabel, remove.ariaLabel] = [`Pair again: ${name}`, `Remove ${name}`];
+    pair.onclick = () => send({ pair: id });
+    remove.onclick = () => {
+      const detail = "It hangs up, and its identity, card and log are deleted.";
+      ask(`Remove the handset of ${name}?`, detail, "Remove", { remove_handset: id });
+    };
+  });
+
+  find(dialog, ".buttons").hidden = !buttons;
+  if (!buttons) return;
+  write(find(dialog, ".buttons > p"), buttons.trouble ?? "");
+  for (const role of /** @type {const} */ (["talk", "alert"])) {
+    const row = find(dialog, `[data-role=${role}]`);
+    write(find(row, "span"), buttons[role].words);
+    findButton(row, ".pick").onclick = () => send({ pick_button: role });
+    findButton(row, ".forget").hidden = !buttons[role].chosen;
+    findButton(row, ".forget").onclick = () => send({ forget_button: role });
+  }
+}
+
+/** @param {Pairing} offer */
+function showPairing({ name, certificate, fingerprint, page }) {
+  write(find(pairing, "bdi"), name);
+  write(find(pairing, ".fingerprint"), fingerprint);
+  for (const [step, { address, modules }] of Object.entries({ certificate, page })) {
+    drawCode(findAs(pairing, `.${step} canvas`, HTMLCanvasElement), modules);
+    write(find(pairing, `.${step} .address`), address);
+  }
+  turnTo(pairing);
+}

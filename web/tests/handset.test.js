@@ -1,0 +1,234 @@
+// Browsers on another host as a laptop's handsets.
+
+import assert from "node:assert/strict";
+import { X509Certificate } from "node:crypto";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Lan } from "./lan.js";
+import {
+  button,
+  confirm,
+  enrol,
+  eventually,
+  hold,
+  isUsable,
+  Peer,
+  SPEECH,
+  sees,
+  shoot,
+} from "./rig.js";
+import { isLoud, likeness, listen, useTone } from "./speech.js";
+
+/** @import { Page } from "playwright-core" */
+
+/** @param {Page} page @param {number} [least] */
+async function hearsSpeech(page, least = 0.9) {
+  await eventually("the sentence is heard", async () => {
+    const { forwards, backwards } = likeness(await listen(page), SPEECH);
+    return forwards > least && forwards > backwards + 0.1;
+  });
+}
+
+/** A laptop that is up on a LAN, with its settings open. @param {import("node:test").TestContext} t */
+async function laptopOnLan(t, name = "Lea") {
+  const [lan, laptop] = [await new Lan(t).plug(), new Peer(t, name)];
+  laptop.listen = `${lan.near}:0`;
+  const desk = await (await laptop.up()).page();
+  return { lan, laptop, desk };
+}
+
+/** The addresses of its certificate and its page. @param {Page} desk @param {string} name */
+async function addHandset(desk, name) {
+  await button(desk, "This device").press("Enter");
+  await desk.getByLabel("Whose is it?").fill(name);
+  await desk.keyboard.press("Enter");
+  await desk.locator("#pairing[open]").waitFor();
+  const [certificate = "", page = ""] = await desk.locator("#pairing .address").allInnerTexts();
+  return { certificate, page };
+}
+
+/** Lets `listen` hear what the handset plays, from its next call on. @param {Page} phone */
+function tap(phone) {
+  return phone.evaluate(() => {
+    const [context, play] = [new AudioContext(), HTMLMediaElement.prototype.play];
+    const output = new GainNode(context);
+    output.connect(context.destination);
+    HTMLMediaElement.prototype.play = function () {
+      const stream = /** @type {MediaStream} */ (this.srcObject);
+      context.createMediaStreamSource(stream).connect(output);
+      return play.call(this);
+    };
+  });
+}
+
+/** Runs in the page. Twelve echo cancellers would be too much for a small test machine. */
+function spareTheMicrophone() {
+  const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+  navigator.mediaDevices.getUserMedia = () => open({ audio });
+}
+
+/** @param {Page} phone @param {Peer} member */
+async function joinWith(phone, member) {
+  await button(phone, "Join with a ticket").press("Enter");
+  await phone.getByLabel("Paste the ticket").fill(member.ask("invite").ticket);
+  await phone.keyboard.press("Enter");
+  await sees(phone, "On the air");
+}
+
+/** @param {Page} phone @param {boolean} hidden */
+function setLocked(phone, hidden) {
+  return phone.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  }, hidden);
+}
+
+test("a handset is paired once, talks under loss, and returns after its laptop's crash", async (t) => {
+  const { lan, laptop, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  await isUsable(desk);
+  await shoot(desk, "pairing");
+  await eventually("the name is known", () => lan.lookUp(new URL(page).hostname) === lan.near);
+  await assert.rejects(lan.browse(page), /CERT_AUTHORITY_INVALID/);
+  const { fingerprint256 } = new X509Certificate(readFileSync(lan.install(certificate)));
+  assert.equal(await desk.innerText(".fingerprint"), fingerprint256.replaceAll(":", " "));
+  await desk.close();
+  const phone = await lan.browse(page);
+  await sees(phone, "Hal");
+  const late = await lan.browse(page);
+  await sees(late, "This handset is not paired");
+  await late.close();
+
+  const ana = await new Peer(t, "Ana").start("call");
+  const ben = await ana.admit("Ben", "--audio=none");
+  const anas = await ana.page();
+  await tap(phone);
+  await joinWith(phone, ana);
+  await sees(anas, "keys with Lea");
+  await shoot(phone, "handset");
+  await sleep(2000);
+  const before = lan.traffic();
+  await sleep(4000);
+  const { up, down } = lan.traffic();
+  const kilobits = [up - before.up, down - before.down].map((bytes) => bytes / 500);
+  t.diagnostic(`in silence, ${kilobits.join(" kbit/s up and ")} kbit/s down`);
+  assert(Math.max(...kilobits) < 80);
+
+  for (const loss of [0, 10]) {
+    lan.lose(loss);
+    await hold(phone);
+    await Promise.all([hearsSpeech(anas, 0.85), sees(phone, "Heard by 1 of 2")]);
+    await phone.mouse.up();
+    await hold(anas);
+    await Promise.all([hearsSpeech(phone, 0.85), sees(anas, "Heard by 1 of 2")]);
+    await anas.mouse.up();
+  }
+  lan.lose(0);
+  await button(anas, "Keep microphone open").tap();
+  await setLocked(phone, true);
+  await sees(anas, "Nobody hears you");
+  await setLocked(phone, false);
+  await sees(anas, "Heard by 1 of 2");
+
+  await laptop.stop("SIGKILL");
+  await Promise.all([sees(phone, "Muster is not answering"), sees(anas, "Nobody hears you")]);
+  await laptop.up();
+  await Promise.all([hearsSpeech(phone), sees(anas, "Heard by 1 of 2")]);
+
+  await button(anas, /Hal/).tap();
+  await confirm(anas, "Expel");
+  await eventually("Ben's vote", () => ben.ask("vote").polls.length);
+  ben.ask("vote", "yes");
+  await sees(phone, "this device has been expelled");
+});
+
+test("speech that the network holds up does not reach somebody who joins meanwhile", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  const ana = await new Peer(t, "Ana").start("call");
+  await joinWith(phone, ana);
+  const say = await useTone(phone);
+  await button(phone, "Keep microphone open").tap();
+  await eventually("Hal is heard", () => ana.ask("status").calls[0].playing.length);
+
+  const file = join(ana.home, "heard.wav");
+  lan.hold(true);
+  await say(0.3);
+  await sleep(400);
+  await say(0);
+  await ana.admit("Rec", `--speaker=${file}`, "--rate=8000");
+  await sleep(300);
+  lan.hold(false);
+  await sleep(2500);
+  assert(!isLoud(file));
+  await say(0.3);
+  await eventually("what is said later is heard", () => isLoud(file));
+});
+
+test("a handset takes a card, and comes on its channel with the longest of names", async (t) => {
+  const { lan, laptop, desk } = await laptopOnLan(t, "Л".repeat(64));
+  const [, ben, office] = enrol(t, `${"Ж".repeat(64)},A-1,MED-1`, "Ben,B-2,MED-1");
+  ben.listen = laptop.listen;
+  await ben.up();
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await sees(phone, "Hal");
+  await phone.setInputFiles("#card .file", join(office.home, "cards/A-1.card"));
+  await button(phone, "MED-1 2 on the air").waitFor();
+  assert.deepEqual(Object.values(ben.ask("status").calls[0].holders), [`${"Л".repeat(10)}…`]);
+});
+
+test("one laptop carries twelve, none of whom can act as another", async (t) => {
+  const { lan, laptop, desk } = await laptopOnLan(t);
+  const ana = await new Peer(t, "Ana").start("call");
+  const anas = await ana.page();
+  /** @type {Page[]} */
+  const phones = [];
+  for (let number = 0; number < 12; number++) {
+    const { certificate, page } = await addHandset(desk, `H${number}`);
+    await desk.keyboard.press("Escape");
+    if (!phones[0]) lan.install(certificate);
+    // The one that is listened to has a browser to itself, and the rest share one.
+    const phone = await (phones[1]?.context().newPage() ?? lan.browse(page));
+    if (phones.push(phone) > 2) await phone.goto(page);
+    await (number ? phone.evaluate(spareTheMicrophone) : tap(phone));
+    await joinWith(phone, ana);
+  }
+  const [first, second] = phones;
+  assert(first && second);
+  await hold(anas);
+  await Promise.all([sees(anas, "Heard by 12 of 12"), hearsSpeech(first)]);
+  await anas.mouse.up();
+
+  const key = await first.evaluate(() => localStorage.getItem("secret")?.split(".")[0] ?? "");
+  /** The answer to `act`, or "refused". @param {Page} page @param {object} act */
+  const trySettings = (page, act) =>
+    page.evaluate(
+      ([key, act]) =>
+        new Promise((resolve) => {
+          const socket = new WebSocket(`${location.origin.replace("http", "ws")}/settings`, key);
+          socket.onopen = () => socket.send(act);
+          socket.onmessage = ({ data }) => data.includes("problem") && resolve(data);
+          socket.onclose = () => resolve("refused");
+        }),
+      /** @type {const} */ ([key, JSON.stringify(act)]),
+    );
+  assert.equal(await trySettings(second, { add_handset: "Eve" }), "refused");
+  assert.equal(await trySettings(desk, { add_handset: "Eve" }), "refused");
+  assert.match(await trySettings(first, { add_handset: "Eve" }), /cannot do that/);
+
+  await button(desk, "This device").tap();
+  await button(desk, "Remove H0").tap();
+  await confirm(desk, "Remove");
+  await eventually("H0 has left", () => ana.ask("status").calls[0].members.length === 12);
+  const homes = () => readdirSync(join(laptop.home, "handsets")).filter((it) => it !== "root");
+  await eventually("its home is deleted", () => homes().length === 11);
+  await laptop.stop("SIGTERM");
+  await sees(anas, "Alone in the call");
+});
