@@ -1,0 +1,28 @@
+# Two slow commands
+
+## The problem
+
+Each command was timed on a large input. `muster log` took 6.7 s for 3,213 rows and 0.3 s for 675, so it was quadratic. Enrolling one more among 60,000 took
+two thirds as long as enrolling them all.
+
+## The log
+
+A view's members are labelled so that no two look alike. That compared every name with every other, and did so again for each former member in each view.
+Now a view is labelled in one pass, and a former member once. A log of 2,861 rows, in 5 of its 16 files, takes 0.20 s: one run, on a busy machine.
+A full log was not measured. The target for that is 1 s.
+
+## Enrolling
+
+Three alternated runs of each on a quiet machine of 32 cores, with a roster of 60,000 on three channels each.
+
+| | `783b1573` | Now |
+| --- | --- | --- |
+| All of them, s | 16.3, 16.9, 23.5 | 15.3, 16.1, 20.2 |
+| One more, s | 11.7, 10.6, 16.4 | 2.3, 2.6, 3.0 |
+| Its processor time, s | 46, 40, 60 | 7, 8, 9 |
+
+Every card's QR code was drawn again, and every file synced again. Now a card that is already in the folder is neither. Then the roster was what remained:
+the search for [swapped cells](rosters-that-read-two-ways.md) read each row several times, on one core. The two steps were not timed apart on a quiet machine.
+
+The target of 2 s is missed. `org revoke`, which only reads and writes the register, takes 0.3 s, and is the floor. The rest goes on the roster and on looking at
+60,000 files. Trusting the register in place of the folder would save the second, and would not bring back a card that somebody had deleted.
