@@ -33,3 +33,16 @@ fn listeners_who_get_half_of_the_frames_are_marked_and_not_counted() {
         call.drop_nothing().within(6_000, |call| shown(call) == (vec![], Some(7)));
     }
 }
+
+/// A message waits until somebody can hear it, so no talk comes that would show the listener to be back.
+#[test]
+fn a_listener_who_was_cut_off_in_mid_talk_counts_again_before_the_next() {
+    for (members, cut_ms) in [(2, 1_500), (2, 5_000), (3, 1_500), (3, 5_000)] {
+        let (mut call, others) = (Incident::with_members(members), format!("1-{}", members - 1));
+        let listeners = |call: &mut Incident| call.command(0, |it, now, id| it.listeners(now, id));
+        call.talk(&others, false).advance(1_000).split(&["0", &others]).advance(cut_ms);
+        assert!(listeners(&mut call).is_empty());
+        call.talk("0", false).advance(100).heal();
+        call.within(3_000, |call| listeners(call).len() == members - 1);
+    }
+}

@@ -46,7 +46,8 @@ impl Link {
     /// Sends our audio through `relay` as well, until it is clear which way works.
     pub(super) fn copy_through(&mut self, now: Time, relay: Slot, common: &mut Common) {
         let Pressure { jam, thin, .. } = common.uplink.pressure(now);
-        if !common.is_poor() && jam == Jam::Clear && !thin && self.paths.add_spare(now, relay) {
+        let may_help = !common.is_poor() || self.has_talk_stopped(now);
+        if may_help && jam == Jam::Clear && !thin && self.paths.add_spare(now, relay) {
             common.note_detour(now, self.peer);
         }
     }
@@ -83,8 +84,10 @@ impl Link {
     /// The peer's route to us goes through `relay`. So ours is most likely cut too, which nothing else
     /// would show. If both have a relay, only one end may follow the other.
     pub fn follow_relay(&mut self, now: Time, relay: Slot, common: &mut Common) {
+        let trip = 2 * self.round_trip(common).timeout();
+        let has_just_left = self.paths.left_relay_at.is_some_and(|at| now - at < trip);
         let follows = match self.paths.relay() {
-            None => self.is_cut(now) && !common.is_poor(),
+            None => self.is_cut(now) && !common.is_poor() && !has_just_left,
             Some(ours) => ours != relay && common.repeater(now) == Some(relay),
         };
         if follows && self.is_member() {

@@ -1,12 +1,12 @@
 //! When a peer who is lost is named in the device's [search](crate::links) for a bridge.
 //!
-//! Every gap is twice the last, and the schedule ends by itself.
+//! After the first few, every gap is twice the last, and the schedule ends by itself.
 
 use std::time::Duration;
 
 use muster_base::{Time, ms};
 
-use super::{Common, Link, STALL};
+use super::{Common, FEW, Link, STALL};
 
 /// For how long after somebody last waited for a peer it is looked for.
 pub(super) const PERSIST: Duration = ms(1_500);
@@ -24,6 +24,8 @@ pub(crate) enum Need {
     Talk,
     /// Its receipt for our talk.
     Receipt,
+    /// Its word that it passes our talk on, or that of any other envoy to its site.
+    Site,
     /// Its reply.
     Reply,
 }
@@ -51,9 +53,12 @@ impl Search {
         Some(self.at).filter(|at| *at < self.until)
     }
 
-    /// Counts a round that takes a round `trip`.
-    pub fn advance(&mut self, now: Time, trip: Duration) {
-        let gap = (trip + GAP[0] / 2).max(GAP[0]) * (1 << self.round.saturating_sub(1).min(4));
+    /// Counts a round. Where rounds are cheap, one more comes while it could still save a talk.
+    pub fn advance(&mut self, now: Time, common: &Common) {
+        let is_cheap =
+            self.need == Need::Talk && common.uplink.links <= FEW && common.has_room(now);
+        let doublings = self.round.saturating_sub(1 + u32::from(is_cheap)).min(4);
+        let gap = (common.round_trip().mean + GAP[0] / 2).max(GAP[0]) * (1 << doublings);
         (self.at, self.round) = (now + gap.min(GAP[1]), self.round + 1);
     }
 }
@@ -85,7 +90,7 @@ impl Link {
 
     /// The search as it stood, if a round of it is due.
     pub fn poll_search(&mut self, now: Time, common: &Common) -> Option<Search> {
-        let (is_sought, trip) = (self.is_sought(), common.round_trip().mean);
+        let is_sought = self.is_sought();
         self.missed.take_if(|search| now >= search.until);
         let is_futile = self.search_timeout().is_some() && self.is_search_futile(now, common);
         let doubted = self.doubt.as_mut().map(|doubt| &mut doubt.search);
@@ -96,7 +101,7 @@ impl Link {
                 search.at = now + STALL;
                 return None;
             }
-            search.advance(now, trip);
+            search.advance(now, common);
             Some(before)
         });
         due.reduce(|first, _| first).inspect(|_| self.try_carrier(now, common))

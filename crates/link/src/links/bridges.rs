@@ -45,16 +45,20 @@ pub(super) struct Searching {
     turn: usize,
     /// Who was asked for a reply with the last round, and when.
     sounded: Option<(Slot, Time)>,
+    /// When a multicast last came that we could not open.
+    pub unopened_at: Option<Time>,
     /// Whose round we last heard by multicast, and when.
     overheard: Option<(Slot, Time)>,
-    /// Who last offered to be a bridge, and for trying others. Where many offer, the fault is likely
-    /// our own uplink's.
-    offered_by: Option<Slot>,
+    /// Who last offered to be a bridge, to whom and when, and for trying others. Where many offer, the
+    /// fault is likely our own uplink's.
+    offered: Option<(Slot, Slot, Time)>,
     offers: Bucket<6, 12>,
     /// For offers to repeat, which a whole camp may make at once.
     answers: Bucket<4, 1>,
     /// For rounds that ask every member of a large call.
     sweeps: Bucket<4, 1>,
+    /// For checking every stream where the air has been short.
+    partings: Bucket<8, 1>,
     /// For members whom nobody is known to reach. Most of those are gone.
     long_shots: Bucket<4, 6>,
 }
@@ -80,6 +84,16 @@ impl Links {
             STALL
         };
         self.table[slot].miss(if multicast { Need::Multicast } else { Need::Talk }, now + wait);
+        self.settle(now, slot);
+        if multicast && self.has_multicast_stopped(now) {
+            self.group.iter_mut().for_each(|group| group.trial.doubt(now));
+        }
+    }
+
+    /// Our talk's envoys to the site of `peer` have all fallen silent.
+    pub fn miss_site(&mut self, now: Time, peer: &Incarnation) {
+        let Some(slot) = self.table.find(peer) else { return };
+        self.table[slot].miss(Need::Site, now);
         self.settle(now, slot);
     }
 
@@ -145,7 +159,7 @@ impl Links {
             let blind = match search.need {
                 Need::Multicast => false,
                 Need::Talk => is_few && self.common.has_room(now),
-                Need::Receipt | Need::Reply => true,
+                Need::Receipt | Need::Site | Need::Reply => true,
             };
             wire::encode(&LinkFrame::Lost(Lost {
                 name: link.prefix(),
@@ -175,14 +189,22 @@ impl Links {
             helpers.retain(|&slot| !self.in_earshot(now, &self.table[slot].peer));
         }
         let is_urgent = lost.iter().any(|(slot, _)| self.table[*slot].holds_up_audio(now));
+        let is_for_site = lost.iter().any(|&(slot, search)| self.is_site_lost(slot, search.need));
         let count = match everybody {
-            true if self.common.has_room(now) => helpers.len(),
+            true if self.common.has_room(now) || is_for_site => helpers.len(),
             true => SOME[1],
             false if is_urgent => SOME[0],
             false => 1,
         };
         // Each listener's first is the next by name, so that among them they ask everybody.
-        let is_first = lost.iter().all(|(_, it)| it.need == Need::Talk && it.round == 0);
+        let is_talk = lost.iter().all(|(_, it)| it.need == Need::Talk);
+        let is_first = is_talk && lost.iter().all(|(_, it)| it.round == 0);
+        // Where a talker checks its own streams, that is enough. Else one death would have hundreds of
+        // pairs meet.
+        if is_talk && !everybody && !is_few && self.common.has_room(now) {
+            let ends = [helpers.first().copied(), helpers.last().copied()];
+            helpers.retain(|&it| ends.contains(&Some(it)) || (!is_first && self.table[it].beats()));
+        }
         let next = (!helpers.is_empty() && is_first).then(|| helpers.remove(0));
         if let Some(next) = next.filter(|_| !is_few && self.common.has_room(now)) {
             self.table[next].ask();
@@ -198,7 +220,7 @@ impl Links {
         for slot in next.into_iter().chain(helpers).chain(bridge) {
             self.send_encoded(now, slot, &names);
         }
-        let is_worth_a_try = self.common.has_room(now) || self.is_bridged(now);
+        let is_worth_a_try = self.common.has_room(now) || self.is_bridged(now) || is_for_site;
         for (slot, _) in
             lost.into_iter().filter(|it| is_worth_a_try && it.1.need != Need::Multicast)
         {
@@ -223,6 +245,7 @@ impl Links {
                 (self.table[slot].holds_up_audio(now), self.common.uplink.is_hub);
             match need {
                 Need::Multicast => round > 0,
+                _ if self.is_site_lost(slot, need) => round == 0,
                 _ if !self.table[slot].is_sought() || round > 3 => false,
                 _ if is_few && has_room => round > 0 || is_slow || are_many,
                 Need::Talk => are_many || (round > 0 && (is_parted || is_few)),
@@ -234,6 +257,14 @@ impl Links {
         let is_free = is_few || lost.iter().all(|(_, it)| it.need == Need::Multicast);
         let cost = if has_room || are_many { 1 } else { 3 };
         lost.iter().any(calls_for_all) && (is_free || self.search.sweeps.take(now, cost))
+    }
+
+    /// Whether we seek a way to another site, which few may have. Few seek it: a talker, the envoy
+    /// whose turn it was, and those whose relay to the hub has failed.
+    fn is_site_lost(&self, slot: Slot, need: Need) -> bool {
+        let link = &self.table[slot];
+        let was_bridged = link.paths.relay().is_some() && (need == Need::Talk || link.beats());
+        need == Need::Site || (was_bridged && self.crosses(slot))
     }
 
     /// Those who might be bridges, in the order of their names from ours on. One who is itself behind
@@ -251,7 +282,7 @@ impl Links {
     /// Answers a round of the member in `from`, which came `aloud` or for us alone.
     pub(super) fn handle_lost(&mut self, now: Time, from: Slot, lost: &[Lost], aloud: bool) {
         let Some(&Lost { everybody, .. }) = lost.first() else { return };
-        let (trip, me) = (self.common.round_trip().mean, self.own_prefix());
+        let me = self.own_prefix();
         // Two who search at once are no chance either.
         let overheard = aloud.then(|| self.search.overheard.replace((from, now))).flatten();
         let is_chosen = !aloud
@@ -261,10 +292,11 @@ impl Links {
         let answers = is_chosen
             && !self.common.is_queued(now)
             && (!aloud || self.search.answers.level(now) > 0);
-        let (mut unheard, mut has_offered) = (Vec::new(), false);
+        let (mut unheard, mut has_offered, mut misses_talk) = (Vec::new(), false, false);
         for it in lost {
             if it.name == me {
                 self.table[from].show_ourselves();
+                misses_talk |= !it.blind;
                 self.settle(now, from);
             }
             let Some(slot) = self.member_named(&it.name) else { continue };
@@ -273,7 +305,7 @@ impl Links {
             let is_same = |ours: &&mut Search| {
                 aloud && ours.need == Need::Multicast && (ours.round > 0) == everybody
             };
-            link.missed.iter_mut().filter(is_same).for_each(|ours| ours.advance(now, trip));
+            link.missed.iter_mut().filter(is_same).for_each(|ours| ours.advance(now, &self.common));
             let is_direct = link.paths.relay().is_none();
             if !answers || link.is_lost(now) || !(is_direct || everybody) {
                 continue;
@@ -283,6 +315,7 @@ impl Links {
                 && now - link.reception.heard_at < if it.blind { RECENT } else { FLOWING };
             let is_newer = |at: Time| now - at < ms(it.silence_ms.into()).min(10 * STALL) * 3 / 4;
             if is_ahead && self.is_near(&self.table[from].peer) {
+                misses_talk |= !it.blind;
                 // One offer is enough, since a bridge repeats everything.
                 if !std::mem::replace(&mut has_offered, true) {
                     self.search.answers.take(now, 1);
@@ -295,6 +328,10 @@ impl Links {
             {
                 unheard.push(slot);
             }
+        }
+        // One who can say that aloud is in earshot, but its path may pass nothing long.
+        if aloud && misses_talk && self.voice.talking {
+            self.note_missed(now, from);
         }
         if aloud && !unheard.is_empty() {
             // One multicast reaches them all, and is not tried four times over for the dead.
@@ -314,7 +351,7 @@ impl Links {
         }
     }
 
-    fn is_talking(&self, now: Time, slot: Slot) -> bool {
+    pub(super) fn is_talking(&self, now: Time, slot: Slot) -> bool {
         now - self.table[slot].reception.media_at < FLOWING
     }
 
@@ -335,7 +372,12 @@ impl Links {
     ) {
         let Some(slot) = self.member_named(&name).filter(|slot| *slot != bridge) else { return };
         let is_near = self.is_near(&self.table[slot].peer);
-        let is_locked_out = self.is_locked_out(now, &self.table[slot].peer);
+        // What came while we were away, or had no key, was not missed for want of a bridge.
+        let misses_talk = self.table[slot].missed.is_some_and(|it| it.need == Need::Multicast);
+        let lately = if misses_talk { FLOWING } else { RECENT };
+        let is_locked_out = self.is_locked_out(now, &self.table[slot].peer)
+            || self.search.unopened_at.is_some_and(|at| now - at < lately)
+            || self.is_outside();
         let is_jammed = self.common.is_queued(now);
         let link = &mut self.table[slot];
         let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
@@ -348,14 +390,21 @@ impl Links {
         } else if came == Came::Sealed
             && (link.missed.is_none_or(|it| it.need != Need::Multicast) || multicasts.is_none())
         {
-            let is_known = self.search.offered_by == Some(bridge);
-            if is_jammed || !(is_known || self.search.offers.take(now, 1)) {
+            let last = self.search.offered.filter(|it| it.0 == bridge);
+            if is_jammed || !(last.is_some() || self.search.offers.take(now, 1)) {
                 return;
             }
-            self.search.offered_by = Some(bridge);
+            self.search.offered = Some((bridge, slot, now));
             link.handle_offer(now, bridge, &mut self.common);
             // Two who have lost each other are no chance, and its word of the others may go astray.
-            if link.is_lost(now) && link.missed.is_some() && self.common.note_cut(now, bridge) {
+            // Nor are two listeners who come by one bridge, and the rest have yet to find it.
+            let is_second =
+                last.is_some_and(|(_, other, at)| other != slot && now - at < 4 * STALL);
+            let is_parted =
+                is_second && (self.common.has_room(now) || self.search.partings.take(now, 8));
+            self.common.parted_at = is_parted.then_some(now).or(self.common.parted_at);
+            let is_cut = is_parted || (link.is_lost(now) && link.missed.is_some());
+            if is_cut && self.common.note_cut(now, bridge) {
                 self.try_for_all(now, bridge);
             }
         }

@@ -45,15 +45,17 @@ impl Links {
     pub(super) fn notes(&mut self, now: Time) -> Vec<u8> {
         let (me, trip) = (self.incarnation(), self.common.round_trip());
         let patience = trip.timeout() + trip.mean * u32::from(self.is_bridged(now));
-        let Some(group) = &mut self.group else { return Vec::new() };
-        if !group.is_in_talk(now) {
-            group.trial.begin_talk(now);
+        if self.group.as_ref().is_some_and(|group| !group.is_in_talk(now)) {
+            self.begin_multicast_talk(now);
         }
+        let Some(group) = &mut self.group else { return Vec::new() };
         let (began, table) = (group.trial.talk_began, &self.table);
         let links = (0..table.bound()).filter_map(|slot| table.get(slot));
         let talkers: Vec<_> = links.filter(|it| now - it.reception.media_at < FLOWING).collect();
         let is_before = |it: &&Link| !it.reception.is_undecided || it.peer < me;
-        let is_beside = talkers.iter().any(is_before) || group.may_miss_talk(now);
+        // In a small call, receipts cost too little to rely on one other talker's mention.
+        let is_covered = talkers.len() > 1 || table.len() > FEW;
+        let is_beside = (is_covered && talkers.iter().any(is_before)) || group.may_miss_talk(now);
         let call = group.trial.poll_call(now, is_beside, patience);
         let is_new =
             |it: &&&Link| MENTIONED.contains(&(it.reception.media_at - it.reception.talk_began));
@@ -61,6 +63,18 @@ impl Links {
         let talks = talkers.iter().filter(is_new).map(|it| LinkFrame::Talks(it.prefix()));
         let notes = call.map(LinkFrame::Call).or(begins).into_iter().chain(talks.take(CHORUS));
         notes.flat_map(|note| wire::encode(&note)).collect()
+    }
+
+    /// One who has talked alone has had no multicast to miss, so it is asked for ours.
+    fn begin_multicast_talk(&mut self, now: Time) {
+        let talkers = self.camp_mates().into_iter().filter(|&slot| self.is_talking(now, slot));
+        let talkers = Vec::from_iter(talkers);
+        let Some(group) = &mut self.group else { return };
+        group.trial.begin_talk(now);
+        if let [alone] = talkers[..] {
+            self.table[alone].reception.urgent = true;
+            group.trial.ask(now + JUST_NOW, 0);
+        }
     }
 
     /// The talk of the member in `slot` is young.
@@ -98,6 +112,7 @@ impl Links {
             || (lacks_key && self.is_locked_out(now, &link.peer));
         self.group.iter_mut().filter(|_| !has).for_each(|it| it.trial.doubt(now));
         self.send_frame(now, slot, LinkFrame::HadMulticast(has));
+        self.give_up_if_stopped(now);
     }
 
     pub(super) fn handle_answer(&mut self, now: Time, slot: Slot, yes: bool) {
@@ -111,6 +126,7 @@ impl Links {
         // The other talkers are told, unless that is no news or too dear.
         let works = group.trial.works();
         self.note_missed(now, slot);
+        self.give_up_if_stopped(now);
         let sure = 1 + u8::from(self.count_talkers(now) > CHORUS);
         let link = &self.table[slot];
         if works && link.reception.noes == sure && self.count_spared(now) <= MAX_SPARED {
@@ -139,6 +155,7 @@ impl Links {
     pub fn handle_complaint(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer) else { return };
         let (relied_on, queued) = (self.in_earshot(now, peer), self.is_queued(now));
+        self.give_up_if_stopped(now);
         self.doubt_multicast(now, peer);
         if !queued {
             self.note_missed(now, slot);
@@ -153,6 +170,32 @@ impl Links {
             group.trial.believe(now, &mut link.reception, is_far);
             if !is_chorus {
                 group.trial.confirm(now);
+            }
+        }
+    }
+
+    /// Whether several talks have stopped coming, and all other multicast, on paths too slow to
+    /// ask twice.
+    pub fn has_multicast_stopped(&self, now: Time) -> bool {
+        let heard_at = self.group.as_ref().and_then(|group| group.camping.heard_at);
+        let is_missed = |link: &Link| link.missed.is_some_and(|it| it.need == Need::Multicast);
+        heard_at.is_some_and(|at| now - at > FLOWING)
+            && self.common.round_trip().mean.min(self.witnesses.least_trip()) > FAR
+            && self.links().filter(|it| is_missed(it.1)).count() > 1
+            && !self.is_queued(now)
+    }
+
+    /// Call when a member doubts multicast too, which shows that we are not merely out of range.
+    /// Our camp is then sent what it has missed.
+    fn give_up_if_stopped(&mut self, now: Time) {
+        let has_stopped = self.has_multicast_stopped(now);
+        let Some(group) = self.group.as_mut().filter(|it| has_stopped && it.trial.works()) else {
+            return;
+        };
+        group.trial.give_up(now);
+        for slot in self.camp_mates() {
+            if self.table[slot].present_since.is_some() {
+                self.common.note_detour(now, self.table[slot].peer);
             }
         }
     }

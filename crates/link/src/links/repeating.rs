@@ -188,7 +188,11 @@ impl Links {
             link.take_relay(now, bridge, &self.common);
             self.settle(now, sender);
         }
-        if is_cut && self.repeating.expiring.extract_if(.., |it| *it == bridge).count() > 0 {
+        // A relay is no proof, since a lease that was a mistake leads to some.
+        let reception = &self.table[sender].reception;
+        let is_needed =
+            reception.second_hand >= STREAK && now - reception.first_hand_at > LEASE[0] / 2;
+        if is_needed && self.repeating.expiring.extract_if(.., |it| *it == bridge).count() > 0 {
             self.repeating.leased_at = None;
             self.lease(now, bridge, sender);
         }

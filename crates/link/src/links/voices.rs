@@ -31,8 +31,10 @@ impl Links {
     }
 
     /// Takes every link off the relay `peer`, which will pass on nothing more of ours.
-    pub fn forget_relay(&mut self, peer: &Incarnation) {
+    pub fn forget_relay(&mut self, now: Time, peer: &Incarnation) {
         if let Some(slot) = self.table.find(peer) {
+            let through = self.table.links_mut().filter(|link| link.paths.relay() == Some(slot));
+            through.for_each(|link| link.paths.left_relay_at = Some(now));
             self.table.forget_relay(slot);
         }
     }

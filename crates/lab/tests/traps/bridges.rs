@@ -1,0 +1,98 @@
+//! Ways round a cut: they are found in time, and given up when nobody needs them.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use muster_lab::sim::Incident;
+
+use crate::PROMISED_GAP;
+
+const MULTICAST: u8 = 0x35;
+const REPEAT: u8 = 0x36;
+/// A radio that never fills.
+const WIDE: &str = "kbit = 1000000, multicast_kbit = 1000000, packet_us = 1";
+const WIFI: &str = "multicast_kbit = 6000, multicast_loss_percent = 5";
+const SILENT: &str = "media = { talk = 'turns', talkers = 0, arrivals = 'listen' }";
+
+fn call_with(members: usize, settings: &str) -> Incident {
+    let call = format!("call = [{{ name = 'c', members = '0-{}' }}]", members - 1);
+    Incident::from_scenario(&format!("peers = {members}\n{settings}\n{call}"))
+}
+
+/// The sender, receiver and first byte of each datagram that arrives in the next `millis`.
+fn traffic(call: &mut Incident, millis: u64) -> Vec<(usize, usize, u8)> {
+    let seen = Rc::new(RefCell::new(Vec::new()));
+    let tap = seen.clone();
+    call.drop_datagrams(move |from, to, bytes| {
+        tap.borrow_mut().push((from, to, bytes[0]));
+        false
+    });
+    call.advance(millis).drop_nothing();
+    seen.take()
+}
+
+#[test]
+fn those_who_stay_of_a_far_camp_keep_hearing_when_its_envoys_go() {
+    let settings = format!(
+        "network.delay_ms = 90\nradio = [{{ name = 'near', members = '0-6', {WIDE} }}, \
+         {{ name = 'far', members = '7-12', {WIDE} }}]"
+    );
+    let splits = [["0-4,11,12", "5-10"], ["0-4,7,12", "5,6,8-11"], ["1-5,7,8", "0,6,9-12"]];
+    let gaps = splits.map(|sides| {
+        let mut call = call_with(13, &settings);
+        call.advance(4_000).listen().split(&sides).advance(3_000).longest_gap(sides[0])
+    });
+    assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
+}
+
+#[test]
+fn a_lone_talker_who_gets_no_multicast_misses_little_of_anothers_press() {
+    for members in [6, 20] {
+        let radio = format!("radio = [{{ name = 'r', members = '0-{}', {WIFI} }}]", members - 1);
+        let mut call = Incident::with_settings(members, &format!("{SILENT}\n{radio}"));
+        call.talk("0", true).advance(2_000);
+        call.drop_datagrams(|_, to, bytes| to == 0 && matches!(bytes[0], MULTICAST | REPEAT));
+        call.advance(500).talk("3", true);
+        let gap = call.within(5_000, |call| call.hears(0, 3)).as_millis();
+        assert!(gap <= PROMISED_GAP, "{gap} ms among {members}");
+    }
+}
+
+#[test]
+fn a_bridge_stops_repeating_once_the_cut_has_healed_though_multicast_is_lossy() {
+    let radio = format!("radio = [{{ name = 'r', members = '0-23', {WIFI} }}]");
+    let settings = format!("network = {{ delay_ms = 15, loss_percent = 1 }}\n{SILENT}\n{radio}");
+    let mut call = call_with(24, &settings);
+    let repeats = |call: &mut Incident| traffic(call, 2_000).iter().any(|it| it.2 == REPEAT);
+    call.talk("3,15", true).advance(1_000).split(&["0-10", "12-23"]).advance(6_000);
+    assert!(repeats(&mut call) && call.hears(20, 3) && call.hears(5, 15));
+    assert!(!repeats(call.heal().advance(6_000)));
+}
+
+#[test]
+fn a_talk_reaches_a_site_through_the_one_member_of_another_who_still_reaches_it() {
+    let radio = |name, members| {
+        format!("{{ name = '{name}', members = '{members}', {WIFI}, backhaul_kbit = 2000 }}")
+    };
+    let radios = [radio("a", "0-7"), radio("b", "8-13"), radio("c", "14-17")].join(",");
+    for seed in 1..=4 {
+        let settings =
+            format!("seed = {seed}\nnetwork.delay_ms = 35\n{SILENT}\nradio = [{radios}]");
+        let mut call = call_with(18, &settings);
+        call.talk("9,15", true).advance(3_000).split(&["0,1,3-13", "14-17"]).advance(5_000);
+        assert!(call.members(0).len() == 18 && call.hears(17, 9) && call.hears(12, 15));
+        call.finish();
+    }
+}
+
+/// Each pair that meets costs a real network two ARP requests besides.
+#[test]
+fn a_talkers_death_has_each_listener_write_to_two_others_and_the_hub() {
+    let mut call = Incident::with_settings(30, SILENT);
+    call.talk("7", true).advance(4_000).make("7", "kill");
+    let (hub, traffic) = (call.leader().unwrap(), traffic(&mut call, 1_500));
+    let pairs = traffic.iter().map(|&(from, to, _)| [from.min(to), from.max(to)]);
+    let pairs = BTreeSet::from_iter(pairs.filter(|it| !it.contains(&hub) && !it.contains(&7)));
+    assert!(pairs.len() <= 30, "{} pairs have met", pairs.len());
+}
