@@ -24,7 +24,7 @@ found! {
     narrow_frames;
     bridged_turns;
     bridged_large;
-    bridged_camp: shows("A bridge is found late", [BridgedGap], 2.2..=20.0);
+    bridged_camp;
     back_as_the_leave_is_voted;
     one_way_at_a_press;
     cut_in_a_breath;

@@ -9,8 +9,7 @@ found! {
     deep_queue_12;
     deep_queue_40: shows("Thin links have gaps", [Gap], 1.4..=4.0);
     first_word;
-    narrow_after_a_queue:
-        shows("A large camp is slow to notice a listener without multicast", [Gap], 4.9..=9.0);
+    narrow_after_a_queue;
     narrow_ten;
     too_many_talkers: shows("Thin links have gaps", [Gap], 0.0..=1.5);
     token_bucket;

@@ -156,7 +156,5 @@ fn a_pair_on_links_of_100_ms_keeps_hearing_when_its_relay_dies_or_hangs_up() {
         });
         Vec::from_iter(gaps.filter(|gap| *gap > PROMISED_GAP))
     });
-    muster_known::issue("A bridge is found late", "the gaps are", || {
-        assert!(gaps.iter().all(Vec::is_empty), "the gaps are {gaps:?} ms");
-    });
+    assert!(gaps.iter().all(Vec::is_empty), "the gaps are {gaps:?} ms");
 }

@@ -62,14 +62,7 @@ fn a_leave_is_not_taken_back_while_a_proposer_still_holds_it() {
             "8.35, until_s = 9.5, do = 'kill', who = 'leader', when = 'chosen'",
         ],
     );
-    for report in &reports {
-        let is_bridged = |detail: &str| detail.ends_with("whom a member could relay");
-        assert!(report.violations.iter().all(|it| is_bridged(&it.detail)), "{report}");
-        assert!(report.failures.is_empty() && report.missed.is_empty(), "{report}");
-    }
-    muster_known::issue("A bridge is found late", "whom a member could relay", || {
-        reports.iter().for_each(|report| assert_eq!(report.exit_status(), 0, "{report}"));
-    });
+    reports.iter().for_each(|report| assert_eq!(report.exit_status(), 0, "{report}"));
 }
 
 #[test]

@@ -303,6 +303,5 @@ fn a_listener_who_loses_multicast_after_a_queue_misses_little_of_four_who_press_
 
 #[test]
 fn a_listener_who_loses_multicast_after_a_queue_misses_little_of_six_who_press_together() {
-    let title = "A large camp is slow to notice a listener without multicast";
-    muster_known::issue(title, "the gaps are", || press_after_a_queue(3..9));
+    press_after_a_queue(3..9);
 }
