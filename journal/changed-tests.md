@@ -738,5 +738,20 @@ and the moves between crates change no assertion.
 | `74c6d009` | The links' test network reports a stall by a message and `miss_talk`, where it called `handle_stall` | **As strict:** that call is gone, and no assertion changed |
 | `14b68787`, `b65fb002` | The lab gives each peer on a radio its site's label, unless the radio has `router = false` | **Easier for every older scenario with a radio,** and true of a host that has a router. When it was judged no test set `router = false` |
 | `bdac8cca`, `80e42b9b`, `a19db4e6`, `c869b725`, `a1f31310`, `c1784689`, `c8905da3` | New arguments, fields and prices in tests and their helpers | **As strict.** The first also demands one `origin` |
+| `d29273e2` | A test finds the CSV's `cause` column by its name, where it took the last | **As strict:** the same value and count |
+| `21f1695c`, `e6b5e261` | The checker has rules for alerts and texts, and from seed 10,000,000,000 the search draws them | **Stricter.** No older rule or seed changed. Whoever anybody moves to expel is owed no note for the whole run |
+| `320be442` | Any text's arrival starts the 10 s of other texts again | **Looser than those new rules, and justified:** texts share one pace. A lost text shows only in a run that goes on for 10 s after the last, as the search's do |
+| `2451b35d` | The urgent press in a dead spot must also be told and logged as late | **Stricter** |
+| `7aff591f` | The end of an alert is not owed if its author's disk may have lost another | **Looser than the new rules, and justified:** the lost one still stands until its author has it back and cancels. The excuse lasts the whole run |
+| `feae21cb` | Doctored records show that each rule for notes can fail | **Stricter** |
+| `a7c70758` | CI installs `ffmpeg` and `opus-tools` | **As strict** |
+| `6321e872` | A move needs a certified view that names the relative, in the mover's own hands. It needed only a quorum in reach, with four exceptions | **Stricter.** A mover that has missed the vote's withdrawal may go at any later time, where a second lasted 5 s. It could know no better |
+| `6321e872` | A member that reached a majority in the last 2 s may take a silent seat in a relative before any vote | **Looser, and justified:** the guide needs that seat to propose, and a lost majority takes that long to notice. Its person may not go there, and the nearest wrong cases are tested |
+| `336ddf92` | Four tests of seconding become six of the vote | **As strict, or stricter:** no number of members moves anybody without a view, and the laggard beside an old disk is kept |
+| `c1b7ba16` | A barred device's ticket is refused in its saved call, where it ended a second one. A late mover loses its mark | **As strict** for who gets in, and stricter for the mover. The device now runs on, so the test no longer shows that it ends |
+| `9a82b3b6` | `moved` has an `origin` | **As strict:** still an exact match |
+| `cdca1191` | Of an author that has lost an alert, either of two will do; and an alert raised as another is cancelled is not that one | **Looser than the new rules, and justified:** the reader is alerted either way, and the second was a false alarm |
+| `cdca1191` | Readers need not pass a text on once any three of them have had bad disks | **Looser than the new rules, and not justified:** a design could comply, and the product fails only with three in a row. It is a limit of a new feature, and `exceptions.md` lists it |
+| `b5c4f93d`, `6c2bdf75` | CI installs Hamlib, and the page's tests share two helpers | **As strict** |
 
 A mark sees only the first ten violations of each promise in a call, as it always has. So beside a marked issue that has ten, an eleventh of another kind or time passes.
