@@ -33,6 +33,21 @@ fn traffic(call: &mut Incident, millis: u64) -> Vec<(usize, usize, u8)> {
 }
 
 #[test]
+fn a_camp_on_slow_links_keeps_hearing_when_multicast_stops_just_after_two_have_gone() {
+    let gaps = Vec::from_iter((1..=6).map(|seed| {
+        let settings = format!(
+            "seed = {seed}\nnetwork = {{ delay_ms = 95, loss_percent = 4 }}\n\
+             radio = [{{ name = 'r', members = '0-15', {WIDE} }}]"
+        );
+        let (mut call, stay) = (call_with(16, &settings), "0-5,7,9-15");
+        call.advance(4_000).listen().split(&[stay, "6,8"]).advance(200);
+        call.step("do = 'radio', radio = 'r', multicast_kbit = 0");
+        call.advance(3_000).longest_gap(stay)
+    }));
+    assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
+}
+
+#[test]
 fn those_who_stay_of_a_far_camp_keep_hearing_when_its_envoys_go() {
     let settings = format!(
         "network.delay_ms = 90\nradio = [{{ name = 'near', members = '0-6', {WIDE} }}, \

@@ -28,6 +28,12 @@ impl Link {
         self.paths.relay().is_some() && now < self.paths.repeated_until
     }
 
+    /// Whether a relay has lately been its route, and nothing has come directly.
+    pub fn was_relayed(&self, now: Time) -> bool {
+        self.relayed_at.is_some_and(|at| now - at < 4 * STALL)
+            && now - self.seen_directly_at > 8 * STALL
+    }
+
     /// Challenges the peer through whoever bridges another link.
     pub fn try_bridge(&mut self, now: Time, common: &Common) {
         if let Some(bridge) = common.bridge(now).filter(|_| self.is_member()) {
@@ -46,8 +52,7 @@ impl Link {
     /// Sends our audio through `relay` as well, until it is clear which way works.
     pub(super) fn copy_through(&mut self, now: Time, relay: Slot, common: &mut Common) {
         let Pressure { jam, thin, .. } = common.uplink.pressure(now);
-        let may_help = !common.is_poor() || self.has_talk_stopped(now);
-        if may_help && jam == Jam::Clear && !thin && self.paths.add_spare(now, relay) {
+        if !common.is_poor() && jam == Jam::Clear && !thin && self.paths.add_spare(now, relay) {
             common.note_detour(now, self.peer);
         }
     }
@@ -56,7 +61,10 @@ impl Link {
     pub fn handle_offer(&mut self, now: Time, bridge: Slot, common: &mut Common) {
         self.add_errand(Path::Relay(bridge), None);
         let trip = self.round_trip(common).mean;
-        let is_new = self.paths.relay().is_some() && now - self.paths.relayed_since < 2 * trip;
+        // One that was taken just before a parting may be on the wrong side of it.
+        let is_new = self.paths.relay().is_some()
+            && now - self.paths.relayed_since < 2 * trip
+            && common.parted_at.is_none_or(|at| now - at > STALL);
         if self.is_streaming(now) && !is_new && self.paths.relay() != Some(bridge) {
             self.copy_through(now, bridge, common);
             match self.paths.spare {

@@ -20,7 +20,7 @@ use super::Links;
 use super::earshot::FLOWING;
 use super::multicast::Came;
 use crate::frame::{LinkFrame, Lost, Prefix};
-use crate::link::{FEW, Link, Need, SLOW, STALL, Search};
+use crate::link::{FAR, FEW, Link, Need, SLOW, STALL, Search};
 use crate::table::Slot;
 
 /// So many names share a datagram.
@@ -217,6 +217,16 @@ impl Links {
         let bridge =
             self.common.bridge(now).filter(|it| !helpers.contains(it) && Some(*it) != next);
         let bridge = bridge.filter(|&it| self.table.get(it).is_some_and(|it| !it.is_lost(now)));
+        // An offer and then a relay take two round trips, which a slow path has no time for. So if
+        // a relay has failed in a small call, another is guessed.
+        let is_far = is_few && self.common.has_room(now) && self.usual_trip() > FAR;
+        for &(slot, _) in lost.iter().filter(|it| is_far && it.1.round == 0) {
+            let link = &self.table[slot];
+            let other = next.iter().chain(&helpers).find(|it| Some(**it) != link.paths.relay());
+            if let Some(&other) = other.filter(|_| link.was_relayed(now)) {
+                self.table[slot].handle_offer(now, other, &mut self.common);
+            }
+        }
         for slot in next.into_iter().chain(helpers).chain(bridge) {
             self.send_encoded(now, slot, &names);
         }
@@ -344,6 +354,17 @@ impl Links {
         }
     }
 
+    /// The member in `slot` has answered for the first time, long after we came. It had missed the view
+    /// that seats us, so the hub may have lost it, and we may be the only way there.
+    pub(super) fn handle_late_answer(&mut self, now: Time, slot: Slot) {
+        let hub = self.links().find(|(hub, link)| link.beats() && *hub != slot).map(|it| it.0);
+        if let Some(hub) = hub.filter(|_| self.table[slot].is_member())
+            && self.search.long_shots.take(now, 1)
+        {
+            self.introduce(now, hub, slot);
+        }
+    }
+
     /// Tells the member in `to` that we are a way to the one in `other`.
     fn introduce(&mut self, now: Time, to: Slot, other: Slot) {
         if self.table[to].paths.relay().is_none() {
@@ -424,6 +445,13 @@ impl Links {
         for slot in Vec::from_iter(self.links().filter(|it| is_lost(it.1)).map(|it| it.0)) {
             self.table[slot].handle_offer(now, bridge, &mut self.common);
             self.settle(now, slot);
+        }
+        // A hub at another site would be missed only later, and our whole site given up with it.
+        let hub = self.links().find(|(_, it)| it.beats() && it.paths.relay().is_none());
+        if let Some(hub) = hub.map(|it| it.0).filter(|it| *it != bridge && self.crosses(*it)) {
+            self.table[hub].probe(now, &self.common);
+            self.table[hub].try_bridge(now, &self.common);
+            self.settle(now, hub);
         }
     }
 

@@ -180,7 +180,7 @@ impl Links {
         let heard_at = self.group.as_ref().and_then(|group| group.camping.heard_at);
         let is_missed = |link: &Link| link.missed.is_some_and(|it| it.need == Need::Multicast);
         heard_at.is_some_and(|at| now - at > FLOWING)
-            && self.common.round_trip().mean.min(self.witnesses.least_trip()) > FAR
+            && self.usual_trip() > FAR
             && self.links().filter(|it| is_missed(it.1)).count() > 1
             && !self.is_queued(now)
     }
