@@ -8,7 +8,7 @@ use muster_base::{DeviceId, Retry, Time, ms};
 use muster_consensus::{Seat, View};
 use muster_net::{Delivery, Work};
 
-use super::pace::{ORDINARY, REPORTS, STAGGER, URGENT};
+use super::pace::{ORDINARY, REPORTS, URGENT};
 use super::{Contact, Courier, Scope};
 use crate::envelope::{Packed, Word};
 use crate::{Held, News, Note, NoteId};
@@ -20,6 +20,8 @@ const LONGEST_WAIT: Duration = ms(5_000);
 const WATCH: Duration = ms(100);
 /// How long a reader leaves a note to an author who is in touch, and to one who is not.
 const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
+/// Each reader in the ring waits this much longer than the one before.
+const STAGGER: Duration = ms(10);
 /// How far along the ring a reader looks for one who lacks a note.
 const RING_STEPS: usize = 3;
 /// How long an author waits for slow receipts before it says who lacks a note.
@@ -174,19 +176,19 @@ impl Courier {
         }
         let open = first_of(&open);
         let is_open = |note: &Arc<Note>| open.iter().any(|it| it.id() == note.id());
-        let (mut sent, mut bytes) = (Vec::new(), 0);
+        let (mut sent, mut spread, mut bytes) = (Vec::new(), 0, 0);
         if due.iter().filter(|it| it.1.iter().all(is_open)).count() > FEW {
             sent.extend(due.extract_if(.., |it| it.1.iter().all(is_open)));
             let many = Vec::from_iter(sent.iter().map(|it| it.0));
-            bytes += self.send_notes(cx, view, &many, Delivery::Spread, open);
+            spread = self.send_notes(cx, view, &many, Delivery::Spread, open);
         }
         let mut due = due.into_iter().peekable();
-        while let Some(it) = due.next_if(|_| lane == URGENT || bytes < ROUND_BYTES) {
+        while let Some(it) = due.next_if(|_| lane == URGENT || spread + bytes < ROUND_BYTES) {
             bytes += self.send_notes(cx, view, &[it.0], Delivery::Reliable, it.1);
             sent.push(it);
         }
         if !sent.is_empty() {
-            self.pace.note_sent(cx.now, lane, sent.len(), bytes);
+            self.pace.note_sent(cx.now, lane, sent.len(), [spread, bytes]);
         }
         if due.peek().is_some() {
             self.wake_by(self.pace.end(lane));
@@ -274,7 +276,7 @@ impl Courier {
             if let Some(flight) = self.next_try(cx, members[&author], REPORTS, ids.collect()) {
                 let delivery = if flight.tries == 0 { Delivery::Once } else { Delivery::Reliable };
                 self.take_off(members[&author].0, REPORTS, flight);
-                self.pace.note_sent(cx.now, REPORTS, members.len(), 0);
+                self.pace.note_sent(cx.now, REPORTS, members.len(), [0; 2]);
                 let words = reports.into_iter().map(|(id, answered)| Word::Stands(id, answered));
                 self.send(cx, &[members[&author].0], delivery, &Vec::from_iter(words));
             }
