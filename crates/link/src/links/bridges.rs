@@ -53,6 +53,8 @@ pub(super) struct Searching {
     /// fault is likely our own uplink's.
     offered: Option<(Slot, Slot, Time)>,
     offers: Bucket<6, 12>,
+    /// Who has lately told us directly that it misses our unicast, and when it first did.
+    complaints: Vec<(Slot, Time)>,
     /// For offers to repeat, which a whole camp may make at once.
     answers: Bucket<4, 1>,
     /// For rounds that ask every member of a large call.
@@ -95,6 +97,24 @@ impl Links {
         let Some(slot) = self.table.find(peer) else { return };
         self.table[slot].miss(Need::Site, now);
         self.settle(now, slot);
+    }
+
+    /// `peer` says that a bundle of ours is overdue.
+    pub fn note_stall(&mut self, now: Time, peer: &Incarnation) {
+        let Some(slot) = self.table.find(peer) else { return };
+        let is_direct = self.table[slot].paths.relay().is_none() && !self.in_earshot(now, peer);
+        let complaints = &mut self.search.complaints;
+        complaints.retain(|(_, at)| now - *at < RECENT);
+        if is_direct && complaints.iter().all(|(other, _)| *other != slot) {
+            complaints.push((slot, now));
+        }
+    }
+
+    /// Whether many who still reach us have just begun to miss us. That is the first sign of a queue on
+    /// our own uplink, which copies through a bridge would only lengthen.
+    fn is_blamed(&self, now: Time) -> bool {
+        let fresh = self.search.complaints.iter().filter(|(_, at)| now - *at < 3 * STALL);
+        fresh.count() >= MANY.max(self.table.len() / 4)
     }
 
     /// Our talk goes on after a pause, in which no listener would have noticed a cut.
@@ -399,7 +419,7 @@ impl Links {
         let is_locked_out = self.is_locked_out(now, &self.table[slot].peer)
             || self.search.unopened_at.is_some_and(|at| now - at < lately)
             || self.is_outside();
-        let is_jammed = self.common.is_queued(now);
+        let is_jammed = self.common.is_queued(now) || self.is_blamed(now);
         let link = &mut self.table[slot];
         let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
         if is_near
