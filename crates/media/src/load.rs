@@ -71,13 +71,14 @@ impl Load {
         }
     }
 
-    /// The shape for `listeners` beside `streams` others, with `least` frames to a packet in a mesh.
+    /// The shape for `listeners` beside `streams` others, with `least` frames to a packet in a mesh,
+    /// and in a tree too if we are `on_radio`. There it is packets that cost.
     /// `hop` is what a forwarder adds, unless it would only use our own radio again.
     pub fn shape(
         &self,
         listeners: usize,
         streams: usize,
-        least: usize,
+        (least, on_radio): (usize, bool),
         hop: Option<Duration>,
     ) -> Shape {
         let most = self.max_frames(listeners);
@@ -89,11 +90,13 @@ impl Load {
         let direct = (least.min(most)..=most).find(fits).map(|frames| {
             (wait(frames, listeners * self.stream(frames, false), uplink), mesh(frames))
         });
-        let ample = hop.and_then(|hop| self.ample_tree(listeners, (uplink, budget), hop));
+        let fewest = if on_radio { least } else { 2 };
+        let ample = hop.and_then(|hop| self.ample_tree(listeners, (uplink, budget), fewest, hop));
         match direct.into_iter().chain(ample).min_by(|a, b| a.0.total_cmp(&b.0)) {
             Some((_, shape)) => shape,
             None => {
-                let (frames, width) = self.thin_tree(listeners, (uplink, budget), hop.is_none());
+                let (frames, width) =
+                    self.thin_tree(listeners, (uplink, budget), fewest, hop.is_none());
                 Shape { frames, width, repeats: false }
             }
         }
@@ -105,10 +108,12 @@ impl Load {
         &self,
         listeners: usize,
         (uplink, budget): (u32, usize),
+        fewest: usize,
         hop: Duration,
     ) -> Option<(f32, Shape)> {
         let width = listeners.isqrt();
-        let shapes = (2..MAX_FRAMES).filter(|frames| 2 * frames <= self.frames_in_packet());
+        let shapes =
+            (fewest.max(2)..MAX_FRAMES).filter(|frames| 2 * frames <= self.frames_in_packet());
         let mut shapes = shapes.map(|frames| (frames, 2 * self.stream(2 * frames, true)));
         let (frames, stream) =
             shapes.find(|(_, stream)| width > 1 && (width + self.talkers) * stream <= budget)?;
@@ -125,11 +130,11 @@ impl Load {
         &self,
         listeners: usize,
         (uplink, budget): (u32, usize),
+        fewest: usize,
         on_one_radio: bool,
     ) -> (usize, Option<usize>) {
         let most = self.max_frames(listeners);
-        // So many packets make a radio look like a cap. A tree would only fill that further, and the
-        // more so with short bundles.
+        // So many packets make a radio look like a cap. A tree would only fill that further.
         let huge = on_one_radio && frames_for(listeners) >= MAX_FRAMES;
         if huge && listeners * self.stream(most, false) <= uplink as usize {
             return (most, None);
@@ -150,8 +155,7 @@ impl Load {
             let delay = frames * (1_000 + copies * stream * 1_000 / uplink as usize);
             (delay, frames, width)
         };
-        let fewest = 2 + usize::from(self.capped_talkers > 2);
-        let fewest = if huge { most } else { fewest.min(most) };
+        let fewest = fewest.max(2 + usize::from(self.capped_talkers > 2)).min(most);
         let (_, frames, width) = (fewest..=most).map(tree).min().expect("one frame fits");
         let tree = (width + duties) * self.stream(frames, true);
         match tree < listeners * self.stream(most, false) && listeners > 2 {
@@ -183,7 +187,7 @@ mod tests {
     }
 
     fn shape(load: Load, listeners: usize, hop: Option<Duration>) -> Shape {
-        load.shape(listeners, 0, frames_for(listeners), hop)
+        load.shape(listeners, 0, (frames_for(listeners), hop.is_none()), hop)
     }
 
     #[test]
@@ -191,6 +195,16 @@ mod tests {
         for kbit in (2_000..25_000).step_by(250) {
             let shape = shape(load(kbit, 1), 100, Some(ms(35)));
             assert!(shape.width.is_some() && shape.repeats, "{shape:?} at {kbit}");
+        }
+    }
+
+    #[test]
+    fn a_radio_that_passes_for_a_cap_gets_no_shorter_bundles_for_that() {
+        for kbit in (500..6_000).step_by(100) {
+            for hop in [None, Some(ms(35))] {
+                let shape = load(kbit, 2).shape(59, 0, (MAX_FRAMES, true), hop);
+                assert_eq!(shape.frames, MAX_FRAMES, "at {kbit}");
+            }
         }
     }
 
