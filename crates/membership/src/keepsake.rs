@@ -31,4 +31,14 @@ impl Keepsakes {
             joining.take_keepsake(kept.clone());
         }
     }
+
+    /// Tells a `stand_in` who was last on its channel with us.
+    pub fn remind(&self, stand_in: &mut Membership) {
+        let is_ours = |view: &&Arc<View>| {
+            view.charter.channel.as_ref().is_some_and(|(_, it)| Some(it) == stand_in.channel())
+        };
+        if let Some(view) = self.0.iter().map(|(view, _)| view).find(is_ours) {
+            stand_in.look_first_for(view.seats.iter().map(|seat| seat.device).collect());
+        }
+    }
 }

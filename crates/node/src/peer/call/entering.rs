@@ -85,8 +85,9 @@ impl Call {
             if let Some(own) = self.own().filter(|it| it.is_shown()).map(Branch::id) {
                 self.hang_up(cx, own);
             }
-            let stand_in =
+            let mut stand_in =
                 Membership::stand_in(cx.now, cx.who.clone(), cx.random.fork(), post.clone());
+            cx.keepsakes.remind(&mut stand_in.0);
             self.add(cx, stand_in)
         });
         if self.own().is_none_or(|own| own.id() != id) {
