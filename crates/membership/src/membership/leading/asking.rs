@@ -75,9 +75,10 @@ impl Membership {
     pub(super) fn repeat(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let [first, most] = REPEAT_AFTER.map(|wait| wait + 2 * self.presence.round_trip());
         let first = if self.needs_slow_disks() { most } else { first };
+        let held = self.held_proposal();
         let (effort, paxos, answered) = match &mut self.round.campaign {
             Campaign::Preparing(effort, canvass) => {
-                let paxos = Paxos::Prepare(effort.ballot);
+                let paxos = Paxos::Prepare(effort.ballot, held);
                 (effort, paxos, canvass.answered())
             }
             Campaign::Proposing(effort, proposed, tally) => {
