@@ -112,7 +112,7 @@ impl Links {
 
     /// Whether many who still reach us have just begun to miss us. That is the first sign of a queue on
     /// our own uplink, which copies through a bridge would only lengthen.
-    fn is_blamed(&self, now: Time) -> bool {
+    pub fn is_blamed(&self, now: Time) -> bool {
         let fresh = self.search.complaints.iter().filter(|(_, at)| now - *at < 3 * STALL);
         fresh.count() >= MANY.max(self.table.len() / 4)
     }
@@ -211,7 +211,9 @@ impl Links {
         let is_urgent = lost.iter().any(|(slot, _)| self.table[*slot].holds_up_audio(now));
         let is_for_site = lost.iter().any(|&(slot, search)| self.is_site_lost(slot, search.need));
         let count = match everybody {
-            true if self.common.has_room(now) || is_for_site => helpers.len(),
+            true if is_for_site => helpers.len(),
+            // All who share a large site miss a talk at once, and its radio is the likely cause.
+            true if self.common.has_room(now) && !self.is_at_large_site() => helpers.len(),
             true => SOME[1],
             false if is_urgent => SOME[0],
             false => 1,
@@ -257,6 +259,10 @@ impl Links {
             self.table[slot].try_bridge(now, &self.common);
             self.settle(now, slot);
         }
+    }
+
+    fn is_at_large_site(&self) -> bool {
+        self.links().filter(|(_, link)| self.is_near(&link.peer)).count() > 2 * FEW
     }
 
     /// Whether this round asks every member, since only one may bridge the cut.

@@ -165,8 +165,8 @@ impl Links {
         let link = &mut self.table[slot];
         // A link's own estimate may have been made behind a queue.
         let is_far = link.round_trip(&self.common).mean.min(self.witnesses.least_trip()) > FAR;
-        // The multicast of so many others comes, and a packet for each listener would fill the radio.
-        let is_far = is_far && !is_chorus;
+        // A packet for each listener of a chorus would only fill the radio again.
+        let is_far = is_far && !(is_chorus && self.common.uplink.pressure(now).filled);
         let multicasts = |group: &&mut Box<Group>| group.is_in_talk(now) && relied_on && !queued;
         if let Some(group) = self.group.as_mut().filter(multicasts).filter(|_| is_far || is_rare) {
             group.trial.believe(now, &mut link.reception, is_far);
