@@ -9,6 +9,9 @@ use muster_base::{Time, ms};
 const MAX_TRAINS: usize = 40;
 /// So many late trains in a row seldom lose their last mark by chance.
 const OVERFLOWS: usize = 2;
+/// With no word of a wait it takes so many, each of which has had the second to be answered.
+const BEHEADED: usize = 3;
+const OVERDUE: Duration = ms(300);
 /// The weather is rough if, in so many trains, a mark overtakes another by so many milliseconds.
 const ROUGH: (usize, f32) = (24, 25.0);
 /// A burst was shuffled if its last mark overtakes its head by so many, and their replies differ by fewer.
@@ -178,6 +181,14 @@ impl Trains {
         let ends = trains.filter_map(|train| train.marks.last());
         let ends = ends.filter(|end| end.0 >= super::LEAST_BURST as f32).take(OVERFLOWS);
         ends.filter(|(_, sample)| sample.is_none()).count() == OVERFLOWS
+    }
+
+    /// Whether the heads of the latest bursts have all come, and none of their ends by `now`.
+    pub fn pass_only_heads(&self, now: Time) -> bool {
+        let is_long = |it: &&Train| it.length() >= super::LEAST_BURST as f32;
+        let trains = self.since(self.fit_from).filter(|it| now - it.at >= OVERDUE);
+        let latest = trains.filter(is_long).take(BEHEADED);
+        latest.filter(|it| it.head().is_some() && it.spread().is_none()).count() == BEHEADED
     }
 
     /// Whether a mark has lately overtaken another by far, and the replies are unsteady too. If they
