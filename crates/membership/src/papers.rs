@@ -23,6 +23,8 @@ use crate::tuning::{PAGE_PATIENCE, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
 /// An answer with this many notices is part of a backlog.
 const BACKLOG: usize = 12;
 const SERVED_AT_ONCE: usize = 3;
+/// When so many acquaintances have no seat, they are all forgotten.
+const MAX_ABSENT: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Papers {
@@ -72,17 +74,29 @@ struct Acquaintance {
     warned_of: Vec<DeviceId>,
 }
 
+impl Acquaintance {
+    /// Whether we have shown each other our papers, and neither had a notice.
+    fn is_settled(&self) -> bool {
+        let summaries = [self.shown.map(|(summary, _)| summary), self.theirs];
+        summaries.iter().all(|it| it.is_some_and(|it| it.count == 0))
+    }
+}
+
 impl Acquaintances {
     pub fn new(me: Incarnation) -> Self {
         let (verified, links, asking, serving, shown_at, warned_at) = Default::default();
         Self { me, verified, links, asking, serving, shown_at, warned_at }
     }
 
-    /// Follows the list of `others`. A long silence may have lost what was shown, so it starts over.
+    /// Follows the list of `others`. A long silence may have lost what was shown, so it starts over,
+    /// unless there was no notice to lose. Whoever lacks a credential asks for it.
     pub fn update(&mut self, now: Time, others: &[&Reach]) {
+        let has_room = self.links.len() < others.len() + MAX_ABSENT;
         self.links.retain(|voice, known| {
             let heard = |seat: &&Reach| seat.voice == *voice && seat.silence < PAGE_PATIENCE;
-            others.iter().any(heard) || now - known.met_at < SHOW_AFTER
+            others.iter().any(heard)
+                || now - known.met_at < SHOW_AFTER
+                || (has_room && known.is_settled())
         });
         for seat in others.iter().filter(|seat| seat.in_touch) {
             self.link(now, seat.voice);
