@@ -88,6 +88,53 @@ fn audio_waits_in_a_lane_of_its_own() {
     assert_eq!(rest, UNHURRIED);
 }
 
+/// The class of service in the IP header of the next datagram.
+#[cfg(target_os = "linux")]
+fn class_of_next(socket: &UdpSocket) -> i32 {
+    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
+    use std::os::fd::AsRawFd;
+
+    let (mut bytes, mut control) = ([0; 8], nix::cmsg_space!(i32));
+    let mut parts = [std::io::IoSliceMut::new(&mut bytes)];
+    let got = recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut control), MsgFlags::empty());
+    match got.unwrap().cmsgs().unwrap().next() {
+        Some(ControlMessageOwned::Ipv4Tos(class)) => class.into(),
+        Some(ControlMessageOwned::Ipv6TClass(class)) => class,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn voice_is_marked_for_expedited_forwarding_and_nothing_else_is() {
+    use nix::sys::socket::{setsockopt, sockopt};
+
+    let (voice, control) = (vec![0x30], vec![0x31]);
+    let multicast = |is_voice| vec![0x35, 0, 0, 0, 0, is_voice];
+    for (from, to) in
+        [("0.0.0.0:0", "127.0.0.1:0"), ("[::]:0", "127.0.0.1:0"), ("[::]:0", "[::1]:0")]
+    {
+        let ((mut sender, bound), receiver) = (open(from), UdpSocket::bind(to).unwrap());
+        let to = receiver.local_addr().unwrap();
+        receiver.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+        match to.is_ipv4() {
+            true => setsockopt(&receiver, sockopt::IpRecvTos, &true).unwrap(),
+            false => setsockopt(&receiver, sockopt::Ipv6RecvTClass, &true).unwrap(),
+        }
+        // A reply names its source as well.
+        for is_reply in [false, true] {
+            if is_reply {
+                receiver.send_to(&control, (to.ip(), bound.port())).unwrap();
+                assert_eq!(receive(&mut sender, 1).len(), 1);
+            }
+            let all = [voice.clone(), control.clone(), multicast(1), multicast(0)];
+            sender.send(Time::default(), &mut all.map(|bytes| Transmit { to, bytes }).into());
+            let classes = [(); 4].map(|()| class_of_next(&receiver));
+            assert_eq!(classes, [46 << 2, 0, 46 << 2, 0], "from {from} to {to}");
+        }
+    }
+}
+
 #[test]
 fn an_oversized_datagram_is_cut_short() {
     let (mut udp, address) = open("127.0.0.1:0");
