@@ -102,7 +102,7 @@ impl Links {
     /// `peer` says that a bundle of ours is overdue.
     pub fn note_stall(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer) else { return };
-        let is_direct = self.table[slot].paths.relay().is_none() && !self.in_earshot(now, peer);
+        let is_direct = self.table[slot].paths.relay().is_none() && !self.is_camp_mate(slot);
         let complaints = &mut self.search.complaints;
         complaints.retain(|(_, at)| now - *at < RECENT);
         if is_direct && complaints.iter().all(|(other, _)| *other != slot) {
