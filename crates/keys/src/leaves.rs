@@ -49,6 +49,12 @@ impl Leaves {
 }
 
 impl LeafPrints {
+    /// Those that `other` names too.
+    pub fn shared_with(&self, other: &Self) -> Self {
+        let places = self.0.iter().zip(&other.0);
+        Self(places.map(|(ours, theirs)| if ours == theirs { *ours } else { [0; 2] }).collect())
+    }
+
     /// An exported tree without the leaves that these name.
     pub fn thin(&self, whole: &[u8]) -> Vec<u8> {
         let mut nodes = nodes(whole).unwrap_or_default();

@@ -33,6 +33,8 @@ pub enum Delivery {
     /// The same, among peers who share no group key, and whom we have [convened](Net::convene). All
     /// of them may get it.
     Circle,
+    /// The same, but those who share no camp each get it reliably.
+    Convoy,
 }
 
 /// How much is made of sending our status.
@@ -94,6 +96,8 @@ pub enum Fact<'a> {
     Hub(bool),
     /// We have sent messages that nobody asked for, which count as so many tries.
     Tried(u8),
+    /// The circle that we have convened is over.
+    Adjourned,
 
     // Of the call.
     /// Its id, and the key that signs our multicast there.

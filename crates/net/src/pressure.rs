@@ -31,6 +31,11 @@ impl Pressure {
     pub fn is_laden(&self) -> bool {
         self.other_calls >= FEW_CALLS
     }
+
+    /// Whether nothing that has been seen speaks against a few more packets.
+    pub fn is_roomy(&self) -> bool {
+        self.cap.is_none() && self.past == Past::Calm && !self.shared && !self.is_laden()
+    }
 }
 
 /// An uplink that is a limit.

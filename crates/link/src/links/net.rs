@@ -48,6 +48,7 @@ impl Net for Links {
             Delivery::Aloud => self.tell(to, message),
             Delivery::Spread => self.broadcast(now, to, message),
             Delivery::Circle => self.broadcast_in_circle(now, to, message),
+            Delivery::Convoy => self.send_convoy(to, message),
         }
     }
 
@@ -95,6 +96,7 @@ impl Net for Links {
             Fact::Gates(gates) => self.set_gates(gates),
             Fact::Hub(hub) => self.common.uplink.is_hub = hub,
             Fact::Tried(tries) => self.common.uplink.device().spend(now, tries.into()),
+            Fact::Adjourned => self.adjourn(),
             Fact::Call(call, identity) => self.join_group(now, call, identity),
             Fact::Succeeds(elder) => {
                 (elder as &dyn Any).downcast_ref().inspect(|elder| self.share_camp(now, elder));

@@ -23,6 +23,8 @@ use crate::{View, ViewNumber};
 const MAX_REMINDERS: usize = 3;
 /// The proposer guides so many at a time. The rest of a crowd spread over the other members.
 const MAX_USHERED: usize = 8;
+/// With room, it shows a newcomer the way through so many views since its ticket.
+const AFFORDABLE_VIEWS: u32 = 64;
 
 #[derive(Default)]
 pub(super) struct Wards {
@@ -44,6 +46,19 @@ struct Ward {
     /// The hash of the proposed view whose keys we have sent it.
     welcomed: Option<Digest>,
     until: Time,
+}
+
+impl Wards {
+    /// Takes on `entrant`, which has been sent all that it needs for the proposed view `next`.
+    pub fn note_welcomed(&mut self, now: Time, entrant: Holder, next: &View, leaves: LeafPrints) {
+        let (view, welcomed) = (ViewNumber(next.number.0 - 1), Some(next.hash()));
+        self.waiting.insert(entrant, Ward { view, leaves, welcomed, until: now + GUEST_LIFE });
+    }
+
+    /// Takes on those who have said what they lack.
+    pub fn serve_soon(&mut self, knockers: Vec<(Holder, Fetch)>) {
+        self.due.extend(knockers);
+    }
 }
 
 impl Ward {
@@ -74,8 +89,19 @@ impl Membership {
         if is_level || !may_see || lacks.have > view.number || knocker.0 == self.me.0 {
             return None;
         }
+        if self.is_passenger(view, application) {
+            if self.round.campaign.is_ours() && self.presence.is_quorate() {
+                self.meet_at_home(now, net, view, knocker);
+                self.board(now, net, view, application);
+            }
+            return Some(Guide::Convoy);
+        }
         // Only the issuer's word spares a newcomer the views since an old ticket.
-        let needs_issuer = lacks.whole && is_stale(lacks.have, view.number);
+        // But that may be cut off, and where there is room a few jumps cost less than finding out.
+        let affords = self.round.campaign.is_ours()
+            && net.pressure(now).is_roomy()
+            && view.number.0 - lacks.have.0 < AFFORDABLE_VIEWS;
+        let needs_issuer = lacks.whole && is_stale(lacks.have, view.number) && !affords;
         if needs_issuer && !lacks.is_for_issuer(&self.me.1) {
             return None;
         } else if !needs_issuer && !self.round.campaign.is_ours() {
@@ -115,6 +141,7 @@ impl Membership {
                 });
                 self.catch_up.put_off(now + trip * 2 / 3);
             }
+            Some(Guide::Convoy) => self.await_convoy(now, net),
             None => {}
         }
     }
@@ -138,13 +165,7 @@ impl Membership {
             return;
         }
         for (knocker, lacks) in std::mem::take(&mut self.catch_up.wards.due) {
-            let seated = view.seat(&knocker.0).map(|seat| seat.incarnation);
-            let home = seated.and_then(|life| proven_address(net, &life));
-            let home = home.or(self.catch_up.wards.homes.get(&knocker.0).copied());
-            if let Some(home) = home {
-                let hint = self.address_of(net, &knocker.1).unwrap_or(home);
-                self.presence.meet(now, net, knocker, Some(hint));
-            }
+            self.meet_at_home(now, net, view, knocker);
             let is_seated = view.seat_of(knocker).is_some();
             // It may be dropped by the vote that is under way, and be seated by the next.
             if is_seated {
@@ -155,6 +176,16 @@ impl Membership {
             if let Some(proposal) = self.own_proposal().filter(|_| is_seated) {
                 self.send(now, net, knocker.1, proposal);
             }
+        }
+    }
+
+    /// Opens the link to `knocker` where its device has last proven itself, if we know no better.
+    fn meet_at_home(&mut self, now: Time, net: &mut dyn Net, view: &View, knocker: Holder) {
+        let seated = view.seat(&knocker.0).map(|seat| seat.incarnation);
+        let home = seated.and_then(|life| proven_address(net, &life));
+        if let Some(home) = home.or(self.catch_up.wards.homes.get(&knocker.0).copied()) {
+            let hint = self.address_of(net, &knocker.1).unwrap_or(home);
+            self.presence.meet(now, net, knocker, Some(hint));
         }
     }
 

@@ -69,6 +69,7 @@ impl Membership {
         let Some((next, step)) = self.round.proposals.first().cloned() else { return };
         self.stage(now, net, &next, &step);
         self.key.stage_entry(&next, &step);
+        self.send_convoys(now, net, &next, &step);
         self.welcome(now, net, &next, &step);
     }
 

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use super::routing::enough;
 use crate::frame::{Cut, LinkFrame, Shard};
+use crate::group::{claims_circle, open_under};
 use crate::links::transmit::Item;
 use crate::table::Slot;
 use crate::{Aead, Links, Transmit};
@@ -57,7 +58,7 @@ impl Links {
     }
 
     /// Ends the circle that we have convened, if any.
-    pub fn adjourn(&mut self) {
+    pub(crate) fn adjourn(&mut self) {
         self.spreading.circle.take_if(|circle| circle.convener.is_none());
     }
 
@@ -159,10 +160,14 @@ impl Links {
     }
 
     /// Takes a multicast if it is our circle's. Any who has the key could have sealed it, so it may
-    /// hold only a shard, which is checked like any other.
+    /// hold only a shard, which is checked like any other. A member passes over another circle's, which
+    /// would seem to show that it is behind.
     pub(in crate::links) fn open_in_circle(&mut self, now: Time, datagram: &[u8]) -> bool {
-        let Some(circle) = &self.spreading.circle else { return false };
-        let Some(plain) = crate::group::open_under(&circle.aead, datagram) else { return false };
+        let circle = self.spreading.circle.as_ref();
+        let plain = circle.and_then(|circle| open_under(&circle.aead, datagram));
+        let Some((circle, plain)) = circle.zip(plain) else {
+            return claims_circle(datagram) && !self.is_outside();
+        };
         let slot = circle.convener.and_then(|convener| self.table.find(&convener));
         if let Some((slot, LinkFrame::Shard(shard))) = slot.zip(wire::decode(&plain)) {
             self.handle_shard(now, slot, Shard { share: &[], ..shard });

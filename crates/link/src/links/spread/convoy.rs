@@ -22,7 +22,7 @@ const LOSS: f32 = 0.1;
 
 impl Links {
     /// Sends each of `to` a download. Those who share no multicast each get it reliably.
-    pub fn send_convoy(&mut self, to: &[Incarnation], message: &[u8]) {
+    pub(crate) fn send_convoy(&mut self, to: &[Incarnation], message: &[u8]) {
         self.spreading.convoys.push((to.to_vec(), message.to_vec()));
     }
 
