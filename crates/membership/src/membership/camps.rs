@@ -5,10 +5,10 @@ use muster_keys::Holder;
 use muster_net::Net;
 
 use super::Membership;
-use crate::View;
 use crate::message::Message;
 use crate::presence::Reach;
 use crate::tuning::GUEST_LIFE;
+use crate::{View, ViewNumber};
 
 /// So many members of each camp fetch from another camp at once.
 const ELDERS: usize = 2;
@@ -23,19 +23,33 @@ impl Membership {
         (elders.len() == ELDERS && tries <= ELDERS).then(|| elders[tries % ELDERS].voice)
     }
 
+    /// Whether a shared link lies between `entrant` and the leader, and none between it and us.
+    pub(super) fn is_nearer_than_leader(
+        &self,
+        now: Time,
+        net: &dyn Net,
+        view: &View,
+        entrant: &Incarnation,
+    ) -> bool {
+        let Some(leader) = view.seat(&view.leader) else { return false };
+        let (leader, entrant) = (net.way(now, &leader.incarnation), net.way(now, entrant));
+        leader.abroad && !entrant.abroad && entrant.site != leader.site && self.has_key()
+    }
+
     /// Refers an entrant in another camp to a member there, and says if it did. That is done once,
-    /// since we may be the only one who can help.
+    /// since we may be the only one who can help. One who is not yet `keyed` for its seat is an entrant.
     pub(super) fn send_home(
         &mut self,
         now: Time,
         net: &mut dyn Net,
         view: &View,
         entrant: Holder,
+        keyed: ViewNumber,
     ) -> bool {
         self.catch_up.sent_home.retain(|_, at| now - *at < GUEST_LIFE);
         if !net.way(now, &entrant.1).abroad
             || self.catch_up.sent_home.contains_key(&entrant.1)
-            || view.seat_of(entrant).is_some_and(|seat| seat.since < view.number)
+            || view.seat_of(entrant).is_some_and(|seat| seat.since <= keyed)
             || self.horizon(now, view, entrant) != Some(view.number)
         {
             return false;

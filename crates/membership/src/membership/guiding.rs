@@ -1,8 +1,9 @@
 //! Bringing an entrant in, so that all it needs is in hand when its certificate comes.
 //!
-//! Its knock says what it lacks, and the proposer becomes its *guide*. Where the proposer cannot, the
-//! member from which it then fetches does. The guide sends the views that it lacks and, when a
-//! proposal seats it, that step, its Welcome and the key tree, while the members vote.
+//! Its knock says what it lacks, and the proposer becomes its *guide*, or across a backhaul the member
+//! at whom it knocks. Where neither can, the member from which it then fetches does. The guide sends the
+//! views that it lacks and, when a proposal seats it, that step, its Welcome and the key tree, while
+//! the members vote.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -104,7 +105,10 @@ impl Membership {
         let needs_issuer = lacks.whole && is_stale(lacks.have, view.number) && !affords;
         if needs_issuer && !lacks.is_for_issuer(&self.me.1) {
             return None;
-        } else if !needs_issuer && !self.round.campaign.is_ours() {
+        } else if !needs_issuer
+            && !self.round.campaign.is_ours()
+            && !self.is_nearer_than_leader(now, net, view, &knocker.1)
+        {
             let leader = self.presence.reach(view.index(&view.leader)?);
             let is_far = net.way(now, &knocker.1).near && !net.way(now, &leader.voice).near;
             let is_able = leader.holds_key() && !leader.status.is(Flag::Leaving);
