@@ -5,11 +5,12 @@
 //! fitter, and among equals the senior goes first.
 
 use muster_base::{DeviceId, Time, ms};
-use muster_net::Net;
+use muster_net::{Net, Past};
 
 use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
+use crate::telling::TELL_BY;
 use crate::tuning::{LULL, PROBE_EVERY};
 use crate::{Motion, SeatIndex, Standing, View};
 
@@ -86,8 +87,15 @@ impl Membership {
         let uncertified = open_for > trip + PROBE_EVERY;
         let overdue =
             me != leader && (replaced || self.presence.is_adrift() || (unheard && uncertified));
-        let suspected =
-            me != leader && (replaced || open_for > self.ballot_patience() + self.deadline());
+        // It may answer every probe, and still get no long message. But a duel would not help a full
+        // radio, or slow disks.
+        let stalls = self.is_stalled()
+            && self.has_voice()
+            && now - self.round.began_at >= TELL_BY
+            && net.pressure(now).past < Past::Short
+            && !self.needs_slow_disks();
+        let suspected = me != leader
+            && (replaced || stalls || open_for > self.ballot_patience() + self.deadline());
         let expelled = self.being_expelled(view);
         // Whoever has missed a beat and its probes may have died with the leader.
         // With no fresh bulletin all would seem to have, and each would take itself for the best.
