@@ -8,8 +8,8 @@ use muster_base::{DeviceId, Incarnation, Time};
 use crate::membership::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::BEAT;
-use crate::{View, ViewNumber};
+use crate::tuning::{BEAT, SLOW_WRITE};
+use crate::{Absentee, View, ViewNumber};
 
 impl Membership {
     /// Whether `peer` is known to have a full disk, and would freeze the call by its return.
@@ -41,9 +41,11 @@ impl Membership {
         let mut claims = self.agenda.applications().map(|it| &it.request.claim);
         let was_behind = claims.any(|it| it.incarnation == *peer && it.basis < view.number);
         let has_saved = contact.status.view >= view.number && !contact.status.is(Flag::Unsaved);
-        let patience = BEAT + 4 * self.presence.round_trip();
+        let patience = SLOW_WRITE + BEAT / 2 + 4 * self.presence.round_trip();
         let is_early = self.agenda.applied_at(contact.device).is_some_and(|at| now - at < patience);
-        contact.status.is(Flag::Unwritable) || was_behind && !has_saved && is_early
+        // A write may hang, and never fail.
+        let is_writing = is_early || contact.status.is(Flag::DiskTrouble);
+        contact.status.is(Flag::Unwritable) || was_behind && !has_saved && is_writing
     }
 
     /// Whether `device` was dropped, and a list with it and so many `ahead` of it would have no
@@ -56,8 +58,8 @@ impl Membership {
         ahead: usize,
         counts: impl Fn(&Reach) -> bool,
     ) -> bool {
-        let returns =
-            view.absentee(device).is_some_and(|it| it.dropped && it.since > ViewNumber(0));
+        let was_dropped = |it: &Absentee| it.since > ViewNumber(0) || self.closings.is_heir;
+        let returns = view.absentee(device).is_some_and(|it| it.dropped && was_dropped(it));
         let sound =
             self.presence.seats().iter().filter(|it| !it.status.is(Flag::Unwritable) && counts(it));
         returns && 2 * sound.count() <= view.seats.len() + ahead + 1

@@ -29,7 +29,7 @@ pub(super) struct Crossing {
     pub to: CallId,
     /// Where it set out for. A closing may have put `to` in the place of that.
     aim: CallId,
-    cause: Cause,
+    pub cause: Cause,
     since: Time,
     until: Time,
 }
@@ -115,7 +115,8 @@ impl Call {
         });
         self.tried = self.tried.filter(|(last, _)| *last == to).or(Some((to, now)));
         let is_stronger = |old| match cause {
-            Cause::Regroup | Cause::Ticket => old == Cause::Person,
+            Cause::Regroup => true,
+            Cause::Ticket => old == Cause::Person,
             Cause::Merge(_) | Cause::Person => false,
         };
         self.place = Place::Crossing(match self.crossing().filter(|it| it.to == to) {
@@ -127,15 +128,19 @@ impl Call {
 
     /// Sets out for the relative that waits for its turn, if that has come.
     pub(super) fn try_next(&mut self, cx: &mut Context) -> bool {
-        let Some((own, (next, _))) = self.own().map(Branch::id).zip(self.next.as_ref()) else {
+        let Some((own, (next, _))) = self.own().zip(self.next.as_ref()) else { return false };
+        // The branch may have frozen while this waited.
+        if !(own.membership.has_quorum() || own.membership.is_headed_for(next.call())) {
+            self.next = None;
             return false;
-        };
+        }
+        let own = own.id();
         let is_due = match self.place {
             Place::In(_, rests_until) => cx.now >= rests_until,
             // Of rivals that merge at the same moment, the first that we try may be leaving for this one.
+            // Nor is the same one asked anew through each of its members who answers.
             Place::Crossing(Crossing { to, .. }) => {
-                to == next.call()
-                    || self.branch(to).is_none_or(|it| it.membership.refusal().is_some())
+                self.branch(to).is_none_or(|it| it.membership.refusal().is_some())
             }
             Place::Gone => false,
         };
@@ -188,6 +193,7 @@ impl Call {
             Outcome::Rebuffed => {
                 self.rebuffs.retain(|_, until| now < *until);
                 self.rebuffs.insert(to, now + REBUFFED);
+                self.next.take_if(|(next, _)| next.call() == to);
                 self.give_up(from, now);
             }
             Outcome::Failed => {
@@ -262,6 +268,7 @@ impl Crossing {
             return outcome;
         }
         trial.lend(|it, net| it.renew_ticket(cx.now, net, &own.membership));
+        trial.membership.note_disk_of(&own.membership);
         let status = trial.membership.status(cx.now);
         let is_merge = matches!(self.cause, Cause::Merge(_));
         // Our own full disk may be what freezes it, and those whom we follow are there.
