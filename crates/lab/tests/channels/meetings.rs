@@ -190,3 +190,22 @@ fn a_ticket_for_the_successor_leaves_no_frozen_call_beside_it() {
         site.becomes_call_of("0,1", 1_000);
     });
 }
+
+/// Only peer 0 is shown the LAN, and peer 1 moves, so the other two know no address but its.
+#[test]
+fn a_call_that_knows_only_a_member_whom_it_bars_is_found_by_the_others() {
+    for_seeds(0..8, |seed| {
+        let mut site = Incident::by_hand_with(3, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        site.issue_cards("0-2", &[MED]).show_lan("0", 0);
+        gather(&mut site, "0,1");
+        site.split(&["0,2", "1"]).advance(4_000);
+        for person in [0, 1] {
+            site.command(person, muster_node::Peer::regroup).unwrap();
+        }
+        expel(site.advance(500), &[1], 0);
+        site.join_channel("2", MED, WithCompany).becomes_call_of("0,2", 10_000);
+        site.advance(16_000).make("1", "move").heal();
+        site.within(10_000, |site| site.status(2).is_some_and(|it| !it.polls.is_empty()));
+        site.vote("2", true).becomes_call_of("1,2", 5_000);
+    });
+}

@@ -1,5 +1,7 @@
 //! Runs in which the lab demanded what no design can do.
 
+use muster_lab::report::{Promise, Violation};
+
 found! {
     lab_voted_out_is_owed_audio;
     lab_barred_listener_1;
@@ -20,4 +22,12 @@ found! {
     lab_regroups_too_soon;
     lab_tickets_of_a_vanished_call;
     lab_all_moved_since_a_closing;
+}
+
+/// It takes a minute, so it has one seed. Its radio is too full for `time` and `progress`.
+#[test]
+fn a_regroup_that_is_overtaken_among_68_raises_no_alarm_of_safety() {
+    let report = crate::play(crate::load("regroup_overtaken", None));
+    let is_late = |it: &Violation| matches!(it.promise, Promise::Time | Promise::Progress);
+    assert!(report.failures.is_empty() && report.violations.iter().all(is_late), "{report}");
 }

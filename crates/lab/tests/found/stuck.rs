@@ -25,6 +25,7 @@ found! {
     regrouper_and_all_move;
     expulsion_waits_for_the_dead;
     seated_with_no_chain;
+    regroup_lost_in_a_merge;
     six_regroups_at_once:
         may_show("Calls stay stuck or apart", [NoSeat, Unheard], 33.0..=41.0),
         may_show("A radio can fill itself", [LateKey], 18.0..=42.0);

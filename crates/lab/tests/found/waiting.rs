@@ -8,7 +8,7 @@ found! {
     leave_taken_back_too_late;
     queue_that_has_gone: may_show("Calls stay stuck or apart", [NoSeat, Unheard], 2.2..=4.5);
     returner_deaf_to_the_leader: may_show("Calls stay stuck or apart", [Unheard], 32.5..=33.0);
-    only_the_barred_is_found: may_show("Calls stay stuck or apart", [Deaf], 9.5..=22.5);
+    only_the_barred_is_found;
     nobody_but_the_dropped_answers;
     co_movers_lose_their_third: shows("Two who move together lose each other", [Gap], 7.5..=10.7);
 }
@@ -43,11 +43,9 @@ fn a_leader_that_hears_only_in_bursts_holds_up_no_join() {
             do = 'heal'"
         );
     }
-    muster_known::issue("Calls stay stuck or apart", "peer 3's join at 2.000 s waited", || {
-        for seed in 1..=8 {
-            let scenario = Scenario::parse(&scenario, Some(seed)).unwrap();
-            let report = Sim::new(scenario, Options::default()).run().check();
-            assert!(!report.broke(Promise::Progress), "seed {seed}: {report}");
-        }
-    });
+    for seed in 1..=8 {
+        let scenario = Scenario::parse(&scenario, Some(seed)).unwrap();
+        let report = Sim::new(scenario, Options::default()).run().check();
+        assert!(!report.broke(Promise::Progress), "seed {seed}: {report}");
+    }
 }

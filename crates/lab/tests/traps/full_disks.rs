@@ -199,9 +199,7 @@ fn one_that_returns_does_not_freeze_a_call_of_one_that_restarts() {
     call.split(&["0,2", "1"]).advance(4_000).command(2, Peer::leave).unwrap();
     call.advance(2_000).step("do = 'disk', who = '1', full = true").heal().advance(3_000);
     call.restart("0", "intact").advance(10_000);
-    muster_known::issue("Calls stay stuck or apart", "it is frozen", || {
-        assert_eq!(call.phase(0), Some(Phase::Live), "it is frozen");
-    });
+    assert_eq!(call.phase(0), Some(Phase::Live), "it is frozen");
 }
 
 #[test]
@@ -225,9 +223,7 @@ fn one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one() {
     call.advance(2_000).step("do = 'disk', who = '1', sync_ms = 600000").heal().advance(3_000);
     let ticket = call.invite(0);
     call.join("3", &ticket).advance(10_000);
-    muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
-        assert!(call.members(0).contains(&3), "the newcomer has no seat");
-    });
+    assert!(call.members(0).contains(&3), "the newcomer has no seat");
 }
 
 /// A call in which the disk of peer 2 has just begun a write that neither fails nor ends.
@@ -326,7 +322,5 @@ fn two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two() {
 fn a_newcomer_whose_disk_is_full_is_not_heard_while_it_is_shown_as_joining() {
     let (mut call, _) = with_a_newcomer_whose_disk_is_full();
     let is_joining = call.phase(2) == Some(Phase::Joining);
-    muster_known::issue("Calls stay stuck or apart", "it is heard", || {
-        assert!(!(is_joining && call.hears(0, 2)), "it is heard");
-    });
+    assert!(!(is_joining && call.hears(0, 2)), "it is heard");
 }

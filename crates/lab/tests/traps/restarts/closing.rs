@@ -234,7 +234,5 @@ fn one_regroup_each_is_enough_for_old_disks_that_are_many_closings_behind() {
         _ = call.command(person, Peer::regroup);
         call.advance(waits);
     }
-    muster_known::issue("Calls stay stuck or apart", "is still outside", || {
-        assert!(call.advance(15_000).is_call_of("0-2"), "somebody is still outside");
-    });
+    assert!(call.advance(15_000).is_call_of("0-2"), "somebody is still outside");
 }
