@@ -106,6 +106,7 @@ impl PeerCommand {
                 let call = addressee(&home, target.call)?;
                 (ControlRequest::Say { call, message: Message::read(&file, rate)? }, None)
             }
+            Self::Listen(listen) => (listen.request(), None),
             Self::Note(note) => (note.request(), None),
             Self::Leave(named) => order(named.into(), CallRequest::Leave),
             Self::Regroup(named) => order(named.into(), CallRequest::Regroup),

@@ -7,6 +7,8 @@ import { hint } from "./hint.js";
 
 /** How long after a key has pressed a button, Space may still be meant for that button. */
 const AGAIN_MS = 3000;
+/** A headline with more letters is set smaller, since a channel's name may differ only at its end. */
+const LONG = 30;
 
 const talk = findButton(document, "#talk");
 const open = findButton(document, "#open");
@@ -88,6 +90,7 @@ export function wireButton(send) {
     const { state, urgent } = button;
     mutes = state === "open";
     drawBanner(talk, button);
+    talk.classList.toggle("long", button.headline.length > LONG);
     const live = ["pressed", "open", "unattended"].includes(state);
     talk.disabled = open.disabled = ["unattended", "missing", "waiting", "useless"].includes(state);
     talk.ariaPressed = String(live);

@@ -3,6 +3,7 @@
 import { focusTalk } from "./button.js";
 import { confirm, show } from "./dialogs.js";
 import { drawBanner, drawList, find, findAs, findButton, write } from "./draw.js";
+import { drawMixer } from "./mixer.js";
 
 /** @import { Desk, Ring, Send, Tile } from "./scene.js" */
 
@@ -22,6 +23,7 @@ export function drawDesk(desk, send) {
   drawList(find(document, "#channels"), "channel", desk.channels, name, (button, tile) => {
     drawTile(button, tile, send);
   });
+  drawMixer(desk.channels, send);
 
   const [opener, missed] = [findButton(document, "#ring"), desk.missed.length];
   write(find(opener, ".state"), missed ? `${missed} missed` : "One person");
@@ -71,12 +73,16 @@ export function wireTickets(send) {
 }
 
 /** @param {HTMLElement} button @param {Tile} tile @param {Send} send */
-function drawTile(button, { name, mood, state, place, call, chosen, speaking }, send) {
+function drawTile(button, tile, send) {
+  const { name, mood, state, place, call, chosen, also, speaking } = tile;
   write(find(button, "bdi"), name);
   write(find(button, ".state"), state);
+  write(find(button, ".note"), tile.note);
+  write(find(button, ".heard"), tile.heard ?? "");
+  button.classList.toggle("muted", tile.muted);
   Object.assign(button.dataset, { mood, place });
   button.classList.toggle("speaking", speaking);
-  button.ariaPressed = place === "in" ? String(chosen) : null;
+  button.ariaPressed = place === "in" ? String(chosen || also) : null;
   button.ariaHasPopup = place === "waiting" ? "dialog" : null;
   button.onclick = () => {
     focusTalk();
@@ -112,4 +118,6 @@ export function drawRing(ring, send) {
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   show(ringing, (scene) => scene.ring);
   ringing.focus();
+  // Opening it has scrolled to its first button.
+  ringing.scrollTop = 0;
 }

@@ -10,6 +10,7 @@ import {
   updateDialogs,
 } from "./dialogs.js";
 import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
+import { askToRegroup, drawFrozen } from "./frozen.js";
 import { HandsetSound } from "./handset.js";
 import { connect } from "./line.js";
 import { wireNotes } from "./notes.js";
@@ -177,6 +178,7 @@ function draw(scene) {
   write(find(document, "#count"), texts.length > 1 ? `${texts.length} notices` : "");
   notes.draw(scene.notes);
   drawQuestions(calls);
+  drawFrozen(calls, send);
   drawList(find(document, "#calls"), "call", calls, idOf, (section, call) => {
     drawCall(section, call, call === own, calls.length > 1);
   });
@@ -223,7 +225,7 @@ function drawCall(section, call, own, several) {
   const order = (/** @type {Order} */ order) => send({ order: [call.id, order] });
   const later = (/** @type {Scene} */ { calls }) => calls.find(({ id }) => id === call.id);
   section.ariaLabel = call.name;
-  section.hidden = call.folded;
+  section.hidden = call.aside;
   find(section, ".title").hidden = !several;
   write(find(section, "h2"), call.name);
   find(section, ".banner").hidden = own;
@@ -239,13 +241,7 @@ function drawCall(section, call, own, several) {
 
   find(section, ".regroup").hidden = call.regroup === null;
   write(find(section, ".regroup p"), call.regroup ?? "");
-  findButton(section, ".regroup button").onclick = () =>
-    confirm({
-      question: `Regroup ${call.name}?`,
-      detail: call.regroup ?? "",
-      grave: { verb: "Regroup", act: () => order("regroup") },
-      applies: (scene) => later(scene)?.regroup,
-    });
+  findButton(section, ".regroup button").onclick = () => askToRegroup(call, send);
 
   const [invite, safety] = [findButton(section, ".invite"), findButton(section, ".safety")];
   invite.disabled = safety.disabled = !call.seated;

@@ -13,7 +13,11 @@ const FEW = 8;
 export function drawPeople(section, call, send) {
   const search = findAs(section, "input", HTMLInputElement);
   search.hidden = call.people.length <= FEW && !search.value;
-  search.oninput = () => drawPeople(section, call, send);
+  search.oninput = () => {
+    drawPeople(section, call, send);
+    // On a phone, what is found would lie below the fold.
+    find(section, ".nobody").scrollIntoView({ block: "start" });
+  };
   // Space must go back to talking.
   search.onkeydown = ({ key }) => {
     if (key === "Enter") focusTalk();

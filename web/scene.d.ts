@@ -30,7 +30,13 @@ export interface Desk {
   missed: { callsign: string; text: string }[];
 }
 
-export interface Tile {
+export interface Level {
+  muted: boolean;
+  volume: number;
+  ear: "both" | "left" | "right";
+}
+
+export interface Tile extends Level {
   name: string;
   mood: Banner["mood"];
   state: string;
@@ -38,6 +44,9 @@ export interface Tile {
   call: string | null;
   speaking: boolean;
   chosen: boolean;
+  also: boolean;
+  note: string;
+  heard: string | null;
 }
 
 export interface Ring extends Banner {
@@ -56,7 +65,7 @@ export interface Call {
   regroup: string | null;
   side: string | null;
   leaving: { verb: string; detail: string };
-  folded: boolean;
+  aside: boolean;
   seated: boolean;
   ticket_round: number;
   safety_codes: { view: number; code: string }[];
@@ -156,6 +165,8 @@ export type Act =
   | "start"
   | { ticket: string }
   | { choose: string }
+  | { also: [call: string, isOn: boolean] }
+  | { listen: [channel: string, Partial<Level>] }
   | { vote: { number: number; yes: boolean } }
   | { join: string }
   | { open_channel: string }

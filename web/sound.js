@@ -66,7 +66,10 @@ export class Sound {
     if (this.#stopped || this.#resting) return;
     if (!this.#headset) {
       const mono = /** @type {const} */ ({ channelCount: 1, channelCountMode: "explicit" });
-      this.#headset = new AudioWorkletNode(this.#context, "headset", mono);
+      this.#headset = new AudioWorkletNode(this.#context, "headset", {
+        ...mono,
+        outputChannelCount: [2],
+      });
     }
     this.#headset.connect(this.#context.destination);
     const { port1, port2 } = new MessageChannel();

@@ -20,7 +20,7 @@ class Headset extends AudioWorkletProcessor {
   /** What that was as each of the last blocks began. @type {Int16Array[]} */
   stamps = Array(IN_BROWSER).fill(this.stamp);
   filled = 0;
-  /** @type {number[]} */
+  /** Left and right in one number, as they come. @type {number[]} */
   queue = [];
   /** The shortest that the queue has been since the last review. */
   lowest = Infinity;
@@ -42,7 +42,7 @@ class Headset extends AudioWorkletProcessor {
    */
   take(answer) {
     if (answer.length > 0) this.stamp = answer.subarray(0, STAMP);
-    this.queue.push(...answer.subarray(STAMP));
+    this.queue.push(...new Int32Array(answer.buffer).subarray(STAMP / 2));
     if (this.queue.length > MOST_SLACK) this.queue.splice(0, this.queue.length - LEAST_SLACK);
     if (++this.blocks % REVIEW === 0) {
       if (this.lowest >= LEAST_SLACK) this.queue.splice(0, this.lowest - BLOCK);
@@ -52,12 +52,14 @@ class Headset extends AudioWorkletProcessor {
 
   /** @param {Float32Array[][]} inputs @param {Float32Array[][]} outputs */
   process(inputs, outputs) {
-    const [microphone, speaker] = [inputs[0]?.[0], outputs[0]?.[0]];
-    if (!speaker) return true;
-    const played = this.queue.splice(0, speaker.length);
+    const [microphone, [left, right] = []] = [inputs[0]?.[0], outputs[0]];
+    if (!left || !right) return true;
+    const played = this.queue.splice(0, left.length);
     this.lowest = Math.min(this.lowest, this.queue.length);
-    for (let at = 0; at < speaker.length; at++) {
-      speaker[at] = (played[at] ?? 0) / 32768;
+    for (let at = 0; at < left.length; at++) {
+      const both = played[at] ?? 0;
+      left[at] = ((both << 16) >> 16) / 32768;
+      right[at] = (both >> 16) / 32768;
       const sample = Math.max(-1, Math.min(1, microphone?.[at] ?? 0));
       this.captured[HEAD + this.filled++] = sample * 32767;
       if (this.filled === BLOCK) {

@@ -56,6 +56,6 @@ fn microphone() -> io::Result<Check> {
 }
 
 fn speaker() -> io::Result<Check> {
-    System.loudspeaker()?.write(&[0.0; BLOCK])?;
+    System.loudspeaker()?.write(&muster_voice::Mix::SILENT)?;
     Ok(Check::ok("speaker", "It takes sound."))
 }

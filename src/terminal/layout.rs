@@ -171,7 +171,12 @@ impl Rows {
         let cell = self.width / columns;
         let tile = |(at, tile): (usize, &Tile)| {
             let key = if at < 9 { (at + 1).to_string() } else { " ".into() };
-            let text = fit(&format!("{key} {}: {}", tile.name, tile.state), cell.saturating_sub(1));
+            let muted = if tile.level.muted { " (muted)" } else { "" };
+            let also = if tile.also { "+" } else { "" };
+            let text = fit(
+                &format!("{key} {also}{}{muted}: {}", tile.name, tile.state),
+                cell.saturating_sub(1),
+            );
             format!("{} ", if tile.chosen { text.bold().reverse() } else { text.stylize() })
         };
         let tiles: Vec<_> = desk.channels.iter().enumerate().map(tile).collect();

@@ -77,6 +77,11 @@ fn logs_with_different_clocks_and_shifts_make_one_form() {
         assert!(page.contains(part), "{part}: {page}");
     }
 
+    let night = report(&post, &["--html", "--from", "18:00", "--to", "06:00"]).stdout;
+    let night = String::from_utf8(night).unwrap();
+    let (from, to) = night.split_once(" 18:00 +00:00 to ").unwrap();
+    assert!(from[from.len() - 10..] < to[..10] && to[10..].starts_with(" 06:00"), "{night}");
+
     fs::write(beside("cut"), &text[..text.len() - 9]).unwrap();
     let damaged = report(&post, &["cut", "--html"]);
     let page = String::from_utf8(damaged.stdout).unwrap();
@@ -89,7 +94,7 @@ fn logs_with_different_clocks_and_shifts_make_one_form() {
         (&[&rows[0][5]], 50, "it is no log"),
         (&["--call", "SAR-1"], 3, "choose from MED-1"),
         (&["--from", "dawn"], 2, "write it as"),
-        (&["--from", "09:00", "--to", "08:00"], 3, "must be later"),
+        (&["--from", "2027-01-08 09:00", "--to", "2027-01-08 08:00"], 3, "must be later"),
     ] {
         let refused = report(&post, &[args, &["--csv"]].concat());
         let said = String::from_utf8(refused.stderr).unwrap();

@@ -8,6 +8,7 @@ mod copies;
 mod damage;
 mod gateway;
 mod ics309;
+mod levels;
 mod log;
 mod messages;
 mod microphone;

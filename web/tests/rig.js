@@ -129,9 +129,14 @@ export class Peer {
  * @returns {[Peer, Peer, Peer]}
  */
 export function enrol(test, first, second) {
+  return /** @type {[Peer, Peer, Peer]} */ (enrolAll(test, [first, second]));
+}
+
+/** The same for any number. @param {TestContext} test @param {string[]} rows */
+export function enrolAll(test, rows) {
   const office = new Peer(test, "Office");
   const [roster, cards] = [join(office.home, "roster.csv"), join(office.home, "cards")];
-  writeFileSync(roster, `name,callsign,channels\n${first}\n${second}\n`);
+  writeFileSync(roster, `name,callsign,channels\n${rows.join("\n")}\n`);
   office.ask("org", "create", "Relief");
   office.ask("org", "enrol", `--roster=${roster}`, `--out=${cards}`);
   const device = (/** @type {string} */ row) => {
@@ -140,7 +145,7 @@ export function enrol(test, first, second) {
     peer.ask("init", join(cards, `${callsign}.card`));
     return peer;
   };
-  return [device(first), device(second), office];
+  return [...rows.map(device), office];
 }
 
 /**

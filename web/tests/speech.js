@@ -52,8 +52,8 @@ export function recordOutput() {
   /** @type {number[]} */
   const played = [];
   const connect = AudioNode.prototype.connect;
-  /** @this {AudioNode} @param {AudioNode} to */
-  function tapped(to) {
+  /** @this {AudioNode} @param {AudioNode} to @param {number[]} ports */
+  function tapped(to, ...ports) {
     if (to instanceof AudioDestinationNode) {
       const tap = this.context.createScriptProcessor(4096, 1, 1);
       let owed = 0;
@@ -65,7 +65,7 @@ export function recordOutput() {
       Reflect.apply(connect, this, [tap]);
       Reflect.apply(connect, tap, [to]);
     }
-    return Reflect.apply(connect, this, [to]);
+    return Reflect.apply(connect, this, [to, ...ports]);
   }
   Object.assign(AudioNode.prototype, { connect: tapped });
   Object.assign(window, { played });

@@ -84,6 +84,12 @@ pub enum Report {
     StayingOut {
         channel: String,
     },
+    /// The reply to `listen`.
+    Level {
+        channel: String,
+        #[serde(flatten)]
+        level: crate::session::Level,
+    },
     /// `talk` has opened the microphone, or it has been closed since.
     Microphone {
         open: bool,
@@ -376,6 +382,8 @@ pub struct CallState {
     /// Those lately dropped, who may return.
     pub dropped: Vec<String>,
     pub speakers: Vec<SpeakerReport>,
+    #[serde(default)]
+    pub last_spoke: Option<LastSpoke>,
     /// The devices whose frames are being played at this moment.
     pub playing: Vec<String>,
     /// While this peer talks, how many listeners report that they play it.
@@ -413,11 +421,21 @@ pub struct CallState {
     pub ticket_round: u32,
 }
 
+/// Whose frame was the last to be played.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastSpoke {
+    pub name: String,
+    pub device: String,
+    pub seconds_ago: u64,
+}
+
 /// One channel of the card.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChannelState {
     pub channel: String,
     pub place: ChannelPlace,
+    #[serde(flatten)]
+    pub level: crate::session::Level,
     /// Its call, or what stands in for that.
     pub call: Option<String>,
 }

@@ -167,6 +167,12 @@ impl Narrator {
                 (call, "Hung up: the other person has been out of touch for a minute.".into())
             }
             Report::Ended { call, .. } => (call, "Hung up.".into()),
+            Report::Level { channel, level } => {
+                return Some(format!(
+                    "{channel}: {}.",
+                    level.words().unwrap_or("heard in full".into())
+                ));
+            }
             Report::Radio { state } => return Some(radio(*state).into()),
             Report::UnknownRtp { payload_type, from } => {
                 return Some(format!(

@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 pub use self::system::{loudspeaker, microphone};
-use crate::Block;
+use crate::{Block, Mix};
 
 /// A microphone.
 pub trait Capture {
@@ -19,8 +19,8 @@ pub trait Capture {
 
 /// A loudspeaker.
 pub trait Playback {
-    /// Waits until there is room for `block`.
-    fn write(&mut self, block: &Block) -> io::Result<()>;
+    /// Waits until there is room for `mix`.
+    fn write(&mut self, mix: &Mix) -> io::Result<()>;
 }
 
 fn missing() -> io::Error {

@@ -7,8 +7,9 @@ use muster_base::DeviceId;
 use muster_media::Frame;
 
 use crate::clip::Player;
+use crate::fader::Fader;
 use crate::jitter::{JitterBuffer, Samples};
-use crate::{BLOCK, Block, Clip, RATE, Reception, Tone};
+use crate::{BLOCK, Block, Clip, Mix, RATE, Reception, Route, Tone};
 
 /// How long a silent speaker's timing is remembered.
 const REMEMBER: Samples = 30 * RATE as Samples;
@@ -20,9 +21,10 @@ const MAX_SPEAKERS: usize = 512;
 const CEILING: f32 = 0.85;
 /// What is left of a peak after one sample: the gain recovers by 9 dB in 200 ms.
 const RELEASE: f32 = 1.0 - 5.0 / RATE as f32;
-/// What is left of other talk under an urgent voice: -18 dB. It falls within a block, and takes 200 ms to rise.
-const DUCKED: f32 = 0.125;
-const DUCKING: [f32; 2] = [1.0 / BLOCK as f32, 5.0 / RATE as f32];
+/// What is left of other talk under an urgent voice: -18 dB.
+const UNDER_URGENT: f32 = 0.125;
+/// And of other channels under the chosen one: -12 dB, at which a call for help is still made out.
+const UNDER_CHOSEN: f32 = 0.25;
 
 /// Buffers, decodes and mixes the speakers of all calls.
 ///
@@ -31,16 +33,14 @@ const DUCKING: [f32; 2] = [1.0 / BLOCK as f32, 5.0 / RATE as f32];
 #[derive(Default)]
 pub struct Ears {
     now: Samples,
-    /// A device talks on one call at a time, and numbers its frames across all.
-    speakers: BTreeMap<DeviceId, JitterBuffer>,
+    /// A device says the same in every call that it talks on, and numbers its frames across all.
+    speakers: BTreeMap<DeviceId, (JitterBuffer, Fader)>,
     tones: VecDeque<f32>,
     /// The mix's recent peak, if that is above the ceiling.
     peak: f32,
     /// Until when each speaker's frames are an urgent press.
     urgent: BTreeMap<DeviceId, Samples>,
-    /// How far the others are lowered: 0 for not at all.
-    lowered: f32,
-    replay: Option<(Player, Samples)>,
+    replay: Option<(Player, Fader, Samples)>,
     /// For each replay that has ended, whether all of it was played.
     replayed: VecDeque<bool>,
 }
@@ -48,21 +48,30 @@ pub struct Ears {
 impl Ears {
     /// Takes a frame, in any order. Bytes that are not voice play as silence.
     pub fn handle_frame(&mut self, speaker: DeviceId, frame: Frame) {
+        self.handle_routed(speaker, frame, Route::default());
+    }
+
+    /// The same, for a frame of a channel that is heard in its own way.
+    pub fn handle_routed(&mut self, speaker: DeviceId, frame: Frame, route: Route) {
         if self.speakers.len() < MAX_SPEAKERS || self.speakers.contains_key(&speaker) {
-            let buffer = self.speakers.entry(speaker);
-            buffer.or_insert_with(|| JitterBuffer::new(self.now)).insert(self.now, frame);
+            let fresh = || (JitterBuffer::new(self.now), Fader::default());
+            let (buffer, fader) = self.speakers.entry(speaker).or_insert_with(fresh);
+            buffer.insert(self.now, frame);
+            fader.note(self.now, route);
         }
     }
 
-    /// Says that the frame which comes with this is of an urgent press. Other talk is lowered while
-    /// that speaker makes a sound, so an answer in its pauses is heard in full.
+    /// Says that the frame which comes with this is of an urgent press. It is played in full,
+    /// whatever its route. Other talk is lowered while that speaker makes a sound, so an answer in its
+    /// pauses is not.
     pub fn handle_urgent(&mut self, speaker: DeviceId) {
         self.urgent.insert(speaker, self.now + SPEAKING);
     }
 
     /// Plays a clip in the place of any other, until somebody speaks live. `None` only stops that one.
     pub fn replay(&mut self, clip: Option<Arc<Clip>>) {
-        let old = std::mem::replace(&mut self.replay, clip.map(|it| (Player::new(it), self.now)));
+        let new = clip.map(|it| (Player::new(it), Fader::default(), self.now));
+        let old = std::mem::replace(&mut self.replay, new);
         self.replayed.extend(old.map(|_| false));
     }
 
@@ -87,49 +96,67 @@ impl Ears {
         }
     }
 
-    /// The next 10 ms. It never clips, however many speak.
+    /// The next 10 ms, for a single loudspeaker.
     pub fn play(&mut self) -> Block {
-        let mut mix: Block = std::array::from_fn(|_| self.tones.pop_front().unwrap_or(0.0));
-        let mut others = [0.0; BLOCK];
-        self.urgent.retain(|_, until| self.now < *until);
-        self.speakers.retain(|speaker, buffer| {
-            let is_urgent = self.urgent.contains_key(speaker);
-            buffer.play(self.now, if is_urgent { &mut mix } else { &mut others });
-            self.now - buffer.arrived_at < REMEMBER
-        });
-        self.play_again(&mut others);
-        let ducks =
-            !self.urgent.is_empty() && self.speaking().any(|it| self.urgent.contains_key(&it));
-        let step = if ducks { DUCKING[0] } else { -DUCKING[1] };
-        for (sum, other) in mix.iter_mut().zip(others) {
-            self.lowered = (self.lowered + step).clamp(0.0, 1.0 - DUCKED);
-            *sum += other * (1.0 - self.lowered);
-        }
-        self.now += BLOCK as Samples;
-        mix.map(|sample| {
-            self.peak = (self.peak * RELEASE).max(sample.abs()).max(CEILING);
-            sample * (CEILING / self.peak)
-        })
+        self.play_mix().mono
     }
 
-    fn play_again(&mut self, mix: &mut Block) {
-        let Some((player, since)) = &mut self.replay else { return };
-        let is_interrupted = self.speakers.values().any(|it| it.audible_at >= Some(*since));
-        if is_interrupted || !player.play(mix) {
-            self.replay = None;
-            self.replayed.push_back(!is_interrupted);
+    /// The next 10 ms. It never clips, however many speak.
+    pub fn play_mix(&mut self) -> Mix {
+        let mut mix = Mix::centred(std::array::from_fn(|_| self.tones.pop_front().unwrap_or(0.0)));
+        self.urgent.retain(|_, until| self.now < *until);
+        self.speakers.retain(|_, (buffer, _)| self.now - buffer.arrived_at < REMEMBER);
+        let blocks = Vec::from_iter(self.speakers.values_mut().map(|(buffer, _)| {
+            let mut block = [0.0; BLOCK];
+            buffer.play(self.now, &mut block);
+            block
+        }));
+        let hears_urgent = self.speaking().any(|it| self.urgent.contains_key(&it));
+        let hears_chosen = self.speaking().any(|it| self.speakers[&it].1.route().is_chosen);
+        let gains = |route: Route| match (hears_urgent, hears_chosen && !route.is_chosen) {
+            (true, _) => route.gains.map(|gain| gain * UNDER_URGENT),
+            (false, true) => route.gains.map(|gain| gain * UNDER_CHOSEN),
+            (false, false) => route.gains,
+        };
+        for ((speaker, (_, fader)), block) in self.speakers.iter_mut().zip(&blocks) {
+            let is_urgent = self.urgent.contains_key(speaker);
+            fader.add(block, if is_urgent { [1.0; 2] } else { gains(fader.route()) }, &mut mix);
         }
+        self.play_again(gains(Route::default()), &mut mix);
+        self.now += BLOCK as Samples;
+        let Mix { mono, stereo: [left, right] } = &mut mix;
+        for ((mono, left), right) in mono.iter_mut().zip(left).zip(right) {
+            let loudest = mono.abs().max(left.abs()).max(right.abs());
+            self.peak = (self.peak * RELEASE).max(loudest).max(CEILING);
+            [mono, left, right].into_iter().for_each(|sample| *sample *= CEILING / self.peak);
+        }
+        mix
+    }
+
+    /// Talk on a muted channel does not interrupt it.
+    fn play_again(&mut self, gains: [f32; 2], mix: &mut Mix) {
+        let Some((player, fader, since)) = &mut self.replay else { return };
+        let is_interrupted = self.speakers.iter().any(|(speaker, (buffer, fader))| {
+            buffer.audible_at >= Some(*since)
+                && (fader.route().gains != [0.0; 2] || self.urgent.contains_key(speaker))
+        });
+        let mut block = [0.0; BLOCK];
+        if is_interrupted || !player.play(&mut block) {
+            self.replay = None;
+            return self.replayed.push_back(!is_interrupted);
+        }
+        fader.add(&block, gains, mix);
     }
 
     /// Those who made a sound in the last half second. An open, silent microphone does not count.
     pub fn speaking(&self) -> impl Iterator<Item = DeviceId> {
         let lately = |at: Samples| self.now - at < SPEAKING;
         let speakers = self.speakers.iter();
-        speakers.filter(move |(_, buffer)| buffer.audible_at.is_some_and(lately)).map(|(id, _)| *id)
+        speakers.filter(move |(_, (it, _))| it.audible_at.is_some_and(lately)).map(|(id, _)| *id)
     }
 
     /// What became of the frames of somebody heard lately.
     pub fn reception(&self, speaker: &DeviceId) -> Option<Reception> {
-        self.speakers.get(speaker).map(|buffer| buffer.reception)
+        self.speakers.get(speaker).map(|(buffer, _)| buffer.reception)
     }
 }

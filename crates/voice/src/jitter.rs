@@ -107,7 +107,8 @@ impl JitterBuffer {
             self.playing = None;
         }
         // A frame whose copy came first is not worth waiting for. Most that are sent again are such.
-        let copied = self.transits.iter().any(|(seen, _)| *seen == sequence + 1);
+        // Nor is one that has come already, through another call.
+        let copied = self.transits.iter().any(|(seen, _)| matches!(seen - sequence, 0 | 1));
         if !copied {
             if self.transits.len() == HISTORY {
                 self.transits.pop_front();

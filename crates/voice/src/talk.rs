@@ -19,6 +19,8 @@ pub struct Talk {
     calls: Vec<CallId>,
     /// One of `calls`, unless there is none, or a file's has ended.
     selected: Option<CallId>,
+    /// Others of `calls` that hear whatever the selected one does.
+    also: Vec<CallId>,
     /// Those that were selected before it, the latest last.
     previous: Vec<CallId>,
     microphone: Microphone,
@@ -84,11 +86,36 @@ impl Talk {
         };
     }
 
-    /// Chooses the call to talk on, and mutes if that is a change.
+    /// Has `call` hear the microphone too, or no longer. A change mutes, so that no sentence
+    /// gains or loses listeners unnoticed. A file talks on one call only.
+    pub fn set_also(&mut self, call: CallId, is_on: bool) {
+        let is_other = self.calls.contains(&call) && self.selected.is_some_and(|it| it != call);
+        if is_other
+            && self.microphone != Microphone::Unattended
+            && self.also.contains(&call) != is_on
+        {
+            self.also.retain(|it| *it != call);
+            self.also.extend(is_on.then_some(call));
+            self.mute();
+        }
+    }
+
+    /// The calls that hear the microphone whenever the selected one does.
+    pub fn also(&self) -> &[CallId] {
+        &self.also
+    }
+
+    /// Whether `call` hears the microphone, as the target or beside it.
+    pub fn reaches(&self, call: CallId) -> bool {
+        self.target().is_some_and(|target| target == call || self.also.contains(&call))
+    }
+
+    /// Chooses the one call to talk on, and mutes if that is a change.
     pub fn select(&mut self, call: CallId) {
         if self.calls.contains(&call) && self.selected != Some(call) {
             self.previous.retain(|it| *it != call && self.calls.contains(it));
             self.previous.extend(self.selected.replace(call));
+            self.also.clear();
             self.mute();
         }
     }
@@ -98,6 +125,7 @@ impl Talk {
     /// so its place goes to no call that was there already.
     pub fn set_calls(&mut self, calls: &[CallId]) {
         self.calls.retain(|call| calls.contains(call));
+        self.also.retain(|call| calls.contains(call));
         let passed_over =
             if self.microphone == Microphone::Unattended { self.calls.len() } else { 0 };
         for call in calls {
@@ -110,6 +138,7 @@ impl Talk {
             let heirs = &self.calls[passed_over..];
             let previous = iter::from_fn(|| self.previous.pop()).find(|call| heirs.contains(call));
             self.selected = previous.or(heirs.first().copied());
+            self.also.clear();
             self.mute();
         }
     }
@@ -124,8 +153,11 @@ impl Talk {
     /// Follows a regroup. It is the same conversation, so a sentence goes on.
     pub fn follow(&mut self, call: CallId, successor: CallId) {
         let held = self.calls.iter_mut().chain(&mut self.selected).chain(&mut self.previous);
-        let held = held.chain(&mut self.last_target);
+        let held = held.chain(&mut self.last_target).chain(&mut self.also);
         held.filter(|held| **held == call).for_each(|held| *held = successor);
+        self.also.sort();
+        self.also.dedup();
+        self.also.retain(|it| Some(*it) != self.selected);
     }
 
     /// Applies the time limits, and returns whether one closed the microphone. Call it at least

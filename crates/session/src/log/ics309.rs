@@ -27,12 +27,12 @@ pub struct ReportCommand {
     /// Print the form, as a page for a browser to show and print
     #[arg(long, group = "format", conflicts_with = "json")]
     html: bool,
-    /// When the period began: "2027-01-08 06:00", a date, or a time of today
+    /// When the period began: "2027-01-08 06:00", a date, or the last time that it was 06:00
     #[arg(long, value_name = "TIME", value_parser = |text: &str| parse_time(text, false))]
-    from: Option<Timestamp>,
-    /// When it ended. A date stands for the end of that day
+    from: Option<When>,
+    /// When it ended. A date stands for the end of that day, and a time for today
     #[arg(long, value_name = "TIME", value_parser = |text: &str| parse_time(text, true))]
-    to: Option<Timestamp>,
+    to: Option<When>,
     /// Only this channel or call; give it again for more
     #[arg(long = "call", value_name = "NAME")]
     calls: Vec<String>,
@@ -44,10 +44,23 @@ pub struct ReportCommand {
     operator: String,
 }
 
+/// A typed time.
+#[derive(Clone, Copy)]
+struct When {
+    time: Timestamp,
+    /// The same time of yesterday, if no date was typed.
+    yesterday: Option<Timestamp>,
+}
+
 impl ReportCommand {
     /// Prints it. The `home` matters only if no log was given.
     pub fn run(mut self, home: Result<PathBuf, Failure>) -> Result<(), Failure> {
-        if self.from.zip(self.to).is_some_and(|(from, to)| from >= to) {
+        let to = self.to.map(|to| to.time);
+        // A night shift begins the day before it ends.
+        let is_to_come = |time: Timestamp| time >= to.unwrap_or_else(Timestamp::now);
+        let from =
+            self.from.map(|it| it.yesterday.filter(|_| is_to_come(it.time)).unwrap_or(it.time));
+        if from.zip(to).is_some_and(|(from, to)| from >= to) {
             return Err(Reason::NotPossible.because("--to must be later than --from"));
         }
         if self.logs.is_empty() {
@@ -58,15 +71,21 @@ impl ReportCommand {
         let calls = self.chosen_calls(&logs)?;
         let (mut entries, mut remarks) = merge::merge(logs);
         entries.retain(|it| {
-            self.from.is_none_or(|from| it.time >= from)
-                && self.to.is_none_or(|to| it.time < to)
+            from.is_none_or(|from| it.time >= from)
+                && to.is_none_or(|to| it.time < to)
                 && (calls.is_empty() || calls.contains(&it.row.call_name))
         });
         if self.csv {
             remarks.iter().for_each(|remark| eprintln!("muster: {remark}"));
         }
         remarks.extend(flaws.iter().map(|flaw| format!("Rows may be missing: {flaw}.")));
-        let form = Form { asked: &self, entries: &entries, remarks, zone: TimeZone::system() };
+        let form = Form {
+            asked: &self,
+            period: [from, to],
+            entries: &entries,
+            remarks,
+            zone: TimeZone::system(),
+        };
         let bytes = if self.csv { form.csv()? } else { form.html().into_bytes() };
         match io::stdout().lock().write_all(&bytes) {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
@@ -88,19 +107,26 @@ impl ReportCommand {
 }
 
 /// In this system's zone, unless it names an offset. A bare date `is_end` of its day, or the start.
-fn parse_time(text: &str, is_end: bool) -> Result<Timestamp, String> {
+fn parse_time(text: &str, is_end: bool) -> Result<When, String> {
     let text = text.trim();
-    if let Ok(exact) = text.parse() {
-        return Ok(exact);
+    if let Ok(time) = text.parse() {
+        return Ok(When { time, yesterday: None });
     }
-    let local = match (civil::Date::strptime("%F", text), civil::Time::strptime("%H:%M", text)) {
+    let time_of_day = civil::Time::strptime("%H:%M", text).ok();
+    let local = match (civil::Date::strptime("%F", text), time_of_day) {
         (Ok(day), _) if is_end => day.tomorrow().map(civil::DateTime::from),
         (Ok(day), _) => Ok(day.into()),
-        (_, Ok(time)) => {
+        (_, Some(time)) => {
             Ok(TimeZone::system().to_datetime(Timestamp::now()).date().to_datetime(time))
         }
         _ => text.parse(),
     };
-    let exact = local.and_then(|local| TimeZone::system().to_timestamp(local));
-    exact.map_err(|_| "write it as \"2027-01-08 06:00\", 2027-01-08 or 06:00".into())
+    let exact = |local| TimeZone::system().to_timestamp(local).ok();
+    let yesterday = local
+        .as_ref()
+        .ok()
+        .filter(|_| time_of_day.is_some())
+        .and_then(|it| exact(it.yesterday().ok()?));
+    let when = local.ok().and_then(exact).map(|time| When { time, yesterday });
+    when.ok_or("write it as \"2027-01-08 06:00\", 2027-01-08 or 06:00".into())
 }

@@ -122,6 +122,14 @@ impl LogKeeper {
             Event::Moved { successor } => {
                 LogNews::Entry(LogEntry::Moved { successor: successor.to_string() })
             }
+            Event::Poll(poll) if poll.outcome == Some(false) => {
+                LogNews::Entry(LogEntry::VoteFailed {
+                    device: poll.subject.to_string(),
+                    name: poll.name.clone(),
+                    motion: poll.motion.into(),
+                })
+            }
+            Event::TurnedAway(name) => LogNews::Entry(LogEntry::TurnedAway { name: name.clone() }),
             Event::Ended(_) => return self.end(call),
             _ => return,
         };

@@ -98,6 +98,10 @@ enum LogEntry {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
     },
+    /// The people have said no to letting that device in, or to expelling it.
+    VoteFailed { device: String, name: Name, motion: crate::report::MotionReport },
+    /// Somebody who gave this name has knocked with a cancelled ticket.
+    TurnedAway { name: Name },
     /// This device reaches no majority.
     CutOff,
     /// It does again.
@@ -143,6 +147,7 @@ impl LogLine {
         let other = match &self.entry {
             LogEntry::Spoke { device: id, .. }
             | LogEntry::Beside { device: id, .. }
+            | LogEntry::VoteFailed { device: id, .. }
             | LogEntry::Urgent { device: id, .. }
             | LogEntry::Alert { device: id, .. }
             | LogEntry::Text { device: id, .. }

@@ -11,6 +11,7 @@ use super::chain::{Auditor, LinkFacts, Outcome};
 use super::papers::{LoggedPapers, Marks, title};
 use super::{LogEntry, LogLine, Speaker};
 use crate::names::{label_among, labels, tag};
+use crate::report::MotionReport;
 use crate::session::safety_code;
 
 /// One thing that happened.
@@ -84,6 +85,9 @@ pub enum Happening {
     Left,
     Dropped,
     Expelled,
+    NotAdmitted,
+    NotExpelled,
+    TurnedAway,
     Spoke,
     Urgent,
     Alert,
@@ -218,6 +222,19 @@ impl Story {
                 view: None,
                 text: Some(text.clone()),
                 ..self.about(line, Happening::Text, device.clone())
+            },
+            LogEntry::VoteFailed { device, name, motion } => {
+                self.introduce(device, name);
+                let event = match motion {
+                    MotionReport::Admit => Happening::NotAdmitted,
+                    MotionReport::Expel => Happening::NotExpelled,
+                };
+                Row { view: None, ..self.about(line, event, device.clone()) }
+            }
+            LogEntry::TurnedAway { name } => Row {
+                view: None,
+                name: Some(name.to_string()),
+                ..self.row(line, Happening::TurnedAway)
             },
             LogEntry::CutOff => self.row(line, Happening::CutOff),
             LogEntry::InTouch => self.row(line, Happening::InTouch),

@@ -41,19 +41,18 @@ impl Button {
         urgent: bool,
         several: bool,
     ) -> Self {
-        let (state, verb) = match microphone {
-            Microphone::Muted => (Switch::Muted, "Hold to talk"),
-            Microphone::Stuck => (Switch::Muted, "Let go, then hold to talk"),
-            Microphone::Pressed(_) => (Switch::Pressed, "Talking"),
-            Microphone::Open => (Switch::Open, "Open microphone"),
-            Microphone::Unattended => (Switch::Unattended, "Sending by itself"),
+        let state = match microphone {
+            Microphone::Muted | Microphone::Stuck => Switch::Muted,
+            Microphone::Pressed(_) => Switch::Pressed,
+            Microphone::Open => Switch::Open,
+            Microphone::Unattended => Switch::Unattended,
         };
         let (urgent, held) =
             (urgent && state != Switch::Muted, call.held && state != Switch::Muted);
         let verb = match (held, urgent) {
             (true, _) => "Busy",
             (false, true) => "Urgent",
-            (false, false) => verb,
+            (false, false) => Self::verb(microphone),
         };
         let (mood, detail) = match (state, heard) {
             _ if held && urgent => (Mood::Bad, "Not heard. Earlier urgent presses go first".into()),
@@ -74,6 +73,16 @@ impl Button {
             format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
         });
         Self { state, urgent, banner: Banner::new(mood, headline, detail) }
+    }
+
+    pub(super) fn verb(microphone: Microphone) -> &'static str {
+        match microphone {
+            Microphone::Muted => "Hold to talk",
+            Microphone::Stuck => "Let go, then hold to talk",
+            Microphone::Pressed(_) => "Talking",
+            Microphone::Open => "Open microphone",
+            Microphone::Unattended => "Sending by itself",
+        }
     }
 
     pub fn without_sound() -> Self {

@@ -24,7 +24,10 @@ pub struct CallScene {
     pub regroup: Option<&'static str>,
     pub leaving: Leaving,
     /// Whether its channel's tile says all that there is to say.
+    #[serde(skip)]
     pub folded: bool,
+    /// Whether it is a channel's, and the button talks on another call.
+    pub aside: bool,
     /// Whether this peer is alone in it, and others need a ticket.
     #[serde(skip)]
     pub wants_company: bool,
@@ -116,6 +119,7 @@ impl CallScene {
             regroup,
             leaving: Leaving { verb, detail },
             folded: channel && aside && state.polls.is_empty() && regroup.is_none(),
+            aside: channel && aside,
             wants_company: !channel
                 && !state.rung
                 && state.view.members.len() + state.dropped.len() == 1,
@@ -314,6 +318,7 @@ mod tests {
             in_touch: names(reached),
             dropped: Vec::new(),
             speakers: Vec::new(),
+            last_spoke: None,
             playing: Vec::new(),
             heard_by: None,
             listeners: Vec::new(),

@@ -5,10 +5,12 @@ use serde::Serialize;
 
 use super::call_scene::{CallScene, MemberRow};
 use super::scene::{Banner, Mood};
+use crate::failure::Reason;
 use crate::names::sort;
-use crate::report::{ChannelPlace, ChannelState};
+use crate::report::{CallState, ChannelPlace, ChannelState};
 use crate::ring_news::{RingNews, RingProgress};
-use crate::session::Glance;
+use crate::session::{Glance, Level};
+use crate::wording::{sentence, without_commands};
 
 /// What a person with a card can do besides talking.
 #[derive(Clone, PartialEq, Serialize)]
@@ -29,6 +31,14 @@ pub struct Tile {
     pub chosen: bool,
     /// Whether somebody else is.
     pub speaking: bool,
+    /// Whether the button talks on it besides the chosen one.
+    pub also: bool,
+    /// Who spoke last, or who hears a press on several channels.
+    pub note: String,
+    #[serde(flatten)]
+    pub level: Level,
+    /// That in words, if it is not as usual.
+    pub heard: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -56,7 +66,13 @@ impl Desk {
                 (Some(call), _) => (ChannelPlace::In, call.banner.mood, activity(call)),
                 (None, ChannelPlace::Out) => (ChannelPlace::Out, Mood::Calm, "Not joined".into()),
                 (None, ChannelPlace::Refused) => {
-                    (ChannelPlace::Refused, Mood::Bad, "Refused".into())
+                    let why = glance.put_out.iter().find(|(name, _)| *name == channel.channel);
+                    let is_barred = why.is_some_and(|(_, why)| why.reason == Reason::Barred);
+                    (
+                        ChannelPlace::Refused,
+                        Mood::Bad,
+                        if is_barred { "Expelled" } else { "Refused" }.into(),
+                    )
                 }
                 (None, _) => (ChannelPlace::Waiting, Mood::Calm, "No call yet".into()),
             };
@@ -69,6 +85,13 @@ impl Desk {
                 call: channel.call.clone(),
                 chosen,
                 speaking: call.and_then(speaker).is_some(),
+                also: false,
+                note: (glance.calls.iter())
+                    .find(|(_, state)| Some(&state.view.call) == channel.call.as_ref())
+                    .and_then(|(_, state)| last_speaker(state))
+                    .unwrap_or_default(),
+                level: channel.level,
+                heard: channel.level.words(),
             }
         };
         let missed = glance.missed.iter();
@@ -112,11 +135,20 @@ impl RingScene {
 }
 
 /// What a peer that is in no call is there for.
-pub fn standby(desk: Option<&Desk>, revoked: bool) -> Banner {
-    if revoked {
+pub fn standby(desk: Option<&Desk>, glance: &Glance) -> Banner {
+    if glance.revoked {
         let detail = "Those who know that keep this device off their channels, and cannot ring it. \
                       Ask for a new card.";
         return Banner::new(Mood::Bad, "Card revoked", detail);
+    }
+    // A channel that the person has left since, or that has no call, is no longer news.
+    let tiles = || desk.iter().flat_map(|desk| &desk.channels);
+    let is_over =
+        |name: &str| tiles().any(|it| it.name == name && it.place != ChannelPlace::Refused);
+    if let Some((name, why)) = glance.put_out.iter().find(|(name, _)| !is_over(name)) {
+        let name = if name.is_empty() { "the call" } else { name };
+        let detail = without_commands(&sentence(&why.message));
+        return Banner::new(Mood::Bad, format!("Standing by, out of {name}"), detail);
     }
     let has = |desk: &Desk, place| desk.channels.iter().any(|tile| tile.place == place);
     let detail = match desk {
@@ -135,6 +167,21 @@ pub fn standby(desk: Option<&Desk>, revoked: bool) -> Banner {
 
 fn speaker(call: &CallScene) -> Option<&MemberRow> {
     call.people.iter().find(|person| person.speaking && !person.me)
+}
+
+/// The time comes first, since a tile may cut the end off.
+fn last_speaker(call: &CallState) -> Option<String> {
+    let last = call.last_spoke.as_ref()?;
+    let holder = call.vetting.verified.iter().find(|it| it.device == last.device);
+    let who = holder
+        .map_or_else(|| call.vetting.cite(&last.name, &last.device), |it| it.callsign.clone());
+    let when = match last.seconds_ago {
+        ..10 => "Just now".into(),
+        seconds @ ..60 => format!("{} s ago", seconds / 10 * 10),
+        seconds @ ..7_200 => format!("{} min ago", seconds / 60),
+        seconds => format!("{} h ago", seconds / 3_600),
+    };
+    Some(format!("{when}: {who}"))
 }
 
 fn activity(call: &CallScene) -> String {

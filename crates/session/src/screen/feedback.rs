@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, Time};
+use muster_node::Time;
 
 use crate::report::{CallState, Heard};
 
@@ -11,10 +11,9 @@ const GRACE: Duration = Duration::from_secs(1);
 /// How long the last count stays up after the button is let go.
 const RECALL: Duration = Duration::from_secs(8);
 
-/// Follows one stretch of talk after another.
+/// Follows one stretch of talk after another, in one call.
 #[derive(Default)]
 pub struct Feedback {
-    call: Option<CallId>,
     /// While talking: since when nobody has reported hearing it.
     unheard_since: Option<Time>,
     alarmed: bool,
@@ -26,14 +25,10 @@ impl Feedback {
     pub fn update(
         &mut self,
         now: Time,
-        call: Option<CallId>,
         state: Option<&CallState>,
         talking: bool,
     ) -> (Option<Heard>, bool) {
         let heard = state.and_then(CallState::heard).unwrap_or(Heard { by: 0, of: 0 });
-        if std::mem::replace(&mut self.call, call) != call {
-            self.last = None;
-        }
         if talking && state.is_some_and(|call| call.held) {
             // The busy tone has said so, and listeners get their time to report once it is over.
             (self.unheard_since, self.last) = (None, Some((now, Heard { by: 0, ..heard })));

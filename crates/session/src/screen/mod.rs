@@ -5,6 +5,7 @@ pub mod button;
 pub mod call_scene;
 pub mod desk;
 mod feedback;
+mod group;
 pub mod notes;
 mod page;
 pub mod scene;
@@ -22,7 +23,7 @@ use muster_voice::{Microphone, Talk, Tone};
 use serde::{Deserialize, Serialize};
 
 use self::button::Button;
-use self::feedback::Feedback;
+use self::group::Group;
 use self::page::Page;
 pub use self::page::{CERTIFICATE, HandsetDoor, Settings};
 use self::scene::Scene;
@@ -42,7 +43,7 @@ pub struct Screens {
     home: PathBuf,
     page: Mutex<Option<Arc<Page>>>,
     settings: OnceLock<Arc<dyn Settings>>,
-    feedback: Mutex<Feedback>,
+    feedback: Mutex<Group>,
     /// What the screens are left showing once the session is over.
     ending: OnceLock<Scene>,
 }
@@ -57,6 +58,10 @@ pub enum Gesture {
     Mute,
     /// Talk on the call with this id.
     Choose(String),
+    /// Talk on that one too, or no longer.
+    Also(String, bool),
+    /// Change how this channel is heard.
+    Listen(String, crate::session::LevelChange),
     Order(String, CallRequest),
     /// With no call, it means what it would as a command.
     Note(Option<String>, NoteRequest),
@@ -151,13 +156,15 @@ impl Screens {
         let Some(sound) = &self.sound else {
             return Some(Scene::new(&glance, Button::without_sound(), None, None, Vec::new()));
         };
-        let (microphone, chosen, target) = {
+        let (microphone, chosen, target, group) = {
             let talk = sound.talk();
-            (talk.microphone(), talk.selected(), talk.target())
+            let group = Vec::from_iter(talk.selected().iter().chain(talk.also()).copied());
+            (talk.microphone(), talk.selected(), talk.target(), group)
         };
         let call = glance.calls.iter().find(|(id, _)| Some(*id) == chosen).map(|call| &call.1);
-        let (heard, alarm) =
-            lock(&self.feedback).update(muster_node::now(), chosen, call, target.is_some());
+        let (reaches, alarm) =
+            lock(&self.feedback).update(muster_node::now(), &glance, &group, target.is_some());
+        let heard = reaches.first().and_then(|reach| reach.heard);
         if alarm {
             sound.sound(Tone::Unheard);
         }
@@ -177,7 +184,11 @@ impl Screens {
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
         let faults = sound.faults().into_iter().filter(|_| sound.is_needed());
         let faults = faults.map(|fault| fault.message).collect();
-        let scene = Scene::new(&glance, button, chosen, speaking.as_deref(), faults);
+        let mut scene = Scene::new(&glance, button, chosen, speaking.as_deref(), faults);
+        if reaches.len() > 1 {
+            let microphone = call.filter(|_| sound.has_microphone()).map(|_| microphone);
+            group::tell_of_group(&mut scene, &glance, microphone, &reaches);
+        }
         Some(Scene { sound: sound.is_needed(), ..scene })
     }
 
@@ -191,11 +202,17 @@ impl Screens {
             Gesture::Open => self.go_live(now, Talk::open),
             Gesture::Mute => self.talk(Talk::mute),
             Gesture::Choose(call) => {
-                let calls = self.session.call(Session::glance)?.calls;
-                if let Some((id, _)) = calls.iter().find(|(_, state)| state.view.call == call) {
-                    let id = *id;
+                if let Some(id) = self.shown_call(&call)? {
                     self.session.call(move |session, cx| session.choose(cx, id))?;
                 }
+            }
+            Gesture::Also(call, is_on) => {
+                if let Some(id) = self.shown_call(&call)? {
+                    self.session.call(move |session, cx| session.choose_also(cx, id, is_on))?;
+                }
+            }
+            Gesture::Listen(channel, change) => {
+                return self.ask(ControlRequest::Listen(parse(&channel)?, change));
             }
             Gesture::Order(call, order) => {
                 return self.ask(ControlRequest::Order { call: Some(call), order });
@@ -235,6 +252,11 @@ impl Screens {
             Gesture::Dial(dial) => return self.ask(ControlRequest::Dial(dial)),
         }
         Ok(None)
+    }
+
+    fn shown_call(&self, id: &str) -> Result<Option<muster_node::CallId>, Failure> {
+        let calls = self.session.call(Session::glance)?.calls;
+        Ok(calls.iter().find(|(_, state)| state.view.call == id).map(|(id, _)| *id))
     }
 
     /// A repeat of the key, or a microphone that needs no button, changes nothing and is no press.

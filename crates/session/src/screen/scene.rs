@@ -68,6 +68,10 @@ impl Scene {
         let desk = Desk::new(glance, &calls);
         let unwritable = glance.calls.iter().any(|(_, call)| !call.writable);
         faults.extend(unwritable.then(|| wording::UNWRITABLE.to_owned()));
+        let mut tiles = desk.iter().flat_map(|desk| &desk.channels);
+        if let Some(tile) = tiles.find(|tile| tile.chosen && tile.level.muted) {
+            faults.push(format!("{} is muted, so you will not hear an answer.", tile.name));
+        }
         faults.extend(warnings(glance, chosen));
         faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
         Self {
@@ -76,7 +80,7 @@ impl Scene {
             notes: NotesScene::new(glance),
             ring: glance.ring.as_ref().map(|ring| RingScene::new(ring, button.urgent)),
             button,
-            standby: calls.is_empty().then(|| desk::standby(desk.as_ref(), glance.revoked)),
+            standby: calls.is_empty().then(|| desk::standby(desk.as_ref(), glance)),
             desk,
             calls,
             sound: true,

@@ -218,6 +218,7 @@ impl ShownCall {
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
             dropped: view.map(dropped).unwrap_or_default(),
             speakers: self.hearing.speakers(),
+            last_spoke: self.hearing.last_spoke(cx.now),
             playing: self.hearing.playing(cx.now),
             heard_by: status.heard_by,
             held: self.held,

@@ -1,5 +1,7 @@
-//! What the person finds as they left it after a restart: the button's channel, and who was missed.
+//! What the person finds as they left it after a restart: the button's channel, how each channel is
+//! heard, and who was missed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -10,7 +12,7 @@ use muster_node::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Session;
+use super::{Level, Session};
 use crate::ring_news::MissedRing;
 
 /// The setting, which holds [`Notes`] as JSON.
@@ -33,6 +35,8 @@ struct Notes {
     channel: Option<Channel>,
     /// One for each person, newest first.
     missed: Vec<Caller>,
+    /// Only those that are not as usual.
+    levels: BTreeMap<Channel, Level>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -77,6 +81,15 @@ impl KeptDesk {
             missed.insert(0, Caller { name, callsign, time: Timestamp::now(), at: Some(now) });
             missed.truncate(MAX_MISSED);
         }
+    }
+
+    pub fn level(&self, channel: &Channel) -> Option<Level> {
+        self.notes.levels.get(channel).copied()
+    }
+
+    pub fn set_level(&mut self, channel: Channel, level: Level) {
+        self.notes.levels.insert(channel, level);
+        self.notes.levels.retain(|_, level| *level != Level::default());
     }
 
     pub fn clear_missed(&mut self) {

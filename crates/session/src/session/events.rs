@@ -60,6 +60,11 @@ impl Session {
             Event::View(view) => {
                 let was_spare = entry.stage == CallStage::Spare;
                 entry.install(view.clone());
+                // Whoever goes on to another call has seen why the last by ticket ended.
+                let carded = cx.peer.card().map_or(&[][..], |card| card.channels());
+                self.put_out.retain(|name, _| {
+                    name != entry.title() && carded.iter().any(|it| it.name().as_str() == name)
+                });
                 self.is_disowned &= view.charter.channel.is_none() || view.seats.len() == 1;
                 if was_spare && entry.is_shown() && entry.muted {
                     self.audience.announce(Report::Microphone { open: false, call });
@@ -182,6 +187,7 @@ impl Session {
         let (failure, channel) = (refusal.map(Failure::from), call.channel.clone());
         if std::mem::replace(&mut call.stage, CallStage::Over) != CallStage::Spare {
             self.audience.end(id, call.title(), how, failure.as_ref());
+            self.put_out.extend(failure.clone().map(|why| (call.title().to_owned(), why)));
             self.failure = failure.filter(|_| !self.stays_up);
         }
         channel.iter().filter(|_| how == HowEnded::Left).for_each(|it| self.ask_at_once(it));

@@ -21,6 +21,8 @@ pub struct Glance {
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
     pub revoked: bool,
+    /// The names of the calls that have put this device out, and why.
+    pub put_out: Vec<(String, Failure)>,
     pub ring: Option<RingNews>,
     pub missed: Vec<MissedRing>,
     pub sharing: SharingReport,
@@ -44,6 +46,7 @@ impl Session {
             calls: cx.peer.status(cx.now).iter().filter_map(state).collect(),
             channels: self.channels(cx),
             revoked: self.is_disowned || cx.peer.notices().revokes(&self.device),
+            put_out: Vec::from_iter(self.put_out.clone()),
             ring: cx.peer.current_ring().map(RingNews::new),
             missed: self.standby.desk.missed(cx.now),
             sharing: self.standby.positions.report(cx.now),

@@ -7,7 +7,7 @@ use muster_node::{DeviceId, Time, View};
 
 use super::floor::URGENT_LIMIT;
 use crate::names::{label, tag};
-use crate::report::SpeakerReport;
+use crate::report::{LastSpoke, SpeakerReport};
 
 /// How long after a frame its speaker counts as being played.
 const LATELY: Duration = Duration::from_millis(500);
@@ -17,6 +17,8 @@ const LATELY: Duration = Duration::from_millis(500);
 pub struct SpeakerCounts {
     counts: BTreeMap<DeviceId, FrameCount>,
     urgent: BTreeMap<DeviceId, UrgentPress>,
+    /// The latest speaker of those who have been forgotten.
+    gone: Option<(DeviceId, FrameCount)>,
 }
 
 /// A speaker's last one.
@@ -102,14 +104,22 @@ impl SpeakerCounts {
 
     /// Starts the next second, and forgets those who are both gone and silent.
     pub fn turn(&mut self, view: &View) {
-        self.counts.retain(|device, count| {
+        let forgotten = self.counts.extract_if(.., |device, count| {
             count.last_second = std::mem::take(&mut count.this_second);
             let seated = view.seat(device).is_some();
             if seated {
                 count.name = label(view, device);
             }
-            seated || count.last_second.frames > 0
+            !seated && count.last_second.frames == 0
         });
+        self.gone = forgotten.chain(self.gone.take()).max_by_key(|(_, count)| count.last_frame);
+    }
+
+    pub fn last_spoke(&self, now: Time) -> Option<LastSpoke> {
+        let all = self.counts.iter().chain(self.gone.iter().map(|(device, count)| (device, count)));
+        let (device, count) = all.max_by_key(|(_, count)| count.last_frame)?;
+        let (name, seconds_ago) = (count.name.clone(), (now - count.last_frame).as_secs());
+        Some(LastSpoke { name, device: device.to_string(), seconds_ago })
     }
 
     pub fn playing(&self, now: Time) -> Vec<String> {

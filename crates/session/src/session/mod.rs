@@ -12,6 +12,7 @@ mod events;
 mod floor;
 mod glance;
 mod hearing;
+mod levels;
 mod messages;
 mod network;
 mod notes;
@@ -43,6 +44,7 @@ use self::audience::Readers;
 pub use self::audience::Subscriber;
 use self::call::{CallStage, ShownCall};
 pub use self::glance::Glance;
+pub use self::levels::{Ear, Level, LevelChange, VOLUMES};
 pub use self::notes::NoteRequest;
 pub use self::positions::Sharing;
 use self::questions::Questions;
@@ -96,6 +98,8 @@ pub struct Session {
     questions: Questions,
     /// Whether somebody has refused this device's card as revoked, and no channel has seated it since.
     is_disowned: bool,
+    /// Why each call that has put this device out did so, by name, until it has a seat there again.
+    put_out: BTreeMap<String, Failure>,
     /// How the call that ended last went wrong.
     failure: Option<Failure>,
     log: LogKeeper,
@@ -157,6 +161,7 @@ impl Session {
             rings: Rings::default(),
             questions: Questions::default(),
             is_disowned: false,
+            put_out: BTreeMap::new(),
             failure: None,
             log,
             finished,
@@ -245,6 +250,7 @@ impl App for Session {
                 let view = self.view_of(id, &speaker).cloned();
                 let seated_in = self.logged_call(cx, id, speaker);
                 self.log_frame(cx, (id, seated_in), speaker, &frame);
+                let route = self.route(id);
                 let Some(call) = self.calls.get_mut(&id) else { return };
                 let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
                 let kind = || {
@@ -260,7 +266,7 @@ impl App for Session {
                         sound.handle_urgent(speaker);
                     }
                     self.transmissions.hear(cx.now, id, speaker, &frame, is_pressed);
-                    sound.handle_frame(speaker, frame);
+                    sound.handle_frame(speaker, frame, route);
                 }
                 if is_urgent {
                     self.raise_alarm(cx, id, speaker);

@@ -24,6 +24,7 @@ pub enum ControlRequest {
         opening: Opening,
     },
     Dial(Dial),
+    Listen(Channel, super::LevelChange),
     /// Ends every `talk`.
     Mute,
     /// For the peer to check, keep and pass on. It gets no reply.

@@ -78,7 +78,7 @@ impl Session {
     }
 
     fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {
-        let id = status.call;
+        let (id, is_silenced) = (status.call, self.is_silenced(cx, status.call));
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.channel.clone_from(&status.channel);
         // No event tells of a view that the disk has refused.
@@ -91,7 +91,7 @@ impl Session {
             .for_each(|view| self.log.vet(cx.peer, id, view));
         let synthetic = self.metronome.is_some();
         let has_speaker = self.sound.as_ref().map_or(synthetic, |it| it.has_speaker());
-        cx.peer.set_listening(id, has_speaker && !call.is_unasked);
+        cx.peer.set_listening(id, has_speaker && !call.is_unasked && !is_silenced);
         call.rung |= cx.peer.is_rung(id);
         if let Some(view) = call.view.as_ref().filter(|_| call.cancelling) {
             call.owes_cancel = call.owes_cancel && cx.peer.cancel_tickets(cx.now, id).is_err();

@@ -85,6 +85,9 @@ impl Session {
                 return Ok(());
             }
             ControlRequest::Via(addresses) => ControlReply::Now(self.add_typed(cx, addresses)),
+            ControlRequest::Listen(channel, change) => {
+                ControlReply::Now(self.set_level(cx, channel, change)?)
+            }
             ControlRequest::Network => ControlReply::Now(self.network(cx)),
             ControlRequest::Notices(notices) => {
                 cx.peer.take_notices(notices);

@@ -174,6 +174,7 @@ impl Session {
             ChannelState {
                 channel: channel.to_string(),
                 place,
+                level: self.level(channel),
                 call: call.map(|(id, _)| id.to_string()),
             }
         };

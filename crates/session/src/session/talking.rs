@@ -34,6 +34,12 @@ impl Session {
         self.sound.iter().for_each(|sound| sound.talk().select(id));
     }
 
+    /// Has the button talk on `id` too, or no longer.
+    pub fn choose_also(&mut self, cx: &mut Context, id: CallId, is_on: bool) {
+        self.next_review = self.next_review.map(|_| cx.now);
+        self.sound.iter().for_each(|sound| sound.talk().set_also(id, is_on));
+    }
+
     pub(super) fn open_microphone(&mut self, cx: &mut Context, id: CallId) -> Result<(), Failure> {
         if self.sound.is_none() && self.metronome.is_none() {
             return Err(Reason::NotPossible.because("this peer was started with --audio none"));
@@ -43,7 +49,11 @@ impl Session {
         }
         self.end_stopped_talk(cx);
         self.choose(cx, id);
-        self.sound.iter().for_each(|sound| sound.talk().open(cx.now));
+        // A command or an urgent press names one call, and is for no other.
+        for mut talk in self.sound.iter().map(|sound| sound.talk()) {
+            talk.also().to_vec().into_iter().for_each(|other| talk.set_also(other, false));
+            talk.open(cx.now);
+        }
         cx.peer.press(cx.now, id, cx.now);
         Ok(())
     }
@@ -54,6 +64,7 @@ impl Session {
             if talk.selected() == Some(id) {
                 talk.mute();
             }
+            talk.set_also(id, false);
         }
     }
 
@@ -100,11 +111,16 @@ impl Session {
         if statuses.iter().any(|it| Some(it.call) == talk.selected() && self.is_hidden(it)) {
             talk.mute();
         }
+        statuses
+            .iter()
+            .filter(|it| self.is_hidden(it))
+            .for_each(|it| talk.set_also(it.call, false));
     }
 
     /// A screen's button has gone down, at `since`.
     pub fn press(&mut self, cx: &mut Context, id: CallId, since: Time) {
-        cx.peer.press(cx.now, id, since);
+        let also = self.sound.as_ref().map(|sound| sound.talk().also().to_vec());
+        also.into_iter().flatten().chain([id]).for_each(|id| cx.peer.press(cx.now, id, since));
         self.update_sound(&cx.peer.status(cx.now));
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use muster_node::Time;
-use muster_voice::{BLOCK, Block, Microphone, Tone};
+use muster_voice::{Block, Microphone, Mix, Tone};
 
 use super::{LEASE, Sound, lock};
 use crate::report::{Condition, SoundState};
@@ -52,7 +52,7 @@ impl Headset {
     /// Takes a block from the page's microphone, with a time before which none of it was captured,
     /// and returns one for its loudspeaker. None while a newer page has the sound, or this one has
     /// no microphone and the system's devices work.
-    pub fn exchange(&self, microphone: Option<(Time, &Block)>) -> Option<Block> {
+    pub fn exchange(&self, microphone: Option<(Time, &Block)>) -> Option<Mix> {
         self.hold(microphone.is_some()).then(|| {
             microphone.inspect(|(captured, block)| self.capture(*captured, block));
             self.play()
@@ -88,8 +88,8 @@ impl Headset {
     }
 
     /// The next block for its loudspeaker. It must [`Self::hold`] the sound.
-    pub fn play(&self) -> Block {
-        if self.sound.options.plays_aloud() { self.sound.play() } else { [0.0; BLOCK] }
+    pub fn play(&self) -> Mix {
+        if self.sound.options.plays_aloud() { self.sound.play_mix() } else { Mix::SILENT }
     }
 }
 
@@ -108,6 +108,7 @@ impl Drop for Headset {
 #[cfg(test)]
 mod tests {
     use muster_node::{CallId, now};
+    use muster_voice::BLOCK;
 
     use super::*;
 

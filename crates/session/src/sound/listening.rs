@@ -104,11 +104,11 @@ fn play_device(sound: &Sound) -> io::Result<()> {
         rest(sound, || sound.rest_until(&sound.inbox.need));
         let (began, mut pace) = (now(), Ticker::new(pace::DEVICE));
         while sound.wants_devices() && sound.inbox.need.holds() {
-            let block = sound.play();
+            let mix = sound.play_mix();
             if let Some(echo) = &mut *lock(&sound.echo) {
-                echo.handle_played(&block);
+                echo.handle_played(&mix.mono);
             }
-            match sound.watched(|| loudspeaker.write(&block)) {
+            match sound.watched(|| loudspeaker.write(&mix)) {
                 // Another may have been plugged in, or be the default now.
                 Err(_) if now() - began > RETRY => break,
                 written => written?,

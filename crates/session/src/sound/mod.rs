@@ -23,7 +23,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Kind, Phase, Time};
-use muster_voice::{BLOCK, Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
+use muster_voice::{BLOCK, Block, Ears, EchoCanceller, Mix, Mouth, Route, Spoken, Talk, Tone};
 
 pub use self::headset::Headset;
 pub use self::message::{Message, Turn};
@@ -56,6 +56,8 @@ pub struct Sound {
     options: SoundOptions,
     talk: Mutex<Talk>,
     mouth: Mutex<Mouth>,
+    /// The other calls that the last live sound was for. The frames that end it go to no new ones.
+    also: Mutex<Vec<CallId>>,
     /// For [`Mouth::cut`], in microseconds: the peer's thread must not wait for the encoder.
     mark: AtomicU64,
     /// When the microphone last gave a block, in microseconds.
@@ -91,7 +93,7 @@ pub struct Sound {
 }
 
 enum ToPlay {
-    Frame(DeviceId, Frame),
+    Frame(DeviceId, Frame, Route),
     Tone(Tone),
     Urgent(DeviceId),
     Replay(Option<Arc<muster_voice::Clip>>),
@@ -156,6 +158,7 @@ impl Sound {
             }),
             options,
             mouth: Mutex::default(),
+            also: Mutex::default(),
             mark: AtomicU64::new(0),
             fills_until: Mutex::default(),
             blocked_since: Mutex::default(),
@@ -233,9 +236,9 @@ impl Sound {
     }
 
     /// Queues a frame. If the output has stalled, it is dropped.
-    pub fn handle_frame(&self, speaker: DeviceId, frame: Frame) {
+    pub fn handle_frame(&self, speaker: DeviceId, frame: Frame, route: Route) {
         if !self.options.only_records() {
-            let _ = self.inbox.try_send(ToPlay::Frame(speaker, frame));
+            let _ = self.inbox.try_send(ToPlay::Frame(speaker, frame, route));
         }
     }
 
@@ -399,14 +402,23 @@ impl Sound {
 
     fn encode(&self, captured: Time, block: &Block, is_wanted: bool) {
         let is_urgent = lock(&self.fills_until).is_some();
-        let call = self.talk().target_of(captured).filter(|_| is_wanted || is_urgent);
+        let call = {
+            let talk = self.talk();
+            let call = talk.target_of(captured).filter(|_| is_wanted || is_urgent);
+            call.inspect(|_| talk.also().clone_into(&mut lock(&self.also)))
+        };
         let mut mouth = self.mouth();
         mouth.set_squelch(self.options.kind() == Kind::Gateway && !is_urgent);
         for Spoken { call, frame, began } in
             mouth.capture(muster_node::now(), captured, block, call)
         {
             if let Some(session) = self.session.get() {
-                session.post(move |session, cx| session.speak(cx, call, &frame, began));
+                let also = lock(&self.also).clone();
+                session.post(move |session, cx| {
+                    for call in std::iter::once(call).chain(also) {
+                        session.speak(cx, call, &frame, began);
+                    }
+                });
             }
         }
     }
@@ -429,21 +441,25 @@ impl Sound {
     }
 
     fn play(&self) -> Block {
+        self.play_mix().mono
+    }
+
+    fn play_mix(&self) -> Mix {
         let (ears, inbox) = &mut *lock(&self.ears);
         for heard in inbox.try_iter() {
             match heard {
-                ToPlay::Frame(speaker, frame) => ears.handle_frame(speaker, frame),
+                ToPlay::Frame(speaker, frame, route) => ears.handle_routed(speaker, frame, route),
                 ToPlay::Tone(tone) => ears.sound(tone),
                 ToPlay::Urgent(speaker) => ears.handle_urgent(speaker),
                 ToPlay::Replay(clip) => ears.replay(clip),
             }
         }
-        let block = ears.play();
+        let mix = ears.play_mix();
         self.tell_of_replays(ears);
-        if block != [0.0; BLOCK] || ears.is_replaying() {
+        if mix.mono != [0.0; BLOCK] || ears.is_replaying() {
             self.inbox.need.renew();
         }
-        self.radio.as_ref().map_or(block, |radio| radio.air(self, &block))
+        self.radio.as_ref().map_or(mix, |radio| Mix::centred(radio.air(self, &mix.mono)))
     }
 
     /// Tells the readers, if it is news. A device that works from the start is none.

@@ -13,7 +13,7 @@ use std::{io, ptr};
 use libloading::Library;
 
 use super::{Capture, Playback, missing};
-use crate::{BLOCK, Block, RATE, from_pcm, to_pcm};
+use crate::{BLOCK, Block, Mix, RATE, from_pcm, to_pcm};
 
 const PLAYBACK: c_int = 0;
 const CAPTURE: c_int = 1;
@@ -47,12 +47,13 @@ impl Capture for DeviceStream {
 }
 
 impl Playback for DeviceStream {
-    fn write(&mut self, block: &Block) -> io::Result<()> {
-        self.transfer(&mut block.map(|sample| to_pcm(sample).to_le()))
+    fn write(&mut self, mix: &Mix) -> io::Result<()> {
+        let interleaved = |at: usize| to_pcm(mix.stereo[at % 2][at / 2]).to_le();
+        self.transfer(&mut std::array::from_fn::<_, { 2 * BLOCK }, _>(interleaved))
     }
 }
 
-/// An open stream of 16-bit mono samples.
+/// An open stream of 16-bit samples: mono from a microphone, and stereo to a loudspeaker.
 struct DeviceStream {
     pcm: Pcm,
     direction: c_int,
@@ -99,9 +100,13 @@ impl DeviceStream {
             let mut pcm = ptr::null_mut();
             check(open(&mut pcm, c"default".as_ptr(), direction, 0))?;
             let stream = Self { pcm, direction, transfer, state, start, recover, delay, close };
-            check(set(pcm, S16_LE, RW_INTERLEAVED, 1, RATE, 1, BUFFER))?;
+            check(set(pcm, S16_LE, RW_INTERLEAVED, stream.channels() as _, RATE, 1, BUFFER))?;
             Ok(stream)
         }
+    }
+
+    fn channels(&self) -> usize {
+        if self.direction == PLAYBACK { 2 } else { 1 }
     }
 
     /// How much has been captured and not yet read, at most.
@@ -130,11 +135,11 @@ impl DeviceStream {
     fn transfer(&mut self, mut rest: &mut [i16]) -> io::Result<()> {
         while !rest.is_empty() {
             self.start_capture()?;
-            // SAFETY: the stream is open, and takes or gives one `i16` for each frame asked for.
-            let moved =
-                unsafe { (self.transfer)(self.pcm, rest.as_mut_ptr().cast(), rest.len() as _) };
+            let frames = rest.len() / self.channels();
+            // SAFETY: the stream is open, and takes or gives an `i16` for each channel of each frame.
+            let moved = unsafe { (self.transfer)(self.pcm, rest.as_mut_ptr().cast(), frames as _) };
             match usize::try_from(moved) {
-                Ok(moved) => rest = &mut rest[moved..],
+                Ok(moved) => rest = &mut rest[moved * self.channels()..],
                 // SAFETY: the stream is open. This readies it again after an overrun or a sleep.
                 Err(_) => check(unsafe { (self.recover)(self.pcm, moved as c_int, 1) })?,
             }

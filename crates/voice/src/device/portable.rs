@@ -11,7 +11,7 @@ use cpal::{
 };
 
 use super::{Capture, Playback, missing};
-use crate::{BLOCK, Block, RATE, Resampler};
+use crate::{BLOCK, Block, Mix, RATE, Resampler};
 
 /// The blocks that may wait for the loudspeaker, beside what the system holds.
 const AHEAD: usize = 2;
@@ -69,9 +69,10 @@ impl Capture for Microphone {
 pub fn loudspeaker() -> io::Result<Box<dyn Playback>> {
     let device = cpal::default_host().default_output_device().ok_or_else(missing)?;
     let config = in_blocks(device.default_output_config().map_err(io::Error::other)?);
-    let ((blocks, waiting), (grant, room)) = (mpsc::channel::<Vec<f32>>(), mpsc::channel());
+    let ((blocks, waiting), (grant, room)) = (mpsc::channel::<Vec<(f32, f32)>>(), mpsc::channel());
     (0..AHEAD).for_each(|_| _ = grant.send(Ok(())));
-    let (resampler, failures) = (Resampler::new(RATE, config.sample_rate), grant.clone());
+    let resamplers = [(); 2].map(|()| Resampler::new(RATE, config.sample_rate));
+    let failures = grant.clone();
     let (channels, mut playing) = (usize::from(config.channels), Vec::new().into_iter());
     let give = move |output: &mut [f32], _: &_| {
         output.fill(0.0);
@@ -80,26 +81,37 @@ pub fn loudspeaker() -> io::Result<Box<dyn Playback>> {
                 let Ok(block) = waiting.recv_timeout(GRACE) else { return };
                 (playing, _) = (block.into_iter(), grant.send(Ok(())));
             }
-            all.fill(playing.next().unwrap_or_default());
+            let (left, right) = playing.next().unwrap_or_default();
+            all.iter_mut().zip([left, right].iter().cycle()).for_each(|(out, it)| *out = *it);
         }
     };
     let fail = move |error| fatal(error).into_iter().for_each(|it| _ = failures.send(Err(it)));
     let stream = device.build_output_stream(config, give, fail, None).map_err(io::Error::other)?;
-    Ok(Box::new(Loudspeaker { blocks, room, resampler, stream: Lazy::new(stream) }))
+    Ok(Box::new(Loudspeaker {
+        blocks,
+        room,
+        resamplers,
+        is_mono: channels == 1,
+        stream: Lazy::new(stream),
+    }))
 }
 
 struct Loudspeaker {
-    blocks: Sender<Vec<f32>>,
+    /// Left and right.
+    blocks: Sender<Vec<(f32, f32)>>,
     /// One for each block that may be sent.
     room: Receiver<io::Result<()>>,
-    resampler: Resampler,
+    resamplers: [Resampler; 2],
+    is_mono: bool,
     stream: Lazy,
 }
 
 impl Playback for Loudspeaker {
-    fn write(&mut self, block: &Block) -> io::Result<()> {
+    fn write(&mut self, mix: &Mix) -> io::Result<()> {
         self.room.recv().map_err(|_| missing())??;
-        self.blocks.send(self.resampler.convert(block)).map_err(|_| missing())?;
+        let sides = if self.is_mono { [mix.mono; 2] } else { mix.stereo };
+        let [left, right] = [0, 1].map(|ear| self.resamplers[ear].convert(&sides[ear]));
+        self.blocks.send(left.into_iter().zip(right).collect()).map_err(|_| missing())?;
         self.stream.start()
     }
 }

@@ -1,6 +1,7 @@
 //! Sound in at one end and out at the other, on a virtual clock.
 
 mod again;
+mod desk;
 mod files;
 mod listening;
 mod messages;

@@ -40,6 +40,7 @@ const COLUMNS: &str = r#"<table><colgroup><col style="width:12%"><col style="wid
 
 pub struct Form<'a> {
     pub asked: &'a ReportCommand,
+    pub period: [Option<Timestamp>; 2],
     pub entries: &'a [Entry],
     pub remarks: Vec<String>,
     pub zone: TimeZone,
@@ -64,7 +65,8 @@ impl Form<'_> {
     }
 
     pub fn html(&self) -> String {
-        let ReportCommand { from, to, incident, operator, logs, .. } = self.asked;
+        let ReportCommand { incident, operator, logs, .. } = self.asked;
+        let [from, to] = self.period;
         let [first, last] = [self.entries.first(), self.entries.last()].map(|it| Some(it?.time));
         let [from, to] = [from.or(first), to.or(last)]
             .map(|time| time.map(|it| self.time(it, "%F %R %:z")).unwrap_or_default());

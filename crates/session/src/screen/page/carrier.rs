@@ -6,7 +6,7 @@
 //! | Message | Bytes |
 //! | --- | --- |
 //! | From the page | a stamp (8), the rate (4), whether it has a microphone (2), samples |
-//! | The answer | a stamp (8), samples; or nothing, if the sound is elsewhere |
+//! | The answer | a stamp (8), samples for left and right in turn; or nothing, if the sound is elsewhere |
 //!
 //! An answer's stamp is the peer's time. The page gives back one that it had before it captured
 //! the samples.
@@ -19,8 +19,8 @@ use crate::sound::Headset;
 
 pub struct Carrier {
     headset: Headset,
-    /// From the page's rate and back to it, which the first message sets.
-    resamplers: Option<[Resampler; 2]>,
+    /// From the page's rate, and back to it for each ear, which the first message sets.
+    resamplers: Option<[Resampler; 3]>,
     /// Less than a block.
     captured: Vec<f32>,
     /// The last message's, since the end of its sound is still here.
@@ -40,8 +40,9 @@ impl Carrier {
         let (rate, rest) = rest.split_first_chunk()?;
         let (microphone, pcm) = rest.split_first_chunk::<2>()?;
         let rate = Some(u32::from_le_bytes(*rate)).filter(|rate| RATES.contains(rate))?;
-        let new = || [Resampler::new(rate, RATE), Resampler::new(RATE, rate)];
-        let [inward, outward] = self.resamplers.get_or_insert_with(new);
+        let new =
+            || [(rate, RATE), (RATE, rate), (RATE, rate)].map(|it| Resampler::new(it.0, it.1));
+        let [inward, outward @ ..] = self.resamplers.get_or_insert_with(new);
         let samples = pcm.as_chunks().0.iter().map(|pcm| from_pcm(i16::from_le_bytes(*pcm)));
         self.captured.extend(inward.convert(&Vec::from_iter(samples)));
         let stamp =
@@ -50,7 +51,9 @@ impl Carrier {
         for block in self.captured.as_chunks::<BLOCK>().0 {
             let played = self.headset.exchange((microphone[0] != 0).then_some((stamp, block)));
             self.elsewhere = played.is_none();
-            let samples = played.iter().flat_map(|block| outward.convert(block));
+            let Some(mix) = played else { continue };
+            let [left, right] = [0, 1].map(|ear| outward[ear].convert(&mix.stereo[ear]));
+            let samples = left.into_iter().zip(right).flat_map(<[f32; 2]>::from);
             answer.extend(samples.flat_map(|sample| to_pcm(sample).to_le_bytes()));
         }
         self.captured.drain(..self.captured.len() / BLOCK * BLOCK);

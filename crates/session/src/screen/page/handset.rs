@@ -44,6 +44,7 @@ impl Earpiece for Remote<'_> {
     }
 
     fn play(&mut self) -> Option<Block> {
-        ((self.is_paired)() && self.headset.hold(self.has_microphone)).then(|| self.headset.play())
+        ((self.is_paired)() && self.headset.hold(self.has_microphone))
+            .then(|| self.headset.play().mono)
     }
 }
