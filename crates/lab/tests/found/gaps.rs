@@ -11,6 +11,7 @@ found! {
     co_movers_3;
     co_movers_unseated_third_1;
     co_movers_unseated_third_2: shows("Two who move together lose each other", [Gap], 4.4..=7.6);
+    co_movers_alone;
     move_together;
     dropped_in_two_views;
     unheard_group;
@@ -32,4 +33,5 @@ found! {
     offered_dead_relay;
     camp_cut_in_mid_talk;
     bridged_after_a_stall;
+    hidden_site: shows("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
 }

@@ -53,11 +53,15 @@ fn those_who_stay_of_a_far_camp_keep_hearing_when_its_envoys_go() {
         "network.delay_ms = 90\nradio = [{{ name = 'near', members = '0-6', {WIDE} }}, \
          {{ name = 'far', members = '7-12', {WIDE} }}]"
     );
-    let splits = [["0-4,11,12", "5-10"], ["0-4,7,12", "5,6,8-11"], ["1-5,7,8", "0,6,9-12"]];
-    let gaps = splits.map(|sides| {
+    let stayers = (7..13).flat_map(|one| (one + 1..13).map(move |other| (one, other)));
+    let gaps = Vec::from_iter(stayers.map(|(one, other)| {
+        let gone = (7..13).filter(|it| ![one, other].contains(it)).map(|it| format!(",{it}"));
+        let (stay, gone) =
+            (format!("1-5,{one},{other}"), format!("0,6{}", String::from_iter(gone)));
         let mut call = call_with(13, &settings);
-        call.advance(4_000).listen().split(&sides).advance(3_000).longest_gap(sides[0])
-    });
+        call.advance(4_000 + 7 * one + 13 * other).listen();
+        call.split(&[&stay, &gone]).advance(2_000).longest_gap(&stay)
+    }));
     assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
 }
 
