@@ -4,9 +4,7 @@ found! {
     channel_collapse_halow: may_show("A radio can fill itself", [Gap], 1.0..=11.0);
     channel_collapse_wifi;
     channel_collapse_wifi_50;
-    camp_returns:
-        may_show("A radio can fill itself", [Gap, LateKey], 9.0..=35.0),
-        may_show("Calls stay stuck or apart", [NoSeat, Unheard, Deaf], 9.0..=35.0);
+    camp_returns: may_show("A radio can fill itself", [Gap, LateKey], 9.0..=35.0);
     camp_and_rest;
     half_on_one_radio: shows("A radio can fill itself", [Gap], 0.1..=7.0);
     too_many_half_on_one_radio: shows("A radio can fill itself", [Unheard], 0.1..=0.1);
