@@ -753,5 +753,10 @@ and the moves between crates change no assertion.
 | `cdca1191` | Of an author that has lost an alert, either of two will do; and an alert raised as another is cancelled is not that one | **Looser than the new rules, and justified:** the reader is alerted either way, and the second was a false alarm |
 | `cdca1191` | Readers need not pass a text on once any three of them have had bad disks | **Looser than the new rules, and not justified:** a design could comply, and the product fails only with three in a row. It is a limit of a new feature, and `exceptions.md` lists it |
 | `b5c4f93d`, `6c2bdf75` | CI installs Hamlib, and the page's tests share two helpers | **As strict** |
+| `14b15d27` | Five tests of bridges and of lost multicast lose their marks | **Stricter:** the same bodies |
+| `091870cc` | Six tests of stuck calls lose their marks | **Stricter.** `only_the_barred_is_found` had a mark for luck, so a new directed test stands beside it |
+| `fd25eb34` | CI plays the real scenarios on sixteen cores, after `split_33_27` had a gap of 560 ms on six | **As strict as 0.3.0,** which gave them the whole machine, and easier than the lane in between. No step or limit changed. In its author's runs both releases have the same gaps on six cores |
+| `b5b2160c` | A backwards period is given with dates, since bare times now mean a night shift | **As strict:** the refusal is the same, and the night is asserted |
+| The reviewer | `camp_returns` loses its second mark | **Restored.** Its nine seeds break nothing. `quiet_81_no_multicast` keeps its whole span: it has no step, and its gaps came at 1.7, 8.4 and 10.5 s on different seeds |
 
 A mark sees only the first ten violations of each promise in a call, as it always has. So beside a marked issue that has ten, an eleventh of another kind or time passes.
