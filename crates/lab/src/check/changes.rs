@@ -212,6 +212,14 @@ impl ChangeTimer<'_> {
                     let epoch = world.at(voted);
                     !fine(epoch) || !epoch.reach(voter, who)
                 });
+                // So it must one that was proposed before anybody could know of a heal.
+                let reaches_most = |epoch: &Period| {
+                    let reached = before.seats.keys().filter(|it| !epoch.parts(who, **it));
+                    2 * reached.count() > before.seats.len()
+                };
+                let asked = view.proposed.min(view.at);
+                let is_late =
+                    is_late || !world.during(asked - SECOND..asked).iter().all(reaches_most);
                 let detail =
                     format!("view {number}, proposed at {proposed}, dropped peer {peer} at {at}");
                 if is_late {

@@ -78,6 +78,22 @@ fn a_drop_that_got_a_vote_while_its_peer_was_away_is_late_and_not_false() {
 }
 
 #[test]
+fn so_is_one_that_was_proposed_within_a_second_of_a_heal() {
+    let counts = |proposed| {
+        let mut story = Story::new(3, 6000);
+        story.deed(1200, super::promises::split(&[0, 1], &[2]));
+        story.deed(2000, Deed::Heal);
+        let drop = Change { dropped: vec![2], ..change(3500, &[0, 1], &[0, 1]) };
+        story.trace(proposed, 0, Trace::Proposed(story.draft(&drop)));
+        story.commit(drop);
+        story.commit(change(3700, &[0, 1], &[0, 1, 2]));
+        let report = story.check();
+        (report.late_drops, report.false_evictions)
+    };
+    assert_eq!((counts(2900), counts(3100)), ((1, 0), (0, 1)));
+}
+
+#[test]
 fn a_member_with_a_full_disk_stays() {
     let mut story = Story::new(3, 4000);
     story.deed(1500, Deed::Disk { peer: 2, sync_ms: 0.0, full: true });
