@@ -158,8 +158,11 @@ impl Listening {
 pub(super) fn patience(cx: &MediaContext, id: KeyId) -> Duration {
     let Some(view) = cx.keys.view(id.view) else { return Duration::ZERO };
     let link = || cx.links.health(&view.seats.get(usize::from(id.seat))?.incarnation);
+    let is_calm = || cx.links.pressure(cx.now).past == Past::Calm;
     match place(cx, view, id.seat).unwrap_or(0) {
         ..=SENTINELS => Duration::ZERO,
+        // The loss may be ours alone, and the rest are no more than the sentinels.
+        _ if view.seats.len() <= 2 * SENTINELS + 1 && is_calm() => Duration::ZERO,
         place => {
             let hurries = view.seats.len() <= HURRIED.0
                 || link().is_some_and(|link| link.round_trip > HURRIED.1);
