@@ -117,6 +117,13 @@ impl Links {
         fresh.count() >= MANY.max(self.table.len() / 4)
     }
 
+    /// Whether the listener in `slot` has only just told us of a stall itself, so that one lost packet
+    /// explains its search. If it is cut off it will search again.
+    fn has_just_complained(&self, now: Time, slot: Slot) -> bool {
+        let trip = self.common.round_trip().mean;
+        self.search.complaints.iter().any(|&(other, at)| other == slot && now - at < trip)
+    }
+
     /// Our talk goes on after a pause, in which no listener would have noticed a cut.
     pub fn resume_talk(&mut self, now: Time) {
         self.common.resumed_at = now;
@@ -426,6 +433,7 @@ impl Links {
             || self.search.unopened_at.is_some_and(|at| now - at < lately)
             || self.is_outside();
         let is_jammed = self.common.is_queued(now) || self.is_blamed(now);
+        let is_chance = self.has_just_complained(now, slot);
         let link = &mut self.table[slot];
         let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
         if is_near
@@ -438,7 +446,7 @@ impl Links {
             && (link.missed.is_none_or(|it| it.need != Need::Multicast) || multicasts.is_none())
         {
             let last = self.search.offered.filter(|it| it.0 == bridge);
-            if is_jammed || !(last.is_some() || self.search.offers.take(now, 1)) {
+            if is_jammed || is_chance || !(last.is_some() || self.search.offers.take(now, 1)) {
                 return;
             }
             self.search.offered = Some((bridge, slot, now));
