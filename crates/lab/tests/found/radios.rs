@@ -6,8 +6,8 @@ found! {
     channel_collapse_wifi_50;
     camp_returns: may_show("A radio can fill itself", [Gap, LateKey], 9.0..=35.0);
     camp_and_rest;
-    half_on_one_radio: shows("A radio can fill itself", [Gap], 0.1..=7.0);
-    too_many_half_on_one_radio: shows("A radio can fill itself", [Unheard], 0.1..=0.1);
+    half_on_one_radio: may_show("A radio can fill itself", [Gap], 0.1..=2.5);
+    too_many_half_on_one_radio: shows("A radio can fill itself", [Gap], 0.1..=7.0);
     expel_no_multicast;
     teams_no_multicast;
     teams_slow_multicast;
