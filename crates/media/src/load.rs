@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use muster_membership::Seats;
+
 use crate::frame::{PER_SECOND, PERIOD};
 use crate::packet::MAX_BUNDLE;
 use crate::routes::MAX_FRAMES;
@@ -34,6 +36,8 @@ pub struct Load {
     pub uplink: Option<u32>,
     /// The radio has a standing queue.
     pub crowded: bool,
+    /// Whose frames still come, if a crowd talks under a cap. Most of that is held sooner than the hub could say so.
+    pub flowing: Option<Seats>,
 }
 
 /// How a bundle reaches those who need a packet each.
@@ -183,7 +187,14 @@ mod tests {
 
     fn load(kbit: u32, talkers: usize) -> Load {
         let uplink = Some(kbit * 1_000);
-        Load { payload: 80, talkers, capped_talkers: talkers, uplink, crowded: false }
+        Load {
+            payload: 80,
+            talkers,
+            capped_talkers: talkers,
+            uplink,
+            crowded: false,
+            flowing: None,
+        }
     }
 
     fn shape(load: Load, listeners: usize, hop: Option<Duration>) -> Shape {

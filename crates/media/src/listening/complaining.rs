@@ -57,6 +57,9 @@ impl Listening {
     ) {
         // Nothing is mended behind a queue.
         let futile = cx.is_overloaded() || cx.links.pressure(cx.now).wait.likely > PERIOD * 2;
+        // A crowd that is beyond our cap is about to be held.
+        let futile = futile
+            || (self.is_crowded() && cx.links.pressure(cx.now).cap.is_some_and(|cap| cap.busy));
         if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile {
             // Whatever has hit one of many talkers has hit their other listeners too.
             let chorus = self.is_crowded() && self.hears_many_multicast(cx.now);
