@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use muster_base::{DeviceId, Retry, Time, ms};
 use muster_consensus::{Seat, View};
-use muster_net::{Delivery, Work};
+use muster_net::{Delivery, Health, Ping, Work};
 
 use super::pace::{ORDINARY, REPORTS, URGENT};
 use super::{Contact, Courier, Scope};
@@ -193,7 +193,7 @@ impl Courier {
         if due.peek().is_some() {
             self.wake_by(self.pace.end(lane));
         }
-        sent.into_iter().for_each(|(seat, _, flight)| self.take_off(seat, lane, flight));
+        sent.into_iter().for_each(|(seat, _, flight)| self.take_off(cx, seat, lane, flight));
     }
 
     /// The flight of `ids`, if they are to be sent now.
@@ -221,7 +221,13 @@ impl Courier {
         Some(Flight { ids, present_since, tries, due_at })
     }
 
-    fn take_off(&mut self, seat: &Seat, lane: usize, flight: Flight) {
+    fn take_off(&mut self, cx: &mut Scope, seat: &Seat, lane: usize, flight: Flight) {
+        // Two who have only ever heard each other through others may have no address for each other.
+        // A message then just waits.
+        let is_lost = |link: Health| link.address.is_none() && link.relay.is_none();
+        if flight.tries > 0 && cx.net.health(&seat.incarnation).is_some_and(is_lost) {
+            cx.net.ping(cx.now, &seat.incarnation, Ping::Seek);
+        }
         self.wake_by(flight.due_at);
         self.contact(seat).flights[lane] = flight;
     }
@@ -275,7 +281,7 @@ impl Courier {
                 .map(|(id, answered)| NoteId(id.0.map(|it| it ^ u8::from(*answered))));
             if let Some(flight) = self.next_try(cx, members[&author], REPORTS, ids.collect()) {
                 let delivery = if flight.tries == 0 { Delivery::Once } else { Delivery::Reliable };
-                self.take_off(members[&author].0, REPORTS, flight);
+                self.take_off(cx, members[&author].0, REPORTS, flight);
                 self.pace.note_sent(cx.now, REPORTS, members.len(), [0; 2]);
                 let words = reports.into_iter().map(|(id, answered)| Word::Stands(id, answered));
                 self.send(cx, &[members[&author].0], delivery, &Vec::from_iter(words));
