@@ -75,6 +75,14 @@ pub struct Scope<'a> {
     pub traces: bool,
 }
 
+impl Scope<'_> {
+    /// Whether a first try, and its receipt, go as one datagram each. A reliable message has a copy
+    /// and an acknowledgement besides, and every returner is owed some.
+    fn is_air_dear(&self) -> bool {
+        self.net.pressure(self.now).shared
+    }
+}
+
 struct Arrival {
     at: Time,
     /// Whose link vouches for it. Any member may have made up a spread.

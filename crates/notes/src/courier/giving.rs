@@ -184,7 +184,9 @@ impl Courier {
         }
         let mut due = due.into_iter().peekable();
         while let Some(it) = due.next_if(|_| lane == URGENT || spread + bytes < ROUND_BYTES) {
-            bytes += self.send_notes(cx, view, &[it.0], Delivery::Reliable, it.1);
+            let is_bare = it.2.tries == 0 && cx.is_air_dear();
+            let delivery = if is_bare { Delivery::Once } else { Delivery::Reliable };
+            bytes += self.send_notes(cx, view, &[it.0], delivery, it.1);
             sent.push(it);
         }
         if !sent.is_empty() {

@@ -233,8 +233,8 @@ impl Courier {
             });
             if !words.is_empty() {
                 // Whoever gets no receipt gives the note again, unless it has been told to wait.
-                let is_one_of_many = contact.turn.take().is_some() && !is_news;
-                let delivery = if is_one_of_many { Delivery::Once } else { Delivery::Reliable };
+                let is_bare = (contact.turn.take().is_some() || cx.is_air_dear()) && !is_news;
+                let delivery = if is_bare { Delivery::Once } else { Delivery::Reliable };
                 self.send(cx, &[seat], delivery, &words);
             }
         }
