@@ -17,7 +17,7 @@ and a row would point at the wrong file. So the log's stretch owns the recording
 | Wind the frames into Ogg as they come | Chosen. The Opus crate has the muxer |
 
 Frames come out of order, and a file only grows, so each waits 400 ms, the jitter buffer's own limit. With a page of 160 ms and a write every 200 ms, a crash loses 0.8 s at most.
-Pages of 160 ms cost 5% in framing. A sync runs on a thread of its own, since on a busy disk one can take longer than the second that is promised: the test hangs every sync.
+Pages of 160 ms cost 6% in framing, measured on a file of 8 s. A sync runs on a thread of its own, since on a busy disk one can take longer than the second that is promised: the test hangs every sync.
 
 A callsign is known only once its card has been checked, which can be just after the first frame. The tags come first in the file, so the label is renewed during those 400 ms.
 
@@ -39,3 +39,14 @@ Devices with no network have no common time. Merging by the wall clock shows eac
 | Also find a step of the clock by matching the rhythm of the talk | Not built. Among a day's thousands of rows, a chance match would move rows that only one side of a split heard |
 
 Only the chosen one was built. A first view is no landmark, because a straggler enters a successor late.
+
+## Measured
+
+Made-up days of twelve hours on sixteen channels, with uneven talk. Each log misses a tenth of the rows, and its clock is up to 15 minutes and 100 ppm off. One run each, in the tests' build on a busy machine.
+
+| Logs | Transmissions | Rows of the form | Time |
+| --- | --- | --- | --- |
+| 3 | 181 | 181 | Not timed |
+| 8 | 58,136 | 58,135 | 3.6 s |
+
+With real processes and 45% loss for three seconds, 373 frames of 398 arrived. The file lasted 7.95 s in `opusinfo`, `opusdec` and `ffmpeg` alike, and none of them warned.
