@@ -87,13 +87,17 @@ impl Membership {
         let uncertified = open_for > trip + PROBE_EVERY;
         let overdue =
             me != leader && (replaced || self.presence.is_adrift() || (unheard && uncertified));
-        // It may answer every probe, and still get no long message. But a duel would not help a full
-        // radio, or slow disks.
+        // It may answer every probe, and still not get the request that we hold. But a duel would not
+        // help a full radio, slow disks, or somebody for whom there is no chain.
         let stalls = self.is_stalled()
             && self.has_voice()
             && now - self.round.began_at >= TELL_BY
             && net.pressure(now).past < Past::Short
-            && !self.needs_slow_disks();
+            && !self.needs_slow_disks()
+            && self
+                .agenda
+                .applications()
+                .any(|it| self.can_prove_to(&it.request.claim.incarnation));
         let suspected = me != leader
             && (replaced || stalls || open_for > self.ballot_patience() + self.deadline());
         let expelled = self.being_expelled(view);
