@@ -219,7 +219,7 @@ impl ChangeTimer<'_> {
                 };
                 let asked = view.proposed.min(view.at);
                 let is_late =
-                    is_late || !world.during(asked - SECOND..asked).iter().all(reaches_most);
+                    is_late || !world.during(asked - SECOND / 2..asked).iter().all(reaches_most);
                 let detail =
                     format!("view {number}, proposed at {proposed}, dropped peer {peer} at {at}");
                 if is_late {

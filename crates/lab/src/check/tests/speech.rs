@@ -78,7 +78,7 @@ fn a_drop_that_got_a_vote_while_its_peer_was_away_is_late_and_not_false() {
 }
 
 #[test]
-fn so_is_one_that_was_proposed_within_a_second_of_a_heal() {
+fn so_is_one_that_was_proposed_within_500_ms_of_a_heal() {
     let counts = |proposed| {
         let mut story = Story::new(3, 6000);
         story.deed(1200, super::promises::split(&[0, 1], &[2]));
@@ -90,7 +90,7 @@ fn so_is_one_that_was_proposed_within_a_second_of_a_heal() {
         let report = story.check();
         (report.late_drops, report.false_evictions)
     };
-    assert_eq!((counts(2900), counts(3100)), ((1, 0), (0, 1)));
+    assert_eq!((counts(2400), counts(2600)), ((1, 0), (0, 1)));
 }
 
 #[test]
