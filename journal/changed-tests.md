@@ -736,7 +736,7 @@ and the moves between crates change no assertion.
 | `c9dac3d2` | In the closing roll call a device talks in one call at a time | **Lighter, and justified:** no uplink carries sixteen channels, and no person talks on them. Everybody must still be heard in each call, and the roll is not over while one waits. A comparison with 0.3.0 gains by it wherever a device is in several calls |
 | `a65b231b` | From seed 1,000,000,000 the search draws sites, deep queues and token buckets | **Stricter.** Each draw has dice of its own, and none is made for a lower seed |
 | `74c6d009` | The links' test network reports a stall by a message and `miss_talk`, where it called `handle_stall` | **As strict:** that call is gone, and no assertion changed |
-| `14b68787`, `b65fb002` | The lab gives each peer on a radio its site's label, unless the radio has `router = false` | **Easier for every older scenario with a radio,** and true of a host that has a router. When it was judged no test set `router = false` |
+| `14b68787`, `b65fb002` | The lab gives each peer on a radio its site's label, unless the radio has `router = false` | **Easier for every older scenario with a radio,** and true of a host that has a router. `sites_without_routers` has since been added for the rest |
 | `bdac8cca`, `80e42b9b`, `a19db4e6`, `c869b725`, `a1f31310`, `c1784689`, `c8905da3` | New arguments, fields and prices in tests and their helpers | **As strict.** The first also demands one `origin` |
 | `d29273e2` | A test finds the CSV's `cause` column by its name, where it took the last | **As strict:** the same value and count |
 | `21f1695c`, `e6b5e261` | The checker has rules for alerts and texts, and from seed 10,000,000,000 the search draws them | **Stricter.** No older rule or seed changed. Whoever anybody moves to expel is owed no note for the whole run |
@@ -758,5 +758,9 @@ and the moves between crates change no assertion.
 | `fd25eb34` | CI plays the real scenarios on sixteen cores, after `split_33_27` had a gap of 560 ms on six | **As strict as 0.3.0,** which gave them the whole machine, and easier than the lane in between. No step or limit changed. In its author's runs both releases have the same gaps on six cores |
 | `b5b2160c` | A backwards period is given with dates, since bare times now mean a night shift | **As strict:** the refusal is the same, and the night is asserted |
 | The reviewer | `camp_returns` loses its second mark | **Restored.** Its nine seeds break nothing. `quiet_81_no_multicast` keeps its whole span: it has no step, and its gaps came at 1.7, 8.4 and 10.5 s on different seeds |
+| `7bf4e62b` | CI plays three more scenarios. A new test of a site behind a bridge is marked. The new trap of lost envoys tries 15 splits for 2 s, where it tried 3 for 3 s | **Stricter,** and the mark loses nothing |
+| `c62f9a05`, `e53fcd5d` | A drop that is proposed within 500 ms of a heal is late, and not false. `six_regroups_at_once` had failed, and passes by this | **Looser, and justified** at 500 ms: a leader needs a beat and a delay to learn of a heal, and must then finish its ballot. The first form allowed a second, and was narrowed. Both sides of the limit are tested |
+| `d5ab63b9` | `half_on_one_radio` may have gaps until 2.5 s, where it had to have them until 7. Its larger twin is marked for gaps until 7 s, where it was for a wait with no end | **Stricter.** The twin's gaps are newly excused, but nobody was on the air to have them |
+| `fbd18dae`, `8e75a3be` | A scenario has `router = false`, and CI checks positions | **Stricter** |
 
 A mark sees only the first ten violations of each promise in a call, as it always has. So beside a marked issue that has ten, an eleventh of another kind or time passes.
