@@ -25,6 +25,7 @@ SHARING: list[Story] = [
     finding.introductions,
     carrying.carriers,
     radio.groups,
+    radio.sites,
     hazards.many_interfaces,
     hazards.narrow_path,
     hazards.second_address,

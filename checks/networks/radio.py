@@ -16,6 +16,8 @@ ONE_TALKER = 300
 """Packets a second, for the whole call."""
 SETTLE, COUNT = 4, 10
 """Seconds."""
+MEDIA, CONTROL, MULTICAST = 0x30, 0x31, 0x35
+"""The first bytes of datagrams."""
 GROUPS = 40
 """Twice as many as the kernel lets one socket join."""
 
@@ -89,6 +91,47 @@ def groups(scene: Scene) -> None:
     expect("a host that loses IPv4 sends by IPv6", cy, {"ana": "[fe80::7]:7460", "ed": lan["ed"]})
     ip("both", ["link delete eth1"])
     expect("and hears on", ana, {"cy": lan["cy"], "ed": lan["ed"]})
+
+
+def sites(scene: Scene) -> None:
+    """Two sites behind one router: their labels, what crosses, and how voice is marked."""
+    world = World(scene)
+    world.router("router", {f"lan{n}": f"10.{n}.0.1/24" for n in (1, 2)})
+    hosts = [
+        world.host(f"{site}{n}", f"lan{lan}", f"10.{lan}.0.{n}/24", gateway=f"10.{lan}.0.1")
+        for n in range(2, 7)
+        for lan, site in ((1, "north"), (2, "south"))
+    ]
+    talker, *rest = hosts
+    for peer in rest:
+        peer.audio = "none"
+    talker.audio = "synthetic"
+    ticket = scene.found(talker)
+    for peer in rest:
+        peer.start("join", ticket)
+    scene.soon("progress", "all are in", lambda: all(len(it.seated) == 10 for it in hosts), 30)
+    # A host looks for its router again within ten seconds.
+    time.sleep(12)
+    world.keeps_datagrams = True
+    time.sleep(SETTLE)
+    world.keeps_datagrams = False
+
+    labels: dict[str, set[bytes]] = {"north": set(), "south": set()}
+    marks: dict[str, set[int]] = {"voice": set(), "control": set()}
+    crossed = 0
+    for _, sender, frame in world.datagrams:
+        dscp, datagram = frame[15] >> 2, frame[42:]
+        if sender != "router" and datagram[0] == MULTICAST:
+            labels[sender[:5]].add(datagram[3:5])
+            marks["voice" if datagram[5] & 1 else "control"].add(dscp)
+        elif datagram[0] in (MEDIA, CONTROL):
+            marks["voice" if datagram[0] == MEDIA else "control"].add(dscp)
+            crossed += sender == talker.name and datagram[0] == MEDIA and frame[31] == 2
+    named = all(len(site) == 1 and min(site)[0] < 0x80 for site in labels.values())
+    apart = labels["north"] != labels["south"]
+    scene.claim("sites", "each has one label, from its router", named and apart, labels)
+    scene.claim("sites", "a talk crosses once", 0 < crossed <= 50 * SETTLE, crossed)
+    scene.claim("sites", "only voice is marked", marks == {"voice": {46}, "control": {0}}, marks)
 
 
 def count_packets(scene: Scene, world: World, address: str, talking: int = ONE_TALKER) -> None:

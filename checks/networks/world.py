@@ -48,6 +48,9 @@ class World:
         """Every multicast DNS packet, as it entered a switch."""
         self.hop_limits: set[int] = set()
         """Those of the packets for the calls' multicast groups."""
+        self.datagrams: list[Packet] = []
+        """Every UDP packet over IPv4, as it entered a switch, once `keeps_datagrams` is set."""
+        self.keeps_datagrams = False
         if tapped:
             tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
             threading.Thread(target=self._tap, args=(tap,), daemon=True).start()
@@ -137,6 +140,10 @@ class World:
             frame, (port, _, direction, *_) = tap.recvfrom(65536)
             if frame[:6] in mdns and port in self.ports and direction != socket.PACKET_OUTGOING:
                 self.multicast.append(Packet(time.monotonic(), self.ports[port], frame))
+            is_udp = frame[12:14] == b"\x08\x00" and frame[23] == socket.IPPROTO_UDP
+            is_entering = port in self.ports and direction != socket.PACKET_OUTGOING
+            if self.keeps_datagrams and is_udp and is_entering:
+                self.datagrams.append(Packet(time.monotonic(), self.ports[port], frame))
             if frame[12:14] == b"\x08\x00" and frame[30] == 239:
                 self.hop_limits.add(frame[22])
             elif frame[12:14] == b"\x86\xdd" and frame[38:40] == b"\xff\x12":
