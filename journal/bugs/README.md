@@ -11,8 +11,7 @@ These files have the causes and the failed tries for each of the README's [known
 
 | Known issue | Files |
 | --- | --- |
-| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [disk-that-hangs](disk-that-hangs.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [newcomer-left-behind-by-a-merge](newcomer-left-behind-by-a-merge.md), [queue-that-has-gone](queue-that-has-gone.md), [returner-deaf-to-the-leader](returner-deaf-to-the-leader.md), [only-the-barred-is-found](only-the-barred-is-found.md), [leader-that-hears-in-bursts](leader-that-hears-in-bursts.md), [regroup-follows-a-frozen-call](regroup-follows-a-frozen-call.md) |
-| Somebody who is left out can be told late | [told-late](told-late.md), [disk-that-hangs](disk-that-hangs.md), [only-the-dropped-answers](only-the-dropped-answers.md) |
+| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [disk-that-hangs](disk-that-hangs.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md), [returner-deaf-to-the-leader](returner-deaf-to-the-leader.md) |
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
 | A large camp is slow to notice a listener without multicast | [deaf-listener-in-a-large-camp](deaf-listener-in-a-large-camp.md) |
 | A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |

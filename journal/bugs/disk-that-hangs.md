@@ -16,8 +16,5 @@
 
 ## Still open
 
-Nothing changes in the first 15 s. A shorter time was not tried, since a call is meant to go on with syncs of several seconds. Each of these has a marked test.
-
-- Whoever restarts then is told after about 20 s, and not 3: `they_are_told_within_3_s_though_it_has_only_just_begun_to_hang`.
-- An expulsion that is proposed then freezes the call: `one_that_comes_before_the_hang_is_noticed_does_not_freeze_the_call`. So does [a return](full-disk-returns-and-freezes.md#what-that-missed).
-  In both the people are told once the hang is noticed.
+A shorter time was not tried, since a call is meant to go on with syncs of several seconds. In the first 15 s people are [told that the call is stalled](../one-clock.md), and can regroup.
+But an expulsion that is proposed then freezes the call: `one_that_comes_before_the_hang_is_noticed_does_not_freeze_the_call`, marked. The leader could hold it back while a member that it needs has yet to save a view that is 2.5 s old.

@@ -22,25 +22,24 @@ Of several who returned within milliseconds, the first had yet to find their dis
 for that only once it is taken and, if it is new, saved (`three_that_return_one_after_another_…`).
 Two who entered in one view were each reckoned as the only one, so those who asked first now count too (`returners_who_enter_in_one_view_…`).
 
-**Still open.** A call of one that restarts goes on in a successor, which seats the full returner as if it had followed a regroup, and freezes.
-Both are told. `one_that_returns_does_not_freeze_a_call_of_one_that_restarts` is marked. A failed try told the two apart by the closing's trail: the
-test still failed, most likely because a call of one leaves none. The founder could remember that nobody asked for this successor.
+**Two more ways.** A call of one that restarted went on in a successor, which seated the full returner as if it had followed a regroup, and froze. A first try told the two apart by the closing's trail, and failed.
+Now a signer remembers that nobody asked for this successor, and the returner says there what its own branch has found of the disk.
+The test is `one_that_returns_does_not_freeze_a_call_of_one_that_restarts`.
 
-A disk that hangs, and reports no failure, stalls a small call too. It says that it is live and seats no newcomer, until [the hang is noticed](disk-that-hangs.md) and its people are told.
-`one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one` is marked. The leader waits 500 ms and four round trips for the returner's save, and then seats it, since
-one with an empty disk has nothing to save and looks the same. The returner first calls its disk troubled after 600 ms. A fix would wait past that and heed the flag.
-It was not tried, since it slows every return to a small call with an empty or slow disk.
+A disk that hung stalled a small call too. The leader waited 500 ms and four round trips for the returner's save, and then seated it, since one with an empty disk has nothing to save and looks the same.
+The returner first calls its disk troubled after 600 ms. The wait is now 850 ms, and lasts while that flag stands. The price is 350 ms more for an empty disk that returns to a call that would need its vote.
+The test is `one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one`.
 
 ## Newcomers do it too (open)
 
 **Found by** the last tester of the core, with real processes. The second release wedges too, and says nothing.
 
 **How it shows.** Two with sound disks seat a newcomer whose disk is full, and then another. The call is cut off until people regroup. Three do it to a call of three.
-Such a newcomer is also heard while its own peer says `joining`, and shows no members.
+Such a newcomer was also heard while its own peer said `joining`.
 
 **Cause.** Only the dropped must show that they can save, and whoever has hung up is a newcomer. A full disk [counts for a newcomer's seat](full-disk-keeps-newcomers-out.md) on purpose.
-A speaker does not wait for its disk, but a newcomer's status does.
+A speaker does not wait for its disk, and now a newcomer's status does not either.
 
-**Tests.** `two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two` and `a_newcomer_whose_disk_is_full_is_not_heard_while_it_is_shown_as_joining`. Both are marked.
+**Tests.** `two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two`, which is marked, and `a_newcomer_whose_disk_is_full_is_not_heard_while_it_is_shown_as_joining`.
 
 **Next idea.** A newcomer could try a small write before it knocks, and be held back like a returner. That was not tried.

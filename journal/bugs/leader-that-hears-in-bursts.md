@@ -1,4 +1,4 @@
-# Open: a leader that hears only in bursts keeps its place, and joins wait
+# A leader that heard only in bursts kept its place, and joins waited
 
 **Found by** a tester of the core, with real processes. The second release has it too.
 
@@ -9,6 +9,9 @@ and four had no seat after 20 or 25 s. With the leader wholly deaf, or the same 
 By reading, a leader that gets nowhere steps back only once it hears that a request is overdue, or its own proposal goes unanswered (`leading/deadline.rs`). The voters have a deadline for a ballot that they have answered,
 but none of their own for a request that is never proposed.
 
-**Test.** `a_leader_that_hears_only_in_bursts_holds_up_no_join` in `found`, marked. With bursts of 50 ms in every 750, four seeds of eight wait 11 to 23 s.
+**Fix.** A member that holds a request, in a call that has been stalled for 2.5 s, stops ranking the leader first, and starts a ballot.
 
-**Not tried.** The voters' deadline could run from the oldest waiting request. That changes when every busy leader is replaced.
+**Test.** `a_leader_that_hears_only_in_bursts_holds_up_no_join`. With bursts of 50 ms in every 750, four seeds of eight waited 11 to 23 s when this was found, and one of eight just before the fix. Now none of 60 waits 10 s.
+
+**Failed tries.** Any stalled member challenged at first. Those who had just been given a view still showed the stall, and started ballots against a leader that had only waited for a disk of 4 s.
+A returner for whom nobody had a chain caused a takeover, and an idle view. So the view must be 2.5 s old, the disks sound, and the request one that the challenger could serve. Short air is left alone, untried.

@@ -1,4 +1,4 @@
-# Open: a newcomer can be left behind by the regrouper who has just seated it
+# A newcomer could be left behind by the regrouper who had just seated it
 
 **Found by** the tester who tried to break the fixes of merging.
 
@@ -7,6 +7,6 @@ a packet, and was left in a frozen call of two, told so, until its person acted.
 
 **Cause.** By reading: the way to the winner is sent once, and the newcomer had no view yet to take it with.
 
-**Fix.** None yet. The mover could wait until each entrant has taken its seat, or the call that it left could send the way again.
+**Fix.** [The merge is a view](../merging.md), which the newcomer can fetch like any other, and those who have moved show the way every second.
 
-**Test.** `a_newcomer_who_is_seated_just_before_a_merge_goes_along`, marked.
+**Test.** `a_newcomer_who_is_seated_just_before_a_merge_goes_along`. It had begun to pass before that change, by a shift of timing, so it does not show what the change gains.

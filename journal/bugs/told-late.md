@@ -1,4 +1,4 @@
-# Somebody who is left out was told late (mostly fixed)
+# Somebody who is left out was told late
 
 **Found by** the checker's rule for it, `check/left_out.rs`, on its first run, and by a run of `small_calls` with real processes.
 
@@ -24,7 +24,9 @@ connected to a quorum, on whatever links, and before 1,209 times. Those were in 
 **Failed tries.** With the shorter waits on a full radio too, `channel_collapse_halow` broke `progress` on 4 seeds of 24, against 2. Sparing every peer that had
 lately met any queue left people untold on links with room. So did giving a closing its whole 3 s after a full queue: `told_late` failed.
 
-## Still open
+## What that left
+
+[One clock](../one-clock.md) has since replaced these waits, and the tests below are no longer marked.
 
 - A newcomer who has no view cannot hear what the members say, and believes a thief for 4 s. It is told after about 5 s: `newcomer_promised_by_a_thief`, marked.
   To go by the answers to its knocks was not tried, since a busy member of a live call looks the same.
