@@ -41,6 +41,8 @@ SAFETY = ["one_view", "secrecy", "disk", "minority", "integrity"]
 FAULTS = [*SAFETY, "time", "progress", "unchecked", "crash"]
 LINKS = ["wide", "capped", "radio", "radio and cap"]
 GIVE_UP_S = 1_800
+REFUSED = 2
+"""The status of a build that cannot read a scenario."""
 
 
 class Game(NamedTuple):
@@ -105,11 +107,10 @@ def play(kept: Path, program: Path, game: Game) -> Run:
             out = Path(name)
             (out / "game.toml").write_text(game.text)
             sim = [str(program), "lab", "sim", "game.toml", "--seed", str(game.seed), "--out", "."]
-            subprocess.run(
-                ["timeout", str(GIVE_UP_S), *sim], cwd=out, stdout=subprocess.DEVNULL, check=False
-            )
+            command = ["timeout", str(GIVE_UP_S), *sim]
+            status = subprocess.run(command, cwd=out, capture_output=True, check=False).returncode
             if not (out / "report.json").exists():
-                return {"failed": [1], "crash": [1]}
+                return {"failed": [1], "crash": [1], "refused": [status == REFUSED]}
             (out / "run").write_text(
                 json.dumps(read(json.loads((out / "report.json").read_text())))
             )
@@ -197,11 +198,13 @@ def main() -> None:
     with ProcessPoolExecutor(args.jobs) as pool:
         before, after = (pool.map(partial(play, kept, program), games) for program in (old, new))
         runs = list(zip(before, after, strict=True))
+        shared = [it for it in zip(games, runs) if not any(it[1][0].get("refused", []))]
+        print(f"{len(games) - len(shared)} runs that the old build cannot read are left out.")
         groups = {"search": LINKS} | {row: [row] for row in [*LINKS, *args.scenarios]}
         rows = {
             title: pairs
             for title, among in groups.items()
-            if (pairs := [pair for game, pair in zip(games, runs) if game.row in among])
+            if (pairs := [pair for game, pair in shared if game.row in among])
         }
         tables: list[str] = []
         for size, columns in (("runs", FAILURES), ("waits", FIGURES)):

@@ -30,3 +30,21 @@ printed "p50 272 → 189 better!". The medians are now each run's own, which bot
 `on_air_ms` leaves out time without a majority, rightly: no design could use it. But a change that freezes calls more often then looks no worse, or better.
 `whole_wait_ms` counts all the time that the waiter's peer ran, and includes waits that never ended. In the first 100 fresh seeds the p99 was 2.9 s, 193 waits
 never ended beside 1,450 that did, and the longest whole wait was 68 s.
+
+## A refusal passed for a crash
+
+The first comparison of the whole redesign with `783b1573` said "271 → 23 better!". But 246 of those 271 were seeds with a copied home, a step that the old build cannot read.
+Such runs are now left out of the tables and counted, and still raise the new build's alarms. The other 1,754, from seed 640,000,000, of up to 12 peers, at `503a2601`:
+
+| | `783b1573` | `503a2601` | |
+| --- | --- | --- | --- |
+| Alarms of safety | 0 | 0 | Nor any in the 246 |
+| Runs that break `time` | 20 | 20 | The aim was a tenth |
+| Runs that break `progress` | 6 | 3 | Within chance |
+| On the air, p99, ms | 3,599 | 3,238 | |
+| A run's median, ms | 237 | 221 | Beyond chance |
+| Air, % | 14.4 | 12.8 | Beyond chance |
+| Regroups, in the 933 runs that have an old or empty disk | 249 | 465 | Beyond chance: the price of [owners](owners.md) |
+| Regroups in the rest | 114 | 128 | Within chance |
+
+So the work on sites and bridges, whose scenarios have dozens of peers, has not made small calls on full radios fail less often.
