@@ -56,6 +56,7 @@ Each was found by printing every frame that each peer opened. The mends were bui
 | **A site behind another site's member was searched for by one listener, two members a round** | 18 on three sites, on links of 35 ms: gaps of up to 3 s, and no seed of eight held in `783b1573` | The talker asks everybody once, when its envoys fall silent. The bridge is tried for the hub at once | Eight seeds of nine hold, and the ninth has 520 ms |
 | **A returner in the tunnel knocked only beyond it,** though it overheard its neighbours | `tunnel`: 1,000 ms on five seeds of eight | Its second and third turn also go to where it overhears the call | The table above |
 | **Offers from before a cut took turns with the real bridge,** and short reports used up the good turns | 24 on links of 70 ms: 587 ms | The newest offer goes next, with the missed frames. Only audio takes a turn | Under 500 ms |
+| **A peer's new address was challenged only as it named it through the relay.** If the relay and we then moved, nothing went there | `regrouper_and_all_move`: 3,640 ms on one seed of 60 | Every question along the relay also challenges that address | None of 60. Doing so only once the route fails left 560 ms |
 
 `cc81fd69` also mended `muster say`, which waited for ever after a cut: a listener who was doubted in one talk counted again only in the next, and no message would begin that talk.
 `traps/heard_by.rs` now has the case.
