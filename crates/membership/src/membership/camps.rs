@@ -23,6 +23,12 @@ impl Membership {
         (elders.len() == ELDERS && tries <= ELDERS).then(|| elders[tries % ELDERS].voice)
     }
 
+    /// Whether enough of our site are senior to us, even if one of them has just died.
+    pub(super) fn is_junior(&self, now: Time, net: &dyn Net) -> bool {
+        let seniors = self.presence.seats().iter().take_while(|it| it.voice != self.me.1);
+        seniors.filter(|it| it.in_touch && net.way(now, &it.voice).near).count() > ELDERS
+    }
+
     /// Whether a shared link lies between `entrant` and the leader, and none between it and us.
     pub(super) fn is_nearer_than_leader(
         &self,
