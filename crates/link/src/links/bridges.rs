@@ -1,15 +1,10 @@
 //! The device's one search for *bridges*: members who reach those whom it has lost.
 //!
-//! A round names all who are lost in one datagram, which is multicast where it can be. Whoever reads
-//! that sends at most one small datagram for each name that it hears, and one for all the rest:
-//!
-//! | It hears | It tells | Who then |
-//! | --- | --- | --- |
-//! | the multicast that is missed | the searcher | has it [repeat](super::repeating) all multicast |
-//! | anything else, or nothing | the lost peer | writes through it, which proves all four directions |
-//!
-//! So the dead draw no replies. A round asks everybody only on a sign that many paths are cut, since
-//! otherwise nearly anybody is a bridge. One that is found is tried for all the other links.
+//! A round names all who are lost in one datagram, which is multicast where it can be. Only those who
+//! hear one of them make an [offer](offers), so the dead draw no replies. A round asks everybody only
+//! on a sign that many paths are cut, since otherwise nearly anybody is a bridge.
+
+mod offers;
 
 use std::time::Duration;
 
@@ -17,8 +12,6 @@ use muster_base::{Bucket, Incarnation, Time, ms, wire};
 use muster_net::{Past, Pressure};
 
 use super::Links;
-use super::earshot::FLOWING;
-use super::multicast::Came;
 use crate::frame::{LinkFrame, Lost, Prefix};
 use crate::link::{FAR, FEW, Link, Need, SLOW, STALL, Search};
 use crate::table::Slot;
@@ -34,8 +27,6 @@ const SOME: [usize; 2] = [2, 8];
 const STAGGER: Duration = ms(110);
 /// An older multicast may have been missed by chance, or before a cut healed.
 const RECENT: Duration = ms(1_000);
-/// So many multicasts in a row are seldom lost by chance.
-const BEHIND: u64 = 4;
 /// On a link that loses less, one bundle that is missing is already a sign.
 const CLEAN: f32 = 0.02;
 
@@ -320,173 +311,6 @@ impl Links {
         let me = self.incarnation();
         helpers.sort_by_key(|&it| (self.table[it].peer < me, self.table[it].peer));
         helpers
-    }
-
-    /// Answers a round of the member in `from`, which came `aloud` or for us alone.
-    pub(super) fn handle_lost(&mut self, now: Time, from: Slot, lost: &[Lost], aloud: bool) {
-        let Some(&Lost { everybody, .. }) = lost.first() else { return };
-        let me = self.own_prefix();
-        // Two who search at once are no chance either.
-        let overheard = aloud.then(|| self.search.overheard.replace((from, now))).flatten();
-        let is_chosen = !aloud
-            || everybody
-            || overheard.is_some_and(|(other, at)| other != from && now - at < 2 * STAGGER)
-            || self.common.random.below(self.table.len()) < SOME[1];
-        let answers = is_chosen
-            && !self.common.is_queued(now)
-            && (!aloud || self.search.answers.level(now) > 0);
-        let (mut unheard, mut has_offered, mut misses_talk) = (Vec::new(), false, false);
-        for it in lost {
-            if it.name == me {
-                self.table[from].show_ourselves();
-                misses_talk |= !it.blind;
-                self.settle(now, from);
-            }
-            let Some(slot) = self.member_named(&it.name) else { continue };
-            let link = &mut self.table[slot];
-            // Its round stands for ours.
-            let is_same = |ours: &&mut Search| {
-                aloud && ours.need == Need::Multicast && (ours.round > 0) == everybody
-            };
-            link.missed.iter_mut().filter(is_same).for_each(|ours| ours.advance(now, &self.common));
-            let is_direct = link.paths.relay().is_none();
-            if !answers || link.is_lost(now) || !(is_direct || everybody) {
-                continue;
-            }
-            let least = if it.blind { 1 } else { BEHIND };
-            let is_ahead = link.reception.heard.next() >= it.multicasts.saturating_add(least)
-                && now - link.reception.heard_at < if it.blind { RECENT } else { FLOWING };
-            let is_newer = |at: Time| now - at < ms(it.silence_ms.into()).min(10 * STALL) * 3 / 4;
-            if is_ahead && self.is_near(&self.table[from].peer) {
-                misses_talk |= !it.blind;
-                // One offer is enough, since a bridge repeats everything.
-                if !std::mem::replace(&mut has_offered, true) {
-                    self.search.answers.take(now, 1);
-                    self.introduce(now, from, slot);
-                }
-            } else if self.table[slot].seen_at.is_some_and(is_newer) {
-                let (to, other) = if is_direct { (slot, from) } else { (from, slot) };
-                self.introduce(now, to, other);
-            } else if it.blind && is_direct && (!aloud || (everybody && self.is_talking(now, from)))
-            {
-                unheard.push(slot);
-            }
-        }
-        // One who can say that aloud is in earshot, but its path may pass nothing long.
-        if aloud && misses_talk && self.voice.talking {
-            self.note_missed(now, from);
-        }
-        if aloud && !unheard.is_empty() {
-            // One multicast reaches them all, and is not tried four times over for the dead.
-            self.search.answers.take(now, 1);
-            let offer = self.offer(now, from);
-            self.say_aloud(now, &wire::encode(&offer));
-        } else if !unheard.is_empty() {
-            let slot = unheard[self.common.random.below(unheard.len())];
-            self.introduce(now, slot, from);
-        }
-    }
-
-    /// The member in `slot` has answered for the first time, long after we came. It had missed the view
-    /// that seats us, so the hub may have lost it, and we may be the only way there.
-    pub(super) fn handle_late_answer(&mut self, now: Time, slot: Slot) {
-        let hub = self.links().find(|(hub, link)| link.beats() && *hub != slot).map(|it| it.0);
-        if let Some(hub) = hub.filter(|_| self.table[slot].is_member())
-            && self.search.long_shots.take(now, 1)
-        {
-            self.introduce(now, hub, slot);
-        }
-    }
-
-    /// Tells the member in `to` that we are a way to the one in `other`.
-    fn introduce(&mut self, now: Time, to: Slot, other: Slot) {
-        if self.table[to].paths.relay().is_none() {
-            self.send_frame(now, to, self.offer(now, other));
-        }
-    }
-
-    pub(super) fn is_talking(&self, now: Time, slot: Slot) -> bool {
-        now - self.table[slot].reception.media_at < FLOWING
-    }
-
-    fn offer(&self, now: Time, slot: Slot) -> LinkFrame<'static> {
-        let link = &self.table[slot];
-        let is_fresh = now - link.reception.heard_at < RECENT && self.may_repeat(now);
-        let multicasts = is_fresh.then(|| link.reception.heard.next());
-        LinkFrame::Reaches { name: link.prefix(), multicasts }
-    }
-
-    /// The member in `bridge` reaches the one of this `name`, and has had so many of its `multicasts`.
-    pub(super) fn handle_reaches(
-        &mut self,
-        now: Time,
-        (bridge, came): (Slot, Came),
-        name: Prefix,
-        multicasts: Option<u64>,
-    ) {
-        let Some(slot) = self.member_named(&name).filter(|slot| *slot != bridge) else { return };
-        let is_near = self.is_near(&self.table[slot].peer);
-        // What came while we were away, or had no key, was not missed for want of a bridge.
-        let misses_talk = self.table[slot].missed.is_some_and(|it| it.need == Need::Multicast);
-        let lately = if misses_talk { FLOWING } else { RECENT };
-        let is_locked_out = self.is_locked_out(now, &self.table[slot].peer)
-            || self.search.unopened_at.is_some_and(|at| now - at < lately)
-            || self.is_outside();
-        let is_jammed = self.common.is_queued(now) || self.is_blamed(now);
-        let is_chance = self.has_just_complained(now, slot);
-        let link = &mut self.table[slot];
-        let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
-        if is_near
-            && came != Came::SecondHand
-            && !is_locked_out
-            && behind >= if link.is_failing(now) { 1 } else { BEHIND }
-        {
-            self.lease(now, bridge, slot);
-        } else if came == Came::Sealed
-            && (link.missed.is_none_or(|it| it.need != Need::Multicast) || multicasts.is_none())
-        {
-            let last = self.search.offered.filter(|it| it.0 == bridge);
-            if is_jammed || is_chance || !(last.is_some() || self.search.offers.take(now, 1)) {
-                return;
-            }
-            self.search.offered = Some((bridge, slot, now));
-            link.handle_offer(now, bridge, &mut self.common);
-            // Two who have lost each other are no chance, and its word of the others may go astray.
-            // Nor are two listeners who come by one bridge, and the rest have yet to find it.
-            let is_second =
-                last.is_some_and(|(_, other, at)| other != slot && now - at < 4 * STALL);
-            let is_parted =
-                is_second && (self.common.has_room(now) || self.search.partings.take(now, 8));
-            self.common.parted_at = is_parted.then_some(now).or(self.common.parted_at);
-            let is_cut = is_parted || (link.is_lost(now) && link.missed.is_some());
-            if is_cut && self.common.note_cut(now, bridge) {
-                self.try_for_all(now, bridge);
-            }
-        }
-        self.settle(now, slot);
-    }
-
-    /// If the link in `slot` has just found a new bridge, every link that is lost tries it at once.
-    pub(super) fn note_relay(&mut self, now: Time, slot: Slot) {
-        let Some(relay) = self.table[slot].paths.new_relay.take() else { return };
-        if self.common.note_cut(now, relay) {
-            self.try_for_all(now, relay);
-        }
-    }
-
-    fn try_for_all(&mut self, now: Time, bridge: Slot) {
-        let is_lost = |link: &Link| link.is_sought() && link.is_lost(now);
-        for slot in Vec::from_iter(self.links().filter(|it| is_lost(it.1)).map(|it| it.0)) {
-            self.table[slot].handle_offer(now, bridge, &mut self.common);
-            self.settle(now, slot);
-        }
-        // A hub at another site would be missed only later, and our whole site given up with it.
-        let hub = self.links().find(|(_, it)| it.beats() && it.paths.relay().is_none());
-        if let Some(hub) = hub.map(|it| it.0).filter(|it| *it != bridge && self.crosses(*it)) {
-            self.table[hub].probe(now, &self.common);
-            self.table[hub].try_bridge(now, &self.common);
-            self.settle(now, hub);
-        }
     }
 
     /// The size of the call, for a search. Guests and past lives relay nothing, but take a shared radio's air.
