@@ -27,7 +27,8 @@ The middle one is `159ea551` on seeds 701 to 708. Other parts of the protocol ch
 | | Air, % | 48-59 | 27-46 | 29-44 | |
 | `found/co_movers_alone` | Longest gap, ms | 1,460-2,980 | not run | 140-180 | |
 
-`tunnel` has little to spare, in air or in time. Its slowest waits that were traced are a returner's whose first answer is lost.
+`tunnel` has little to spare. On seeds 901 to 908 one run missed two bounds, with 883 ms and 25.9%. A slow wait that was traced was a returner's whose first answer never came.
+On those seeds, 24 or 40 members, or a radio a quarter slower, keep every promise. Their p99 is 839 ms at worst, and the air is 17-19%, 27-30% and 25-28%.
 
 With real processes, on a busy machine with cores set aside:
 
@@ -57,6 +58,7 @@ Each was found by printing every frame that each peer opened. The mends were bui
 | **A returner in the tunnel knocked only beyond it,** though it overheard its neighbours | `tunnel`: 1,000 ms on five seeds of eight | Its second and third turn also go to where it overhears the call | The table above |
 | **Offers from before a cut took turns with the real bridge,** and short reports used up the good turns | 24 on links of 70 ms: 587 ms | The newest offer goes next, with the missed frames. Only audio takes a turn | Under 500 ms |
 | **A peer's new address was challenged only as it named it through the relay.** If the relay and we then moved, nothing went there | `regrouper_and_all_move`: 3,640 ms on one seed of 60 | Every question along the relay also challenges that address | None of 60. Doing so only once the route fails left 560 ms |
+| **A hub that had moved waited for each member's next beat,** and the last had gone to its old address | `many_move`: a member in reach was dropped on 2 of 48 later seeds | A member beats at once when its hub says that it has moved | None of 96, from seed 901. The air on the first eight fell from 24-48% to 18-28% |
 
 `cc81fd69` also mended `muster say`, which waited for ever after a cut: a listener who was doubted in one talk counted again only in the next, and no message would begin that talk.
 `traps/heard_by.rs` now has the case.

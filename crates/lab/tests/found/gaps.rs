@@ -13,6 +13,7 @@ found! {
     co_movers_unseated_third_2: shows("Two who move together lose each other", [Gap], 4.4..=7.6);
     co_movers_alone;
     move_together;
+    hub_moves_in_a_camp;
     dropped_in_two_views;
     unheard_group;
     parted_relatives_1;
