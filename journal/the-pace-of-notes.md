@@ -1,0 +1,56 @@
+# The pace of notes
+
+## The problem
+
+At first each author rested 200 ms between flights of up to 3 KB. That bounds one author. But a note for 60 costs three multicasts and 59 receipts, so the
+cost is in the receipts and in the number of authors. All figures are from the simulator, on one seed unless more are given. The Wi-Fi is that of `radio/shared_radio`, with 60 on it and two talking.
+
+| Load | A rest for each author: % of frames played; longest gap, ms | One pace for the call |
+| --- | --- | --- |
+| None | 99.7; 120 | 99.7; 100 |
+| One sends 400 texts, of which 16 to 24 are taken | 99.7; 80 | 99.7; 120 |
+| All 60 send three texts in one instant | **92.5; 580** | 99.4; 160 |
+| All 60 raise an alert in one instant, and then acknowledge all | **83.1; 500** | 99.3; 160 |
+
+The price is time. Those 180 texts had all come after 6 s, and now some take over 30 s. The right column is of a later build, whose links had changed too.
+
+## The rule
+
+Each flight takes a spell of the call's time, which everybody who hears it reckons alike. Receipts take turns within the spell, and nobody sends a text before its end. That
+bounds packets with no estimate of the network. Found by reading, and changed with it:
+
+- After any join, each waiting text left for every reader in one burst. It now goes in rounds of 2 KB.
+- Each latecomer's receipt was told to everybody. Now only those of over an eighth of the call are.
+- Sixty authors could together write more than a board holds, before any had heard of the others. Each now has its share.
+
+The shared pace alone took the 60 alerts from 83.1 to 90.6% played. Pacing the acknowledgements, and sending each as one datagram, took them to 98.7, and the air from 65 to 32%.
+
+## A thin backhaul
+
+Two camps of ten share 256 kbit/s, and three people flood with texts of 1,000 letters. A spread crosses with its parity, about three times its length.
+
+| Option | % played | Longest gap, ms | Against |
+| --- | --- | --- | --- |
+| No flood | 99.7 to 99.8 | 20 to 80 | |
+| The pace as above | 73 | 12,780 | |
+| A spread counts four times | 95.0, 95.1, 99.8 | 540, 540, 40 | The three still set out together |
+| That, and authors set out far apart | 96 to 99.8 | 220, 240, 6,220, 7,020 | The long gaps came as everybody spoke in turn, at the run's end |
+| That, and slower still after a queue | 97.8 to 99.7 | 40 to 260 | Every call is slow: five texts of 600 letters took over a second to cross an idle call of seven, and two tests failed |
+| **Apart, and slow only for a minute after a queue** | 95.1, 96.5, 97.0 | 300, 340, **640** | The first burst is not held back |
+
+The last is chosen, since idle calls are common and three floods on so thin a link are not. At 512 kbit/s the fourth option had no gap. [The fifth](notes-always-slow.patch) is kept as a patch.
+
+## Returners
+
+Each returner is owed every standing alert and each text that it missed, by as many authors, most of whom have no link to it yet. With seven returners a second, up to five alerts and a text a second:
+
+| | % of the air, one seed | Seeds of three on which the radio filled, in a longer run |
+| --- | --- | --- |
+| No notes | about 49 | 0 |
+| Each as a reliable message, with a reliable receipt | 73 | 3 |
+| **One datagram each way at first, where the air is shared** | 66 | 1 |
+
+**A wrong guess:** the first such runs filled the radio, and so did one of five with no notes at all. That was taken to clear the notes. Once the links were mended, only the runs with notes filled it.
+
+**Still open.** Notes cost that radio a sixth of its air, and can tip it over. About half of the copies go round the ring, mostly to readers who have the note already: a reader is not told that a
+latecomer has it. Having the returner say what it lacks, once and aloud, was not tried.
