@@ -38,7 +38,7 @@ Two camps of ten share 256 kbit/s, and three people flood with texts of 1,000 le
 | That, and slower still after a queue | 97.8 to 99.7 | 40 to 260 | Every call is slow: five texts of 600 letters took over a second to cross an idle call of seven, and two tests failed |
 | **Apart, and slow only for a minute after a queue** | 95.1, 96.5, 97.0 | 300, 340, **640** | The first burst is not held back |
 
-The last is chosen, since idle calls are common and three floods on so thin a link are not. At 512 kbit/s the fourth option had no gap. [The fifth](notes-always-slow.patch) is kept as a patch.
+The last is chosen, since idle calls are common and three floods on so thin a link are not. At 512 kbit/s the fourth option had no gap. [The fifth](notes-always-slow.patch) is kept as a patch, in a slightly later form than the one whose gaps were measured.
 
 ## Returners
 
@@ -52,5 +52,5 @@ Each returner is owed every standing alert and each text that it missed, by as m
 
 **A wrong guess:** the first such runs filled the radio, and so did one of five with no notes at all. That was taken to clear the notes. Once the links were mended, only the runs with notes filled it.
 
-**Still open.** Notes cost that radio a sixth of its air, and can tip it over. About half of the copies go round the ring, mostly to readers who have the note already: a reader is not told that a
+**Still open.** Notes cost that radio a sixth of its air, and can tip it over. About half of the copies go round the ring, likely to readers who have the note already: a reader is not told that a
 latecomer has it. Having the returner say what it lacks, once and aloud, was not tried.
