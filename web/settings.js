@@ -122,7 +122,7 @@ function draw({ shift, handsets, buttons }, send) {
   find(document, "#begin").hidden = shift !== "begin";
   find(dialog, ".shift").hidden = shift !== "end";
   findButton(dialog, ".shift").onclick = () => {
-    const detail = "It hangs up, and forgets your card, calls and texts. The log stays.";
+    const detail = "It hangs up, and forgets your card and calls. The log stays, with the texts.";
     ask("End your shift?", detail, "End shift", "end_shift");
   };
 

@@ -76,7 +76,12 @@ impl DeviceSettings {
     }
 
     fn change_shift(&self, change: ShiftChange) -> Result<(), Failure> {
+        let calls = self.session.call(Session::glance)?.calls;
         let problem = match change {
+            // Nobody could cancel it afterwards.
+            _ if calls.iter().flat_map(|(_, call)| &call.notes.alerts).any(|it| it.mine) => {
+                "your alert still stands: cancel it first"
+            }
             _ if !self.stays_up => {
                 "this device was started for one call: start it with `muster up`"
             }

@@ -208,20 +208,22 @@ test("one laptop carries twelve, none of whom can act as another", async (t) => 
 
   const key = await first.evaluate(() => localStorage.getItem("secret")?.split(".")[0] ?? "");
   /** The answer to `act`, or "refused". @param {Page} page @param {object} act */
-  const trySettings = (page, act) =>
+  const attempt = (page, act, path = "/settings") =>
     page.evaluate(
-      ([key, act]) =>
+      ([key, act, path]) =>
         new Promise((resolve) => {
-          const socket = new WebSocket(`${location.origin.replace("http", "ws")}/settings`, key);
+          const socket = new WebSocket(`${location.origin.replace("http", "ws")}${path}`, key);
           socket.onopen = () => socket.send(act);
-          socket.onmessage = ({ data }) => data.includes("problem") && resolve(data);
+          socket.onmessage = ({ data }) => data.startsWith('{"problem"') && resolve(data);
           socket.onclose = () => resolve("refused");
         }),
-      /** @type {const} */ ([key, JSON.stringify(act)]),
+      /** @type {const} */ ([key, JSON.stringify(act), path]),
     );
-  assert.equal(await trySettings(second, { add_handset: "Eve" }), "refused");
-  assert.equal(await trySettings(desk, { add_handset: "Eve" }), "refused");
-  assert.match(await trySettings(first, { add_handset: "Eve" }), /cannot do that/);
+  assert.equal(await attempt(second, { add_handset: "Eve" }), "refused");
+  assert.equal(await attempt(desk, { add_handset: "Eve" }), "refused");
+  assert.match(await attempt(first, { add_handset: "Eve" }), /cannot do that/);
+  const share = { note: [null, { share: { cot: `udp://${ana.ask("status").listen}` } }] };
+  assert.match(await attempt(first, share, "/scene"), /Only a command/);
 
   await button(desk, "This device").tap();
   await button(desk, "Remove H0").tap();

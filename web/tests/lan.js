@@ -27,11 +27,13 @@ export class Lan {
     this.test.after(() => holder.kill());
     await once(holder.stdout, "data");
     this.#enter = ["--net", `--target=${holder.pid}`];
+    // An IPv6 address would come a moment later, and Chromium then gives up what it is loading.
     const near = `ip link add ${this.#cable} type veth peer name eth0 netns ${holder.pid}
-      ip addr add ${this.near}/24 dev ${this.#cable}; ip link set ${this.#cable} up`;
+      ip addr add ${this.near}/24 dev ${this.#cable}; ip link set ${this.#cable} addrgenmode none
+      ip link set ${this.#cable} up`;
     execFileSync("sh", ["-ec", near]);
-    this.run(`ip link set lo up; ip addr add ${this.#far}/24 dev eth0; ip link set eth0 up
-      ip route add default via ${this.near}`);
+    this.run(`ip link set lo up; ip addr add ${this.#far}/24 dev eth0; ip link set eth0 addrgenmode none
+      ip link set eth0 up; ip route add default via ${this.near}`);
     return this;
   }
 

@@ -72,6 +72,22 @@ test("a tablet takes a card as text, a file or a picture, and forgets it at the 
   }
 });
 
+test("a shift does not end while its person's alert stands", async (t) => {
+  const { ben, tablet, card } = await blankTablet(t);
+  const page = await tablet.page();
+  await button(page, "Take a card").waitFor();
+  await page.setInputFiles("#card .file", `${card}.card`);
+  await button(page, "MED-1 2 on the air").waitFor();
+  tablet.ask("alert");
+  await button(page, "This device").tap();
+  await button(page, "End shift").tap();
+  await confirm(page, "End shift");
+  await sees(page, "Your alert still stands");
+  tablet.ask("alert", "--cancel");
+  await endShift(page);
+  assert.deepEqual(ben.ask("status").calls[0]?.alerts ?? [], []);
+});
+
 test("a tablet reads a card with its camera", async (t) => {
   const { tablet, card } = await blankTablet(t);
   const studio = await tablet.page();

@@ -217,6 +217,10 @@ impl Screens {
             Gesture::Order(call, order) => {
                 return self.ask(ControlRequest::Order { call: Some(call), order });
             }
+            // A handset could otherwise have its laptop connect to any address.
+            Gesture::Note(_, NoteRequest::Share(to)) if to.gpsd.is_some() || to.cot.is_some() => {
+                return Err(Reason::NotPossible.because("only a command can set an address"));
+            }
             Gesture::Note(call, request) => {
                 let is_message = matches!(request, NoteRequest::SayAgain(_));
                 let (request, (sink, reports)) =
