@@ -1,7 +1,6 @@
 //! The identity, the lock and the upgrade.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
 use muster_node::{Home, HomeError, read_setting};
 
@@ -11,8 +10,12 @@ fn the_identity_is_made_once_and_is_private() {
     let path = folder.path().join("a/new home");
     let device = Home::open(&path).unwrap().identity().device();
     assert_eq!(Home::open(&path).unwrap().identity().device(), device);
-    let mode = |path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
-    assert_eq!((mode(path.join("identity")), mode(path)), (0o600, 0o700));
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::PermissionsExt;
+        let mode = |path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+        assert_eq!((mode(path.join("identity")), mode(path)), (0o600, 0o700));
+    }
 }
 
 #[test]

@@ -1,4 +1,6 @@
-//! The real socket, on loopback.
+//! Linux's own socket, on loopback.
+
+#![cfg(target_os = "linux")]
 
 use std::net::{SocketAddr, UdpSocket};
 

@@ -1,10 +1,9 @@
 //! A disk that is full, has a bad sector, or fails a sync.
 
 use muster_node::{Disk, Random, Store, StoreError, Write};
-use nix::errno::Errno;
 
 use crate::saved::{bar, saved, start};
-use crate::{CALL, Memory, entries, holding, sample};
+use crate::{BAD_SECTOR, CALL, Memory, NO_HANDLES, entries, holding, sample};
 
 fn after_power_loss(store: Store<Memory>) -> Store<Memory> {
     Store::new(store.into_disk().after_power_loss(&mut Random::from_seed([0; 32])))
@@ -76,17 +75,16 @@ fn a_bad_sector_is_damage_and_a_passing_error_names_its_file() {
     let record = upgraded().1.list().unwrap().into_iter().find(|it| it.ends_with(".call")).unwrap();
     for file in ["notices", "notices.copy", &record] {
         let (card, disk) = upgraded();
-        let mut store =
-            Store::new(Memory { unreadable: Some((file.into(), Errno::EMFILE)), ..disk });
+        let mut store = Store::new(Memory { unreadable: Some((file.into(), NO_HANDLES)), ..disk });
         assert!(start(&card, &mut store, 2).err().unwrap().to_string().contains(file));
 
-        store.disk().unreadable = Some((file.into(), Errno::EIO));
+        store.disk().unreadable = Some((file.into(), BAD_SECTOR));
         let (peer, calls) = start(&card, &mut store, 2).unwrap();
         assert_eq!((peer.notices().iter().count(), calls.is_none()), (1, file == record));
         assert_eq!(store.disk().read(file).is_ok(), file != record, "a list is mended");
     }
 
     let (card, disk) = saved("Ann");
-    let mut alone = Store::new(Memory { unreadable: Some(("notices".into(), Errno::EIO)), ..disk });
+    let mut alone = Store::new(Memory { unreadable: Some(("notices".into(), BAD_SECTOR)), ..disk });
     assert!(matches!(start(&card, &mut alone, 1), Err(StoreError::Damaged("notices"))));
 }

@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 use std::io;
 
 use muster_node::{CallId, Disk, Folder, FoundRecord, Random, Store, StoreError, Write};
-use nix::errno::Errno;
 
 const CALL: CallId = CallId([7; 16]);
+/// `ERROR_CRC` or `EIO`.
+const BAD_SECTOR: i32 = if cfg!(windows) { 23 } else { 5 };
+/// `ERROR_TOO_MANY_OPEN_FILES` or `EMFILE`.
+const NO_HANDLES: i32 = if cfg!(windows) { 4 } else { 24 };
 
 #[test]
 fn real_files_keep_appends_replacements_and_forgetting() {
@@ -21,6 +24,7 @@ fn real_files_keep_appends_replacements_and_forgetting() {
     let (_, mut store) = reopen();
     let written = [vec![1; 10], Vec::new(), vec![0; 100_000]];
     written.iter().for_each(|entry| store.save(CALL, &Write::Append(entry.clone())).unwrap());
+    drop(store);
     let (found, mut store) = reopen();
     assert_eq!(found.unwrap(), written);
 
@@ -175,7 +179,7 @@ struct Memory {
     /// No file can be made, or grow.
     full: bool,
     /// Reading this file fails with this error, until it is replaced.
-    unreadable: Option<(String, Errno)>,
+    unreadable: Option<(String, i32)>,
     /// Syncs of the files whose names start so fail, and give up what they should have written.
     unsyncable: Option<String>,
 }
@@ -225,7 +229,7 @@ impl Disk for Memory {
 
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
         match &self.unreadable {
-            Some((file, error)) if file == name => Err((*error).into()),
+            Some((file, error)) if file == name => Err(io::Error::from_raw_os_error(*error)),
             _ => Ok(self.file(name)?.bytes.clone()),
         }
     }
@@ -252,7 +256,7 @@ impl Disk for Memory {
         let file = self.file(name)?;
         for (at, bytes) in std::mem::take(&mut file.unsynced) {
             if fails {
-                return Err(Errno::EIO.into());
+                return Err(io::Error::from_raw_os_error(BAD_SECTOR));
             }
             overwrite(&mut file.synced, at, &bytes);
         }

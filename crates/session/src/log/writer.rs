@@ -239,7 +239,7 @@ fn whole(view: &Arc<View>) -> LogEntry {
     link(&ChainLink::base(view.clone()), None, false)
 }
 
-#[cfg(test)]
+#[cfg(all(test, unix))]
 mod tests {
     use super::*;
 

@@ -250,6 +250,7 @@ mod tests {
         File::create(&path).unwrap();
         let [first, second] = [(); 2].map(|()| claim(&path, &mut (1..)).unwrap());
         assert_eq!([first.1, second.1], [path.clone(), path.with_file_name("call-2")]);
+        #[cfg(unix)]
         assert_eq!(record(Path::new("/dev/null"), u32::MAX, 1), [Path::new("/dev/null")]);
     }
 }

@@ -3,6 +3,7 @@
 
 #![expect(unsafe_code, reason = "the standard library takes no access lists")]
 
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::windows::ffi::OsStrExt;
@@ -13,14 +14,14 @@ use std::ptr::null_mut;
 
 use windows_sys::Win32::Foundation::{
     ERROR_CRC, ERROR_DISK_CORRUPT, ERROR_FILE_CORRUPT, ERROR_IO_DEVICE, ERROR_READ_FAULT,
-    ERROR_SECTOR_NOT_FOUND, GENERIC_READ, GENERIC_WRITE, INVALID_HANDLE_VALUE, LocalFree,
+    ERROR_SECTOR_NOT_FOUND, GENERIC_READ, GENERIC_WRITE, HANDLE, INVALID_HANDLE_VALUE, LocalFree,
 };
 use windows_sys::Win32::Security::Authorization::{
-    ConvertStringSecurityDescriptorToSecurityDescriptorW, SDDL_REVISION_1,
+    ConvertSidToStringSidA, ConvertStringSecurityDescriptorToSecurityDescriptorW, SDDL_REVISION_1,
 };
 use windows_sys::Win32::Security::{
-    DACL_SECURITY_INFORMATION, PROTECTED_DACL_SECURITY_INFORMATION, SECURITY_ATTRIBUTES,
-    SetFileSecurityW,
+    DACL_SECURITY_INFORMATION, GetTokenInformation, PROTECTED_DACL_SECURITY_INFORMATION,
+    SECURITY_ATTRIBUTES, SetFileSecurityW, TOKEN_USER, TokenUser,
 };
 use windows_sys::Win32::Storage::FileSystem::{
     CREATE_NEW, CreateDirectoryW, CreateFileW, FILE_ATTRIBUTE_NORMAL, FILE_FLAG_BACKUP_SEMANTICS,
@@ -115,7 +116,7 @@ fn create(path: &Path, disposition: u32) -> io::Result<File> {
     })
 }
 
-/// Gives `call` the name of `path`, and a list that admits only the owner and the system. It takes
+/// Gives `call` the name of `path`, and a list that admits only this user and the system. It takes
 /// nothing from the folder above, and passes itself on to all below.
 fn with_own_list<T>(
     path: &Path,
@@ -129,12 +130,12 @@ fn with_own_list<T>(
         name.splice(..0, r"\\?\".encode_utf16());
     }
     name.push(0);
-    let (text, mut descriptor) =
-        (windows_sys::w!("D:P(A;OICI;FA;;;OW)(A;OICI;FA;;;SY)"), null_mut());
+    let text = format!("O:{0}D:P(A;OICI;FA;;;{0})(A;OICI;FA;;;SY)\0", user()?);
+    let (text, mut descriptor) = (Vec::from_iter(text.encode_utf16()), null_mut());
     // SAFETY: the text ends in a zero. The descriptor is freed once, after its last use.
     unsafe {
         check(ConvertStringSecurityDescriptorToSecurityDescriptorW(
-            text,
+            text.as_ptr(),
             SDDL_REVISION_1,
             &mut descriptor,
             null_mut(),
@@ -147,6 +148,21 @@ fn with_own_list<T>(
         let result = call(name.as_ptr(), &list);
         LocalFree(descriptor);
         result
+    }
+}
+
+/// The number of the user whose process this is, as text.
+fn user() -> io::Result<String> {
+    const OWN_TOKEN: HANDLE = -4_isize as HANDLE;
+    let (mut found, mut length, mut text) = ([0_u64; 16], 0, null_mut());
+    // SAFETY: there is room for the longest number, and the system's text is freed once it is copied.
+    unsafe {
+        let (room, size) = (found.as_mut_ptr().cast(), size_of_val(&found) as u32);
+        check(GetTokenInformation(OWN_TOKEN, TokenUser, room, size, &mut length))?;
+        check(ConvertSidToStringSidA((*room.cast::<TOKEN_USER>()).User.Sid, &mut text))?;
+        let copy = CStr::from_ptr(text.cast()).to_string_lossy().into_owned();
+        LocalFree(text.cast());
+        Ok(copy)
     }
 }
 
