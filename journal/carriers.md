@@ -39,5 +39,7 @@ and the fault search draws no carriers.
   at which the proposer saw it, and a proven address is never questioned. The check from outside found such a pair in 5 runs of 6, and a gap of 859 ms between them when the carriers went.
   A carried link now punches as a relayed one does, and a carrier's echo does not replace a direct path that works.
 - **That the last candidate would be tried in time.** When a punched path closed, the alias was tried only once the link was failing: a gap of 1,000 ms.
-  Each round of the search for a bridge now races the carrier against the route, and so does whoever is challenged through a carrier.
+  Each round of the search for a bridge now races the carrier against the route, and so does whoever is challenged through a carrier by a peer whose route is failing.
+- **That any challenge through a carrier should start that race.** Each end's race then started the other's, and at 1% loss some pair of one site was on the carrier
+  about once a second, for 60 ms. Only a route that is failing now gives way: that happened once in 16 runs of 8 s.
 - **That one sighting shows two calls.** A member who has just died, or a newcomer, looks the same to an introducer. It takes two, 4 s apart.

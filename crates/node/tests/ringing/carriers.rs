@@ -74,6 +74,19 @@ fn two_sites_share_one_call_through_a_carrier_that_hears_nothing() {
 }
 
 #[test]
+fn a_lost_packet_puts_nobody_of_one_site_on_the_carrier() {
+    for seed in 0..4 {
+        let mut lan = one_call(seed, 1);
+        for _ in 0..500 {
+            lan.advance(10);
+            let pairs =
+                TEAM.chunks(3).flat_map(|site| (0..3).map(|n| (site[n], site[(n + 1) % 3])));
+            assert_eq!(pairs.filter_map(|(a, b)| carrier(&lan, a, b)).count(), 0, "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_second_carrier_takes_over_within_half_a_second() {
     for seed in 0..8 {
         let mut lan = one_call(seed, 2);
