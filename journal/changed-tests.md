@@ -762,5 +762,9 @@ and the moves between crates change no assertion.
 | `c62f9a05`, `e53fcd5d` | A drop that is proposed within 500 ms of a heal is late, and not false. `six_regroups_at_once` had failed, and passes by this | **Looser, and justified** at 500 ms: a leader needs a beat and a delay to learn of a heal, and must then finish its ballot. The first form allowed a second, and was narrowed. Both sides of the limit are tested |
 | `d5ab63b9` | `half_on_one_radio` may have gaps until 2.5 s, where it had to have them until 7. Its larger twin is marked for gaps until 7 s, where it was for a wait with no end | **Stricter.** The twin's gaps are newly excused, but nobody was on the air to have them |
 | `fbd18dae`, `8e75a3be` | A scenario has `router = false`, and CI checks positions | **Stricter** |
+| `81466fcb` | A comparison leaves out the runs that the old build cannot read | **Stricter:** they had counted as its crashes |
+| `8e96b1e7` | Tests of modes and of Linux's socket run only where those exist, and errors go by number. CI also plays the portable host | **As strict** on Linux |
+| `765c8288` | The handset's test also tries to set an address, and its network has no IPv6 | **Stricter** |
+| `e6f2e469` | The homes of format 5 are saved afresh | **As strict:** no release has had that format, and those of 1 to 4 are unchanged |
 
 A mark sees only the first ten violations of each promise in a call, as it always has. So beside a marked issue that has ten, an eleventh of another kind or time passes.

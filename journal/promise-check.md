@@ -6,6 +6,25 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## Checks as the redesigns landed
+
+The same checker, on the same machine, at a load of 40 to 260. Each ran once, unless it says otherwise. The builds were optimised ones with debug assertions, but for the two that are compared.
+
+| Commit | What ran | Result |
+| --- | --- | --- |
+| `9a82b3b6`, the merge by vote | 17 rounds in which three regrouped sides of a call of eight heal, and one member is killed or stopped in mid-merge | No list, text or alert was wrong. In three rounds the killed member came back without the vote, and was offered the winner (M18). At `159ea551` that happened in 2 of 13 |
+| The same | A recorder that is paused, killed and ended, and an ICS 309 of three logs | Each file played, and each row stood once. The file that a crash cut short was in no row |
+| `6c2bdf75` | RTP that wraps, starts again, is doubled, padded, long or mixed with junk | Every burst was heard whole |
+| `fc64c451`, then `adc4f6d0` | `three_sites` | Nobody in reach was dropped. The longest gap was 760 ms, and then 520 ms, as the bridge was first sought. At the first a returning site also lost its own talker for 648 ms |
+| `adc4f6d0` | The four stories of random faults | All held, with gaps of up to 311 ms |
+| `b5b2160c` | 50 of the small stories | All held |
+| `ab351e4b` | The calls of 50 and 60 | **B11 broke in `split_33_27_on_a_channel`,** in three runs of three: 1,619, 1,220 and 1,342 ms, nearly all among the 27. The release build of `159ea551` had 387 and 822 ms, and that of 0.3.0 had 448 |
+
+The rounds of merges raised one alarm of secrecy and five of time, all about a scout. It had a voted seat in a relative, played it for up to a second, and gave the seat up. The rules know only of seats that a peer
+goes on to report, so those rounds are not among the stories.
+
+By reading, a handset's browser could have had its laptop connect to any address, and End shift could leave an alert that nobody could cancel. `765c8288` mended both.
+
 ## The check at `159ea551`
 
 This is midway through the redesigns of 0.4.0: sites, bridges, the proposer's entry, notes and carriers are in. **One view, secrecy, the disk and the minority held, and so did the brief's three failures.
