@@ -151,6 +151,12 @@ impl ShownCall {
         name.or(self.channel.as_ref().map(Channel::name)).map_or("", |name| name.as_str())
     }
 
+    /// After a restart, only the saved view names a call that has not seated the peer again.
+    pub fn saved_title(&self, cx: &Context, id: CallId) -> String {
+        let saved = cx.peer.newest_views().find(|view| view.call() == id);
+        saved.map_or(self.title().to_owned(), |view| view.charter.name.to_string())
+    }
+
     pub fn install(&mut self, view: Arc<View>) {
         // A ticket is a secret, and neither a channel nor a ring needs one.
         self.invites |= view.charter.channel.is_none() && !view.charter.rung;
@@ -181,11 +187,9 @@ impl ShownCall {
     pub fn state(&self, cx: &Context, status: &CallStatus, questions: &Questions) -> CallState {
         let me = cx.peer.device();
         let view = status.view.as_deref();
-        // After a restart, only the saved view names a call that has not seated the peer again.
-        let saved = || cx.peer.newest_views().find(|view| view.call() == status.call);
         let unseated = || ViewReport {
             call: status.call.to_string(),
-            call_name: saved().map_or(self.title().to_owned(), |it| it.charter.name.to_string()),
+            call_name: self.saved_title(cx, status.call),
             ..ViewReport::default()
         };
         let names = |view: &View, devices: &mut dyn Iterator<Item = &_>| -> Vec<String> {

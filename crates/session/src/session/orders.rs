@@ -1,5 +1,6 @@
 //! Carrying out an order, in the one call that it means.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -147,7 +148,9 @@ impl Session {
                 return Err(Reason::NotPossible.because(format!("question {number} is not open")));
             }
         }
-        let title = |status: &CallStatus| (self.calls[&status.call].title(), status.call);
+        let title = |it: &CallStatus| (it.call, self.calls[&it.call].saved_title(cx, it.call));
+        let titles = BTreeMap::from_iter(calls.iter().map(title));
+        let title = |status: &CallStatus| (titles[&status.call].as_str(), status.call);
         match name {
             Some(name) => {
                 let id = find("call", &name, &calls.iter().map(title).collect::<Vec<_>>())?;
