@@ -144,7 +144,7 @@ fn open_whole(format: &str) {
     let mut bobs = Process::spawn(bobs);
     if format == TODAYS {
         // These are copies of the homes that held the seats, so they cannot close the call.
-        anns.phase("cut_off");
+        anns.until("refused", |event| event["reason"] == "cut_off");
         ann.ask(&["regroup", "Saved"]);
         bobs.next("regroup_offered");
         bob.ask(&["regroup"]);
