@@ -49,7 +49,8 @@ Each was found by printing every frame that each peer opened. The mends were bui
 | **A lease renewed itself.** A listener who had leased took one lost multicast as a reason to use the bridge as a relay, and having a relay as a reason to renew | `dishes` had repeats from its first second, with no cut. `radio/shared_radio` collapsed for good on three seeds of four | Renew only after 600 ms of second hand alone. Take no lease just after a multicast that did not open, since a returner is always behind | The first 20 s of `shared_radio` kept every promise on those four seeds, at 49-51% air |
 | **Two ends followed each other back onto a relay.** One left it, and then saw the other still use it | After the move in `dishes`, 1,800 relayed datagrams a second to the end | An echo along the direct way carries a challenge too, so both leave together. Nobody follows for two timeouts after leaving | With the first mend, air in `dishes` fell from 53% to 45% |
 | **Each listener had to find the one bridge by luck** | `bridged_large`: over 500 ms on 3 seeds of 12 | Two offers by one bridge have the talker check all its streams, and copy after three quarters of a round trip | 1 of 18 with the check alone, and 0 of 18 with the earlier copy |
-| **A talker's death had 80 to 220 pairs of 30 meet,** each at the cost of two ARP requests | `checks/networks airtime_no_multicast`: 132-178 packets a second, against 150 | Ask the two neighbours by name, and then the hub | 30 pairs at most, and 135 a second in one run |
+| **A talker's death had 80 to 220 pairs of 30 meet,** each at the cost of two ARP requests | `checks/networks airtime_no_multicast`: 132-178 packets a second, against 150 | Ask the two neighbours by name, and then the hub | 30 pairs at most. Still over 150 in 2 runs of 14 |
+| **A busy neighbour passed for a parting,** so one listener asked everybody | The same check. A hub that was making a view read its question 75 ms late | Where a round trip is under 8 ms, the neighbour has 105 ms to answer | 135-137 a second in ten runs |
 | **Nobody noticed that a lone talker had lost multicast.** The call for receipts was left out beside another talk, since the deaf would have missed that one. Its own talker had not | `checks/faults listener_without_multicast`: 1,140-1,200 ms | Ask the lone talker. In a small call, call for receipts all the same | 0 ms in three runs |
 | **A narrowed path was tested only at a complaint,** of which a chorus allows few | `narrow_after_a_queue`: 300-540 ms | A round that comes by multicast, and names a talk that we hear, has the path tested | 300-420 ms on 18 seeds |
 | **Multicast that stops on slow links took three strikes** | 16 talkers on links of 95 ms: 420-620 ms | Our own ears are the first strikes. One member's doubt is the last | 340-400 ms between plays, on five seeds of the trap |

@@ -27,6 +27,8 @@ const SOME: [usize; 2] = [2, 8];
 const STAGGER: Duration = ms(110);
 /// An older multicast may have been missed by chance, or before a cut healed.
 const RECENT: Duration = ms(1_000);
+/// With a shorter round trip, a late reply shows only a busy device, and there is time to wait for it.
+const LAN: Duration = ms(8);
 /// On a link that loses less, one bundle that is missing is already a sign.
 const CLEAN: f32 = 0.02;
 
@@ -271,8 +273,10 @@ impl Links {
         let newly_lost = self.links().filter(|(_, it)| it.is_newly_lost()).count();
         let are_many = newly_lost >= MANY.max(self.table.len() / 6);
         // A member who does not answer, just as a talker falls silent, has not died with it.
+        let least = if self.usual_trip() < LAN { STALL * 3 / 2 } else { Duration::ZERO };
         let is_parted = self.search.sounded.is_some_and(|(slot, at)| {
-            now - at < 8 * STALL && self.table.get(slot).is_some_and(|it| it.heard_at() < Some(at))
+            (least..8 * STALL).contains(&(now - at))
+                && self.table.get(slot).is_some_and(|it| it.heard_at() < Some(at))
         });
         let calls_for_all = |&(slot, Search { need, round, .. }): &(Slot, Search)| {
             let (is_urgent, is_hub) =
