@@ -81,6 +81,21 @@ fn an_expelled_device_is_shut_out_and_the_ticket_replaced() {
 }
 
 #[test]
+fn a_refused_ticket_to_a_successor_fails_though_the_device_has_saved_the_call() {
+    let devices = ["Ann", "Bob", "Eve"].map(Device::new);
+    let [mut ann, bob, eve] = call_of(&devices);
+    drop((bob, eve));
+    ann.phase("cut_off");
+    devices[0].ask(&["regroup"]);
+    ann.view_of(&["Ann"]);
+    devices[0].ask(&["expel", "eve"]);
+    ann.next("view");
+    let ticket = devices[0].invite(&[]);
+    devices[2].start(&["join", &ticket]).fails(15, "barred");
+    devices[1].start(&["join", &ticket]).view_of(&["Ann", "Bob"]);
+}
+
+#[test]
 fn a_call_that_asks_admits_only_on_a_yes() {
     let [ann, bob, eve] = ["Ann", "Bob", "Eve"].map(Device::new);
     let (mut caller, ticket) = ann.call(&["--ask"]);
