@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use muster_base::{DeviceId, Time, ms};
 use muster_consensus::{Act, Objection, SignedAct};
-use muster_net::Net;
+use muster_net::{Net, Past};
 
 use super::Membership;
 use crate::message::Flag;
@@ -96,7 +96,7 @@ impl Membership {
     }
 
     pub(super) fn set_intent(&mut self, intent: Intent) {
-        (self.intent, self.stirred) = (intent, true);
+        (self.intent, self.leave_dropped_at, self.stirred) = (intent, None, true);
         self.telling.heed(None);
         self.notes.leaving = !intent.wants_in();
         if let Some(post) = self.post.as_mut().filter(|_| !intent.wants_in()) {
@@ -109,7 +109,8 @@ impl Membership {
     /// quorum, and so take our seat in mid-sentence.
     pub(super) fn has_leave_lapsed(&self, now: Time) -> bool {
         let life = WISH_LIFE + 2 * self.presence.round_trip();
-        self.agenda.leave_passed_at(self.me.0).is_none_or(|at| now - at > life)
+        let passed_at = self.leave_dropped_at.or(self.agenda.leave_passed_at(self.me.0));
+        passed_at.is_none_or(|at| now - at > life)
     }
 
     /// We may keep the seat that our leave names, and must then pass that leave to nobody.
@@ -166,6 +167,18 @@ impl Membership {
             }
             (Intent::Rejoining, Some(_)) if self.is_indispensable(&self.me.0) => {
                 self.take_back_leave()
+            }
+            // On a full radio a leave can wait for many views, above all that of somebody who must lead.
+            (Intent::Rejoining, Some(_))
+                if self.leave_dropped_at.is_some()
+                    || self.telling.is_overdue(now) && net.pressure(now).past == Past::Short =>
+            {
+                self.notices.clear();
+                self.agenda.withdraw_leave(self.me.0);
+                self.leave_dropped_at.get_or_insert(now);
+                if self.has_leave_lapsed(now) {
+                    self.take_back_leave()
+                }
             }
             (_, Some(seat)) => {
                 let act = Act::Leave(seat.since);
