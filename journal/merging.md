@@ -63,6 +63,10 @@ and was offered another at 10.3 s, where the same act took it. The scenario is `
 
 Every member that met a relative used to scout it. Where the air is short that is now left to the leader for 5 s. On 72 seeds the violations went from 283 to 235, and the air stayed at 63%. Luck may explain it.
 
+Two more causes were traced there. A member who hung up and asked again stayed silent for 13 s, because it had to lead and cannot record its own leave. Where the air is short it now stops asking for that leave
+after 2.5 s, and keeps its seat once no proposer can hold it. And the checker reported one overdue wait again at each later try, with a later time, which fell outside the mark. It now reports a wait once.
+With the first alone, 3 seeds of 48 still failed outside the marks, so the test remains open to the next change of timing.
+
 ## Not done
 
 - **A Regroup that always founds.** One still follows an offer first. In `teams_adrift` most of the longest silences, of 3.4 to 5.6 s, come when the offered branch loses a member just then: the follower waits 2.5 s, and the founder needs 2.1 s to be told and 1 s to tap.

@@ -236,6 +236,8 @@ impl Air {
             .iter()
             .filter(|_| !is_muted(case))
             .map(|epoch| seated_at(case, wait, epoch).max(epoch.span.start)..epoch.span.end);
+        // One wait is one violation, under the try in which it became overdue.
+        let is_reported = world.overdue(waited).is_some();
         let window = wait.from..wait.until;
         if wait.until - wait.from
             > SHORTEST_TRY_ROUND_TRIPS * world.round_trip(window) + SHORTEST_TRY
@@ -256,7 +258,9 @@ impl Air {
             };
             format!("peer {}'s {kind} at {at} waited for {lacks}", me.peer)
         };
-        case.demand(waited, what, findings);
+        if !is_reported {
+            case.demand(waited, what, findings);
+        }
         if sooner.is_some() {
             *waited = Spans::default();
         }
