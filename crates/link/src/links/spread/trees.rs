@@ -11,6 +11,9 @@ use crate::Links;
 pub(super) const LEAST_AIR: u32 = 4_500_000;
 /// With names and parity, trees take so many times the bytes of plain copies.
 const OVERHEAD: f32 = 1.5;
+/// For more receivers than the first, short shards and parity make that the second's times as many
+/// packets. Those are what a radio counts, and a talk to so many makes it look like a cap.
+const CROWD: (usize, f32) = (64, 4.0);
 /// A shard leaves us, its carrier and one of that carrier's crew, one after another.
 const LEVELS: f32 = 3.0;
 /// What a dead carrier may cost: among many, where parity makes up for it, and among few.
@@ -32,6 +35,7 @@ fn is_quicker(bytes: usize, receivers: usize, cap: u32, (trip, near): (Duration,
     let (bits, cap) = (8.0 * bytes as f32, cap as f32);
     let own = LEVELS * OVERHEAD * bits / receivers.max(2 * FEW) as f32 / cap;
     let air = near * bits / (cap / OVERHEAD).max(LEAST_AIR as f32);
+    let air = if receivers > CROWD.0 { CROWD.1 * air } else { air };
     (trip + RISK[usize::from(receivers <= 2 * FEW)]).as_secs_f32() + own.max(air) < bits / cap
 }
 
@@ -48,7 +52,7 @@ mod tests {
     #[test]
     fn a_long_message_takes_trees_at_any_cap_unless_that_is_a_radios() {
         assert_eq!(threshold(11_000, 70, 0.0), None);
-        assert!(threshold(11_000, 70, 1.0) <= Some(LEAST_AIR / 1_000));
+        assert!(threshold(11_000, 70, 1.0) <= Some(LEAST_AIR / 3_000));
     }
 
     #[test]
