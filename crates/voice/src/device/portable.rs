@@ -19,6 +19,8 @@ const AHEAD: usize = 2;
 const BEHIND: usize = 16;
 /// How long the loudspeaker waits for a block, before it plays silence.
 const GRACE: Duration = Duration::from_millis(3);
+/// How long a stream that has reported an error has to show that it goes on.
+const RECOVERY: Duration = Duration::from_millis(500);
 /// What the resampler holds back.
 const FILTER: Duration = Duration::from_millis(5);
 
@@ -54,7 +56,7 @@ impl Capture for Microphone {
         self.stream.start()?;
         let mut from = self.pending_from;
         while self.pending.len() < BLOCK {
-            let (captured, period) = self.periods.recv().map_err(|_| missing())??;
+            let (captured, period) = next(&self.periods)?;
             from = if self.pending.is_empty() { captured } else { from.min(captured) };
             self.pending.extend(self.resampler.convert(&period));
             self.pending_from = captured;
@@ -108,7 +110,7 @@ struct Loudspeaker {
 
 impl Playback for Loudspeaker {
     fn write(&mut self, mix: &Mix) -> io::Result<()> {
-        self.room.recv().map_err(|_| missing())??;
+        next(&self.room)?;
         let sides = if self.is_mono { [mix.mono; 2] } else { mix.stereo };
         let [left, right] = [0, 1].map(|ear| self.resamplers[ear].convert(&sides[ear]));
         self.blocks.send(left.into_iter().zip(right).collect()).map_err(|_| missing())?;
@@ -143,6 +145,16 @@ fn in_blocks(usual: SupportedStreamConfig) -> StreamConfig {
         SupportedBufferSize::Unknown => BufferSize::Default,
     };
     StreamConfig { buffer_size, ..usual.config() }
+}
+
+/// What a stream gives next. An error counts only if nothing good follows: a sound server can give one
+/// while the stream starts.
+fn next<T>(stream: &Receiver<io::Result<T>>) -> io::Result<T> {
+    stream.recv().map_err(|_| missing())?.or_else(|error| {
+        let until = Instant::now() + RECOVERY;
+        let later = || stream.recv_timeout(until.checked_duration_since(Instant::now())?).ok();
+        std::iter::from_fn(later).find_map(Result::ok).ok_or(error)
+    })
 }
 
 fn fatal(error: cpal::Error) -> Option<io::Error> {
