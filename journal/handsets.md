@@ -30,6 +30,8 @@ the rest. Delay can then only make sound look older. The 60 ms that the browser 
 
 The same answers show that the page is awake, so a locked phone stops counting as a listener with no further mechanism.
 
+A test queues the handset's packets while it speaks and a recorder joins, and then lets them go. With sound dated by its arrival the recorder hears it, and with these stamps it does not.
+
 ## Naming the laptop
 
 | Option | Verdict |
@@ -45,6 +47,10 @@ In events a handset's kind stays `person`, and `holders` is new, so a program th
 
 After the laptop's crash the test heard noise, with a likeness of 0.5 to the sentence. That looked like a fault of the reconnection. But the test tapped the loudspeaker anew
 for each link, and all taps wrote into one recording.
+
+## What a review found
+
+The page could send any request about positions, and one of those names a map's address. So a handset could have had its laptop connect anywhere. Only a command can set an address now.
 
 ## Not tried
 
