@@ -26,6 +26,8 @@ use crate::{View, ViewNumber};
 const FEWEST: usize = 4;
 /// The longest that the first of a side waits for the last.
 const BOARDING: Duration = ms(600);
+/// A shorter round trip says nothing of how soon the rest will come.
+const LAN: Duration = ms(15);
 /// What each passenger's knock may add to the wait for an answer.
 const TURN: Duration = ms(8);
 /// A longer download could not be cut into shards.
@@ -110,6 +112,9 @@ impl Membership {
         // Those who healed as they were dropped have had no reason to ask until now.
         let last = came().max()?.max(self.round.began_at);
         let lull = 3 * self.presence.round_trip() + 2 * net.pressure(now).wait.likely;
+        // On a LAN it is their processors that make them late. Whoever missed this view would lose the
+        // voices of its own side until the next.
+        let lull = if self.presence.round_trip() < LAN { BOARDING } else { lull };
         let due = (last + lull).min(came().min()? + BOARDING);
         Some(if aboard().count() < side { due } else { now })
     }
