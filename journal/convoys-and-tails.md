@@ -69,6 +69,25 @@ At `503a2601`, on seeds 101 to 108. Seeds 101 to 104 of the first row had been u
 On two seeds `783b1573` fills the shared radio for good. The one here has a gap of 1,060 ms, and recovers. In `two_camps` an heir in the other camp was sent the dead leader's commit
 by every voter. Only three of a site attach it now, and that seed's gap is 180 ms.
 
+## With real processes
+
+`d69d30d7` ran by turns with `783b1573` on 16 cores, on seeds 9101 to 9103. Cells give each run.
+
+| | `783b1573` | `d69d30d7` |
+| --- | --- | --- |
+| `busy_call`, p99 | 467, 667, 782 | 433, 415, 425 |
+| Its p50 | 240, 260, 296 | 221, 229, 242 |
+| Its longest gap of all | 100 | 240 |
+| `leader_lost`, p99 | 526, 651, 583 | 495, 465, 536 |
+
+On a LAN the wait for a side was a few milliseconds, since it went by the round trip. Busy processes knock 200 ms apart. In `split_33_27_on_a_channel` 16 came back in one view, and
+the other ten lost them for 950 ms. The wait there is now the full 600 ms, which costs no gap, since the side hears itself meanwhile.
+
+That story still fails on eight cores of a busy machine. The longest gaps were 757, 806 and 1,784 before the change, and 545, 691, 790, 965 and 1,289 after it. Most of these runs were profiled or printed traces.
+`783b1573` had 395 and 814. After the heal about seven cores are in use, against 6.2: 30% of that is Ed25519, and 10% multicast DNS. Some of the gaps come as the call forms.
+In the two slowest runs after the change, one finding of secrecy failed as well. In the one that was read, a listener had played 5 frames where its speaker's reported views allowed 2.
+A speaker reports a view after it has begun to use it, which may explain that. It was not traced.
+
 ## What is left
 
 - **The air of a change was not cut.** `shared_radio` spends 27% of its air on unicast control, and 17% on multicast.
