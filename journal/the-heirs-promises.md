@@ -20,5 +20,8 @@ Whoever proposes now also has the hub's window.
 
 Together, on eight seeds, the longest gap fell from 800 ms to 340. They were not measured apart.
 
+An heir who lacks the proposal still needs it. On seed 108 of `radio/two_camps` it was at the other site, and 29 promises of 5.5 kB crossed 1 Mbit/s: a gap of 540 ms. So only a site's
+three seniors now attach the commit for an heir abroad. That seed's gap became 180 ms, though other changes had rolled its dice too. On eight seeds of `dishes` the rule made no difference.
+
 On one later seed, the 59 listeners then each asked all the others for a bridge, which was 2,200 packets in 200 ms. At a site of over 25 a round now asks eight.
 A leader who is cut off as it proposes still takes the air for about 470 ms, since a radio tries each of its 350 shards four times.

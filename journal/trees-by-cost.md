@@ -24,6 +24,7 @@ These were measured only together: see [the field](../docs/performance.md#in-the
 | Fault | Cause | Mend | Result |
 | --- | --- | --- | --- |
 | `large_no_multicast`: a gap of 1.9 s with nothing wrong | A talker took the radio for a cap of 2.6 Mbit/s, and planted a tree with two frames to a bundle. That is twice a mesh's packets. The guard against it began at 60 listeners, and there were 59 | On a shared radio a tree's bundles are as long as a mesh's | Longest gap of eight seeds: 1,860 ms to 80 |
+| `quiet_81_no_multicast`: a view took over 4 s | An heir took the radio for a cap, and used trees. Their short shards and parity were over 2,000 packets, for 480 plain ones. The model counted only bytes | For over 64 receivers, a tree's air counts four times | No wait is left open on nine seeds, and three still have a gap. Smaller calls keep the old model, and were not measured with the new |
 | A dead forwarder cost two bundles in a row | Turns go by place among the able, and shift when one fails | Skip the last bundle's forwarders | 80 ms to at most 60 |
 | `first_word`: 56 press at once on 1 Mbit/s | Forwarders who talk are spared, but the hub says that of all 56 for half a second. So the ten who go on forwarded for all the rest | In a capped crowd, spare those whose frames still come, and send no complaints | 12 seeds of 16 kept promise 5, and now 16. Either half alone: 6 and 7 of 8 |
 
