@@ -83,10 +83,10 @@ by every voter. Only three of a site attach it now, and that seed's gap is 180 m
 On a LAN the wait for a side was a few milliseconds, since it went by the round trip. Busy processes knock 200 ms apart. In `split_33_27_on_a_channel` 16 came back in one view, and
 the other ten lost them for 950 ms. The wait there is now the full 600 ms, which costs no gap, since the side hears itself meanwhile.
 
-That story still fails on eight cores of a busy machine. The longest gaps were 757, 806 and 1,784 before the change, and 545, 691, 790, 965 and 1,289 after it. Most of these runs were profiled or printed traces.
+That story still fails on eight cores of a busy machine. The longest gaps were 757, 806 and 1,784 before the change, and from 432 to 1,289 in eight runs after it, of which one held. Most of these runs were profiled or printed traces.
 `783b1573` had 395 and 814. After the heal about seven cores are in use, against 6.2: 30% of that is Ed25519, and 10% multicast DNS. Some of the gaps come as the call forms.
-In the two slowest runs after the change, one finding of secrecy failed as well. In the one that was read, a listener had played 5 frames where its speaker's reported views allowed 2.
-A speaker reports a view after it has begun to use it, which may explain that. It was not traced.
+The three slowest runs after the change also failed a finding of secrecy. One was traced: a listener played a frame 550 ms before its speaker reported the view that seats them both.
+A speaker uses a view before it has saved it, and the check allows 250 ms for that. The listener had its seat, so nothing leaked.
 
 ## What is left
 
