@@ -148,7 +148,12 @@ impl Audience {
     pub fn outgrown(&self) -> Option<ViewNumber> {
         let Some(left) = &self.left else { return Some(ViewNumber::default()) };
         let mut seats = self.view.iter().flat_map(|view| &view.seats);
-        seats.any(|seat| left.seat(&seat.device).is_none()).then_some(left.number)
+        // One who has been dropped again could still hear us, as a companion.
+        let absent = self.view.iter().flat_map(|view| &view.absent);
+        let mut dropped = absent.filter(|it| it.dropped && !left.dropped(&it.device));
+        let is_new = |device| left.seat(device).is_none();
+        (seats.any(|it| is_new(&it.device)) || dropped.any(|it| is_new(&it.device)))
+            .then_some(left.number)
     }
 
     /// The last view all of whose seats are older than sound that [`Self::admits`] refuses. View 0
