@@ -5,7 +5,7 @@ import time
 from network import Network
 from peer import Peer
 from scene import TOLD_S, Scene
-from wire import check_wire, longest_pause_ms, media
+from wire import check_wire, media
 
 
 def uneven_split(scene: Scene) -> None:
@@ -15,7 +15,6 @@ def uneven_split(scene: Scene) -> None:
     admitted, refused = scene.peer("near-guest"), scene.peer("far-guest")
     with Network(scene, [*near, admitted], [*far, refused]) as network:
         scene.form(far + near)
-        began = time.monotonic()
         network.split()
         scene.whole("minority", "the majority drops the rest and goes on", near)
         dropped = time.monotonic()
@@ -54,8 +53,6 @@ def uneven_split(scene: Scene) -> None:
         for member in far:
             member.start("join")
             scene.whole("progress", "a member returns by itself (quick)", members)
-        pause = longest_pause_ms(media(network.datagrams, began, time.monotonic()), names)
-        scene.figure("longest pause on the wire within the majority, ms", pause)
         check_wire(scene, list(network.datagrams))
 
 

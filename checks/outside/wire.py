@@ -1,7 +1,5 @@
 """What an eavesdropper can check, by the formats in docs/formats.md."""
 
-from itertools import pairwise
-
 from network import Datagram
 from scene import Scene
 
@@ -69,12 +67,3 @@ def multicast(datagrams: list[Datagram], since: float, until: float) -> list[Dat
     """Those for a call's group that can hold a frame beside their header, signature and seal."""
     spanned = (d for d in datagrams if since < d.at < until and d.receiver != MDNS)
     return [d for d in spanned if d.payload[:1] == GROUP and len(d.payload) > 94 + FRAME_BYTES]
-
-
-def longest_pause_ms(datagrams: list[Datagram], names: set[str]) -> int:
-    """The longest time between two of these datagrams, on any link among `names`."""
-    links: dict[tuple[str, str], list[float]] = {}
-    for at, sender, receiver, _ in datagrams:
-        if {sender, receiver} <= names:
-            links.setdefault((sender, receiver), []).append(at)
-    return round(1000 * max(b - a for times in links.values() for a, b in pairwise(times)))
