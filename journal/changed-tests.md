@@ -768,5 +768,7 @@ and the moves between crates change no assertion.
 | `e6f2e469` | The homes of format 5 are saved afresh | **As strict:** no release has had that format, and those of 1 to 4 are unchanged |
 | `d69d30d7` | The copied homes of format 5 must get the refusal `cut_off`, where the test waited for that phase | **As strict: the test was wrong,** and had never run. A peer with no seat has no such phase |
 | `a6b5302e` | An overdue wait is reported once, where each later try reported it again. `six_regroups_at_once` had failed, and passes by this | **As strict with no mark. Looser under one, and narrowly justified:** the repeat was the same wait, 0.8 s longer, and a mark never bounded a wait's length. 0.3.0 excused any break of `progress` there. It is the second change of the checker that this test needed, and its author finds 3 seeds of 48 that fail outside its marks |
+| `dea5164d`, `49eb50dc` | CI plays three more scenarios, and a new test plays one seed | **Stricter.** That seed pins a race, so a change of timing can leave the test proving nothing |
+| The reviewer | `uneven_split` loses a figure that counted only unicast | **As strict:** nothing was claimed of it |
 
 A mark sees only the first ten violations of each promise in a call, as it always has. So beside a marked issue that has ten, an eleventh of another kind or time passes.

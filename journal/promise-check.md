@@ -6,6 +6,40 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The checks of 0.4.0
+
+**Commits checked: `dea5164d`, and then `49eb50dc`, which has one more fix. One view, secrecy, the disk and the minority held at both, and no text or alert was lost, doubled or leaked.
+Time broke at both, in the same two stories:** a channel of 60 on eight cores, and a site that only two members reach. In the second, members who were in reach were also dropped.
+
+The checker was a model that wrote none of the product. The builds were release builds, and every peer was its own process. Stories had four cores of a shared 32-core virtual machine, or eight for the calls of 50 and 60.
+Its load was 5 to 108. Nothing ran on several machines, or on a radio. These are all the runs.
+
+| Part | `dea5164d`, seed 590000004 | `49eb50dc`, seed 590000007 |
+| --- | --- | --- |
+| 52 small stories | Two checks failed: a row of the log, and a fault of the check | All held, and every forgery was caught |
+| Storms, floods, enrolment, the lab's figures, and an upgrade from 0.3.0 | Held | Held |
+| Eight join 50, and the leader dies in a rekey: the longest gap by ticket, and on a channel | 257 and 321 ms | 233 and 439 ms |
+| 33/27, by ticket | 368 ms | 332 ms |
+| 33/27, on a channel | **773 ms** | **1,526 ms.** Once more on sixteen cores: 223 ms |
+| `three_sites` | **1,525 ms, and two dropped.** On seeds 590000005 and 590000006: **1,102 and 820 ms** | **1,561 ms, and one dropped** |
+| Carriers, three runs | Held, and no pair on one LAN stayed carried | Not run |
+| 17 of the testers' scripts | 15 passed. `enrol` still does not warn of a channel with more people than seats. `envoys_go` was cut off at 100 s, with no gap over 500 ms in its last split | Not run |
+
+| Row | What broke |
+| --- | --- |
+| B11, B15, B17 | Sixty on a channel who all talk fill eight cores. At the first commit every long gap came as the last of them joined. At the second, gaps of up to 1.5 s came then, and of up to 1.4 s among the 27 at the heal. 0.3.0 had 448 ms in one run here, and [395 and 814](convoys-and-tails.md#with-real-processes) in two others |
+| B11, M4, M101 | The cut that leaves a site two bridges cost over 500 ms in all four runs. In two, hidden members were dropped within 3 s of one bridge's death, and came back by themselves about a second later |
+| B10 | Once, as 17 joined across three sites at the same moment, one of them reported its view 2.02 s after the first report. Three views with no change of list came between |
+| M61 | Twice a member reported two views in a row, and logged the second as `present`, so one join has no row of its own there. Both times it was catching up, or cut off just then. The manual says this of a jump |
+
+The fault of the check was a figure that counted only unicast, and had nothing to count. It is gone, and `uneven_split` then held.
+
+**Alarms that were read as false.** On overloaded cores, other runs of the channel of 60 raised alarms of secrecy. In the one record that was kept, three listeners each played one frame within 200 ms of the first report of a view
+that seated them with its speaker. The speaker reported that view 700 ms after the first, and the rule allows 250. Counts cannot name a frame, and the rule is unchanged.
+[Seed 20000010597](fourth-release-search.md) was read a second time: its peer went back to a call of which it was a member, whose majority had seated it again, and which had the same bar. No minority changed a list.
+
+**Not checked from outside:** the page, handsets, pedals, the mixer, a keyed radio, positions, replay and Windows. Their rows rest on the program's own tests and checks.
+
 ## Checks as the redesigns landed
 
 The same checker, on the same machine, at a load of 40 to 260. Each ran once, unless it says otherwise. The builds were optimised ones with debug assertions, but for the two that are compared.
