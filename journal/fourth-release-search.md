@@ -28,4 +28,4 @@ The test `left_call_gains_a_companion` plays that seed alone, which fails withou
 
 Peer 4 asked to join the call. It and peer 2 had old disks and were cut off, so they closed a past view. Peer 2 was then lost, and peer 4 went back to the live call with no vote of the successor.
 That move is by design: whoever finds that its closing was outlived, beside a successor with no quorum, makes the return that it had asked for. The checker did not count the join as consent to it.
-This is a reading of the timeline and the code, and nobody else has judged it. The seed still raises its alarm.
+This is a reading of the timeline and the code, with which a second model agreed. The seed still raises its alarm.

@@ -11,7 +11,7 @@ These files have the causes and the failed tries for each of the README's [known
 
 | Known issue | Files |
 | --- | --- |
-| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [disk-that-hangs](disk-that-hangs.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md), [returner-deaf-to-the-leader](returner-deaf-to-the-leader.md) |
+| Calls stay stuck or apart | [upgrader-left-alone](upgrader-left-alone.md), [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [disk-that-hangs](disk-that-hangs.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md), [returner-deaf-to-the-leader](returner-deaf-to-the-leader.md) |
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
 | A large camp is slow to notice a listener without multicast | [deaf-listener-in-a-large-camp](deaf-listener-in-a-large-camp.md) |
 | A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |
@@ -20,6 +20,3 @@ These files have the causes and the failed tries for each of the README's [known
 | A second vote can silence a speaker | [lab-second-vote](lab-second-vote.md) |
 | A newcomer can miss a pipe's next message | [message-after-a-join](message-after-a-join.md) |
 | The log can take a vote for an upheld bar | [log-across-relatives](log-across-relatives.md) |
-| A pure tone can have holes | [pure-tone-has-holes](pure-tone-has-holes.md) |
-| A rung call can end while two still talk | [rung-call-never-ended](rung-call-never-ended.md) |
-| A roster's swapped cells can pass | [rosters-misread-a-fourth-time](rosters-misread-a-fourth-time.md) |
