@@ -13,10 +13,6 @@ These files have the causes and the failed tries for each of the README's [known
 | --- | --- |
 | Calls stay stuck or apart | [upgrader-left-alone](upgrader-left-alone.md), [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [full-disk-returns-and-freezes](full-disk-returns-and-freezes.md), [disk-that-hangs](disk-that-hangs.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md), [returner-deaf-to-the-leader](returner-deaf-to-the-leader.md) |
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
-| A large camp is slow to notice a listener without multicast | [deaf-listener-in-a-large-camp](deaf-listener-in-a-large-camp.md) |
 | A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |
 | Thin links have gaps | [caps-not-found](caps-not-found.md), [voice-behind-bulk-on-a-backhaul](voice-behind-bulk-on-a-backhaul.md), [repair-that-nothing-opens](repair-that-nothing-opens.md) |
-| A bridge is found late | [path-that-fails-in-a-silence](path-that-fails-in-a-silence.md), [bridge-hidden-by-its-own-search](bridge-hidden-by-its-own-search.md), [one-way-cut-in-a-camp](one-way-cut-in-a-camp.md), [relay-that-goes](relay-that-goes.md) |
-| A second vote can silence a speaker | [lab-second-vote](lab-second-vote.md) |
-| A newcomer can miss a pipe's next message | [message-after-a-join](message-after-a-join.md) |
-| The log can take a vote for an upheld bar | [log-across-relatives](log-across-relatives.md) |
+| A bridge between sites is found late | [path-that-fails-in-a-silence](path-that-fails-in-a-silence.md), [bridge-hidden-by-its-own-search](bridge-hidden-by-its-own-search.md), [one-way-cut-in-a-camp](one-way-cut-in-a-camp.md), [relay-that-goes](relay-that-goes.md) |
