@@ -26,9 +26,9 @@ class Caller:
     """The `multicast` example, which says its name to each group ten times a second."""
 
     def __init__(self, scene: Scene, host: Peer, name: str, listen: str, *more: str) -> None:
-        program = scene.muster.parent / "examples/multicast"
+        program = scene.muster.parents[1] / "debug/examples/multicast"
         if not program.is_file():
-            raise Skipped("it needs `cargo build --release -p muster-node --example multicast`")
+            raise Skipped("it needs the examples, which `cargo test --no-run` builds")
         self.lines: list[str] = []
         line = [*host.prefix, str(program), name, listen, str(GROUPS), *more]
         said = subprocess.Popen(line, stdout=subprocess.PIPE, text=True).stdout
