@@ -14,13 +14,20 @@ import figures
 import floods
 import guests
 import inputs
+import keyed
 import large
+import mixer
 import paperwork
+import positions
+import presses
+import recordings
+import replay
 import rings
 import rounds
 import sound
 import splits
 import tablets
+import taps
 import unattended
 import upgrade
 from notes import NOTE_JUDGES
@@ -34,6 +41,7 @@ SHARING: list[Story] = [
     rounds.ticket_rounds,
     rounds.ticket_rounds_unicast,
     rings.long_waits,
+    positions.positions_and_consent,
     crashes.churn,
     channels.rough_night,
     earshot.earshot,
@@ -45,6 +53,9 @@ SHARING: list[Story] = [
     inputs.bad_input,
     crashes.many_closings,
     unattended.messages,
+    replay.replay_and_the_absent,
+    recordings.record_of_the_day,
+    keyed.keyed_radio,
     copies.twins_after_blackouts,
     copies.copies_in_a_split,
     unattended.unattended_in_a_regroup,
@@ -55,6 +66,8 @@ SHARING: list[Story] = [
     alerts.alerts_and_bad_disks,
     alerts.alert_with_nobody_near,
     alerts.notes_and_the_dead,
+    alerts.answers_are_true,
+    keyed.two_on_one_frequency,
     channels.morning,
     channels.halves,
     copies.every_home_copied,
@@ -81,6 +94,14 @@ SHARING: list[Story] = [
     decisions.admissions,
     paperwork.secrets,
 ]
+BROWSERS: list[Story] = [
+    presses.page_presses,
+    presses.pedal_presses,
+    presses.handset_presses,
+    taps.taps_on_questions,
+    taps.urgent_and_end_of_shift,
+    mixer.mixer_after_a_crash,
+]
 ALONE: list[Story] = [
     field.three_sites,
     crashes.storms,
@@ -97,8 +118,10 @@ LARGE: list[Story] = [
     large.split_33_27_on_a_channel,
 ]
 ON_REQUEST: list[Story] = [upgrade.upgrade]
-GROUPS = {"small": SHARING + ALONE, "large": LARGE}
-NAMES = GROUPS | {story.__name__: [story] for story in SHARING + ALONE + LARGE + ON_REQUEST}
+GROUPS = {"small": SHARING + ALONE, "browsers": BROWSERS, "large": LARGE}
+NAMES = GROUPS | {
+    story.__name__: [story] for story in SHARING + BROWSERS + ALONE + LARGE + ON_REQUEST
+}
 
 
 def main() -> int:
@@ -108,7 +131,7 @@ def main() -> int:
     out = options.out
     print(f"Seed {options.seed}. Records go to {out}", flush=True)
     wanted = {story for name in options.stories or GROUPS for story in NAMES[name]}
-    for stories, at_once in ((SHARING, 4), (ALONE + LARGE + ON_REQUEST, 1)):
+    for stories, at_once in ((SHARING, 4), (BROWSERS, 2), (ALONE + LARGE + ON_REQUEST, 1)):
         jobs = [(story, options.muster, out, options.seed) for story in stories if story in wanted]
         with Pool(at_once, maxtasksperchild=1) as pool:
             pool.starmap(play, jobs, chunksize=1)

@@ -11,8 +11,7 @@ from scene import Scene
 
 
 def texts(peer: Peer) -> list[str]:
-    calls = peer.command("status").last["calls"]
-    return [text["text"] for call in calls for text in call["texts"]]
+    return [text["text"] for call in peer.status_of_calls() for text in call["texts"]]
 
 
 def alert_with_nobody_near(scene: Scene) -> None:
@@ -128,3 +127,38 @@ def notes_and_the_expelled(scene: Scene) -> None:
         got = [e.data for e in outcast.seen("text") + outcast.seen("alert")]
         got = [note for note in got if note["device"] != outcast.device]
         scene.claim("secrecy", "the expelled get no text or alert", not got, got)
+
+
+def answers_are_true(scene: Scene) -> None:
+    """One answers an alert and a roll call in a dead spot and crashes, one answers, and two do not."""
+    office = Office(scene)
+    caller, far, near, wiped, _ = people = office.people("medic", 5)
+
+    def answerers(kind: str) -> set[str]:
+        notes = [note for call in caller.status_of_calls() for note in call[kind]]
+        return {person["name"] for note in notes for person in note["answered_by"]}
+
+    def are(text: str, wanted: set[str]) -> None:
+        scene.whole("progress", "they return", people)
+        scene.soon(TOPIC, text, lambda: answerers("alerts") == answerers("roll_calls") == wanted)
+
+    with Network(scene, people, [], tapped=False) as network:
+        on_channel(scene, "five who start at once are one call", people)
+        caller.command("roll-call")
+        statuses = {caller.command("text", "x" * 1000).status for _ in range(40)}
+        scene.claim(TOPIC, "a flood of texts is refused", statuses == {0, 33}, statuses)
+        raise_alert(scene, caller)
+        scene.soon(TOPIC, "an alert passes a flood", lambda: all(p.last("alert") for p in people))
+        network.split([far])
+        for person in (far, near):
+            person.command("acknowledge")
+            person.command("roll-call", "--answer")
+        revive(office, far, "intact")
+        revive(office, wiped, "wiped")
+        network.heal()
+        are("just those who answered are shown", {far.name, near.name})
+        revive(office, caller, "intact")
+        are("answers outlast their asker's crash", {far.name, near.name})
+        raise_alert(scene, caller)
+        time.sleep(1)
+        scene.claim(TOPIC, "no answer counts for a later alert", not answerers("alerts"))

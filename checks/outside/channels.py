@@ -128,6 +128,12 @@ def revive(office: Office, victim: Peer, fault: str) -> None:
     if fault == "sleep":
         victim.cont()
         return
+    spoil(office, victim, fault)
+    victim.start("join", CHANNEL, disk=fault)
+
+
+def spoil(office: Office, victim: Peer, fault: str) -> None:
+    """Gives a dead peer an empty disk, or the one that was backed up, or leaves it as it is."""
     if fault == "wiped":
         office.wipe(victim)
     elif fault == "old":
@@ -138,7 +144,6 @@ def revive(office: Office, victim: Peer, fault: str) -> None:
             if path.is_file():
                 with path.open() as file:
                     os.fsync(file)
-    victim.start("join", CHANNEL, disk=fault)
 
 
 def meet(scene: Scene, network: Network, text: str, people: list[Peer]) -> None:

@@ -132,6 +132,9 @@ class Peer:
     def ticket(self) -> str:
         return str(self.command("invite").last["ticket"])
 
+    def status_of_calls(self) -> list[Json]:
+        return list(self.command("status").last.get("calls", []))
+
     def kill(self) -> None:
         self._signal("kill", signal.SIGKILL)
         if self.reader:
@@ -189,6 +192,10 @@ class Peer:
     def address(self) -> tuple[str, int]:
         host, port = self.last("started")["listen"].split(":")
         return host, int(port)
+
+    @property
+    def namespace(self) -> str:
+        return self.command_prefix[-1]
 
     @property
     def seated(self) -> set[str]:

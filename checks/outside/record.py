@@ -17,7 +17,7 @@ class Entry:
 
     Those are `start`, `kill`, `stop`, `cont`, `hang_up`, `expelling`, `regrouping`, `opening`,
     `pressing`, `muting`, `disk_full`, `disk_freed`, `disk_slow`, `exit`, `command`, `logbook`,
-    `writing`, `settled`, `split`, `heal`, `round`, `stall`, `skipped`, `claim` and `figure`; and across hosts `host`, `answering`,
+    `writing`, `handset`, `settled`, `split`, `heal`, `round`, `stall`, `skipped`, `claim` and `figure`; and across hosts `host`, `answering`,
     `finished` and `outage`. `who` names a home, or is empty.
     """
 

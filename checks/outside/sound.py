@@ -62,18 +62,18 @@ def played_blocks(peer: Peer, size: int) -> Iterator["array[int]"]:
         yield array("h", block)
 
 
-def start_listening(peer: Peer, *words: str) -> None:
+def start_listening(peer: Peer, *words: str, disk: str = "intact") -> None:
     peer.audio = "voice"
-    peer.start(*words, "--no-page", "--speaker", "-", "--rate", str(RATE))
+    peer.start(*words, "--no-page", "--speaker", "-", "--rate", str(RATE), disk=disk)
 
 
 class Ear:
     """Starts a peer, and keeps each note that it plays for two blocks in a row."""
 
-    def __init__(self, peer: Peer, *words: str) -> None:
+    def __init__(self, peer: Peer, *words: str, disk: str = "intact") -> None:
         self.peer = peer
         self.notes: list[Note] = []
-        start_listening(peer, *words)
+        start_listening(peer, *words, disk=disk)
         threading.Thread(target=self._listen, daemon=True).start()
 
     def _listen(self) -> None:

@@ -122,8 +122,8 @@ def messages(scene: Scene) -> None:
             network.heal()
 
 
-def save_tone(file: Path, seconds: int) -> Path:
-    samples = (int(9000 * math.sin(2 * math.pi * 700 * n / RATE)) for n in range(seconds * RATE))
+def save_tone(file: Path, seconds: int, hertz: int = 700) -> Path:
+    samples = (int(9000 * math.sin(2 * math.pi * hertz * n / RATE)) for n in range(seconds * RATE))
     with wave.open(str(file), "wb") as sound:
         sound.setparams((1, 2, RATE, 0, "NONE", ""))
         sound.writeframes(array("h", samples).tobytes())

@@ -88,8 +88,10 @@ def hold(
             text = f"{where}: {rule}: {detail}{near(history, entry.at)}"
             broken.setdefault((topic, rule), []).append(text)
 
+    # A handset's peer is started by its laptop, so none of its events is on record.
+    knows_all = not history.has_twins and not history.all("handset")
     for rule, topic in rules.items():
-        for finding in rule(history) if rule in AMONG_TWINS or not history.has_twins else ():
+        for finding in rule(history) if knows_all or rule in AMONG_TWINS else ():
             count(topic, rule.__name__, *finding)
     for entry in history.all("claim"):
         claim = entry.data

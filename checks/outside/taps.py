@@ -1,0 +1,86 @@
+"""Stories of taps on the page that must do what the person meant, or nothing."""
+
+import time
+
+from browser import driver, own_page
+from network import Network
+from notes import shows_alert
+from office import CHANNEL
+from presses import OTHER, TOPIC, Desk
+from scene import Scene
+
+QUESTION_AT = "([x, y]) => document.elementFromPoint(x, y).closest('.card')?.innerText ?? ''"
+
+
+def taps_on_questions(scene: Scene) -> None:
+    """Two knock. A Yes is aimed at one, and tapped at a random instant as the others deny that one."""
+    person, *voters = members = [scene.peer(f"member{n}") for n in range(3)]
+    guests = [scene.peer(f"guest-{letter}") for letter in "abcdefghijkl"]
+    for peer in members + guests:
+        peer.audio = "voice" if peer is person else "none"
+    with Network(scene, members + guests, [], tapped=False), driver() as chromium:
+        ticket = scene.found(person, "--ask", "--no-page")
+        for count, voter in enumerate(voters, 1):
+            voter.start("join", ticket)
+            scene.vote("yes", voter, members[:count])
+            scene.soon("votes", "a yes admits", lambda: person.last("poll")["carried"])
+        page = own_page(scene, chromium, person)
+        for n in range(0, len(guests), 2):
+            pair = [guest.start("join", ticket) for guest in guests[n : n + 2]]
+            meant, other = scene.random.sample(pair, 2)
+            time.sleep(2)
+            box = (
+                page.locator("#questions .card", has_text=meant.name).locator(".yes").bounding_box()
+            )
+            spot = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+            for voter in voters if n else []:
+                voter.command("vote", "no", meant.name)
+            time.sleep(scene.random.uniform(0, 0.4))
+            scene.figure("under the finger", page.evaluate(QUESTION_AT, spot).split("\n")[0])
+            page.mouse.click(*spot)
+            time.sleep(0.5)
+            yeses = {poll.data["name"] for poll in person.seen("poll") if poll.data["mine"]}
+            held = other.name not in yeses and (n > 0 or meant.name in yeses)
+            scene.claim(TOPIC, "a Yes counts only for whom it was aimed at", held, yeses)
+            for voter in voters:
+                for guest in pair:
+                    voter.command("vote", "no", guest.name)
+
+
+def urgent_and_end_of_shift(scene: Scene) -> None:
+    """Urgent is tapped twice in a dead spot, and the peer crashes. Later the shift ends."""
+    desk = Desk(scene)
+    laptop, listeners = desk.laptop, desk.listeners
+
+    def end_shift() -> None:
+        for target in ("#device", "#settings .shift", "#confirm button:has-text('End shift')"):
+            time.sleep(1)
+            desk.page.locator(target).locator("visible=true").click()
+        time.sleep(2)
+
+    with desk.network, driver() as chromium:
+        desk.start()
+        desk.page = own_page(scene, chromium, laptop)
+        desk.choose(OTHER)
+        desk.network.split([laptop])
+        time.sleep(scene.random.uniform(0, 3))
+        desk.page.click("#urgent", click_count=2, delay=scene.random.uniform(60, 130))
+        scene.soon(TOPIC, "a double tap raises an alert", lambda: bool(laptop.last("alert")))
+        desk.restart()
+        desk.network.heal()
+        desk.settle(4)
+        text = "it outlasts a dead spot and a crash"
+        scene.soon(TOPIC, text, lambda: shows_alert(listeners[OTHER], laptop))
+        text = "it goes only to the chosen channel"
+        scene.claim(TOPIC, text, not shows_alert(listeners[CHANNEL], laptop))
+        end_shift()
+        scene.claim(TOPIC, "no shift ends under one's own alert", (laptop.home / "card").exists())
+        laptop.command("alert", "--cancel")
+        scene.record.add(laptop.name, "hang_up")
+        end_shift()
+        desk.restart()
+        left = [path.name for path in laptop.home.rglob("*") if path.suffix == ".call"]
+        time.sleep(2)
+        status = laptop.command("status").last
+        held = not left and not status["card"] and not status["calls"]
+        scene.claim(TOPIC, "End shift leaves no card or saved call", held, (left, status))
