@@ -35,6 +35,20 @@ test("a Yes is not moved by a notice, nor taken by the card that slides into its
   await sees(page, "2 in the call.");
 });
 
+test("a Yes has one place, however long its question is", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  const page = await ana.page();
+  const places = [];
+  for (const name of ["I", "W".repeat(24)]) {
+    await ana.invite(name, "--audio=none");
+    const yes = page.locator("fieldset", { hasText: `Let ${name}#` }).locator(".yes");
+    places.push(await aim(yes));
+    ana.ask("vote", "no");
+    await yes.waitFor({ state: "detached" });
+  }
+  assert.deepEqual(places[0], places[1]);
+});
+
 test("a tap that was meant for one person does not pick the next", async (t) => {
   const ana = await new Peer(t, "Ana").start("call");
   const ben = await ana.admit("Ben", "--audio=none");
