@@ -1,8 +1,9 @@
 //! Peers that hold an organisation's cards, and the channels that those open.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 
-use muster_node::{Authority, Card, Channel, Kind, Opening};
+use muster_node::{Authority, Card, Channel, Disk, Folder, Home, Kind, Opening};
 
 use super::Incident;
 use super::listening::parse;
@@ -27,6 +28,16 @@ impl Incident {
         let [from, to] = self.sim.hosts.get_disjoint_mut([original, twin]).expect("two peers");
         to.copy_home(from);
         self.restart(&twin.to_string(), "intact")
+    }
+
+    /// Starts `peer` on a copy of the card and the calls in a real `home`, which may be of any release.
+    pub fn start_from(&mut self, peer: PeerIndex, home: &Path) -> &mut Self {
+        self.enrol(peer, &Home::peek_card(home).unwrap().expect("the home has a card"));
+        let mut calls = Folder::open(home.join("calls")).unwrap();
+        for file in calls.list().unwrap() {
+            self.sim.hosts[peer].disk().replace(&file, &calls.read(&file).unwrap()).unwrap();
+        }
+        self.restart(&peer.to_string(), "intact")
     }
 
     /// Restarts `peer` as a recorder or a gateway, which it then stays.
