@@ -1,9 +1,10 @@
-"""A story of homes, logs and a backup that an earlier release has written."""
+"""A story of homes, logs, cards and a backup that an earlier release has written."""
 
 import os
 import time
 from pathlib import Path
 
+from channels import revive
 from network import Network
 from office import CHANNEL, Office, on_channel
 from peer import Peer
@@ -33,6 +34,8 @@ def upgrade(scene: Scene) -> None:
         for person in everybody:
             person.kill()
         logs = [rows(member) for member in members]
+        export = scene.folder / "export"
+        export.write_text(members[0].command("log", "--export", form=()).out)
         scene.muster = today
         for peer in scene.peers:
             peer.muster = today
@@ -44,11 +47,23 @@ def upgrade(scene: Scene) -> None:
         for member, before in zip(members, logs):
             lost = before - rows(member)
             scene.claim(TOPIC, "an old log keeps its rows", bool(before) and not lost, lost)
-    restored = scene.peer("spare-office").command("org", "restore", backup).last
+        members[0].kill()
+        revive(office, members[0], "wiped")
+        scene.whole(TOPIC, "an old card works on an empty disk", members)
+    spare = scene.peer("spare-office")
+    audit = spare.command("log", "--verify", str(export))
+    scene.claim(TOPIC, "an old export verifies", audit.status == 0, audit.error)
+    restored = spare.command("org", "restore", backup).last
     counts = restored.get("cards"), restored.get("revoked")
     scene.claim(TOPIC, "an old backup is whole", counts == (9, 1), counts)
+    for desk in (office.desk, spare):
+        cards = desk.home.with_suffix(".cards")
+        desk.command("org", "enrol", "--roster", str(office.roster), "--out", str(cards))
+        same = [Path(office.card(member)) for member in members]
+        held = all((cards / card.name).read_bytes() == card.read_bytes() for card in same)
+        scene.claim(TOPIC, "an old organisation makes the same cards again", held, desk.name)
 
 
-def rows(peer: Peer) -> set[tuple[object, ...]]:
-    fields = "event", "call", "view", "device", "time"
-    return {tuple(row.get(field) for field in fields) for row in peer.command("log").events}
+def rows(peer: Peer) -> set[tuple[str, ...]]:
+    fields = "event", "call", "view", "device", "time", "name", "callsign", "seconds", "members"
+    return {tuple(str(row.get(field)) for field in fields) for row in peer.command("log").events}
