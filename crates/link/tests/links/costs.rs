@@ -2,7 +2,7 @@
 
 use muster_base::ms;
 
-use crate::net::{CALM, FIELD, Net};
+use crate::net::{CALM, FIELD, Net, address};
 
 #[test]
 fn links_that_are_not_used_send_nothing_and_set_no_timer() {
@@ -73,4 +73,20 @@ fn one_seed_gives_one_run() {
         net.sent.into_iter().map(|packet| (packet.at, packet.bytes)).collect::<Vec<_>>()
     };
     assert!(run() == run());
+}
+
+/// On a real network each first reply costs an ARP exchange too, seconds later.
+#[test]
+fn a_round_for_everybody_draws_no_reply_from_those_who_are_no_bridge() {
+    let mut net = Net::silent_call(30, CALM, 1);
+    net.streams.push((0, 1));
+    net.run(ms(1_000));
+    let next = (2..30).min_by_key(|&it| (net.id(it) < net.id(1), net.id(it))).unwrap();
+    net.cut(0, 1);
+    net.cut(next, 1);
+    net.forget();
+    net.run(ms(3_000));
+    assert!((2..30).all(|other| net.sent_by(1).any(|packet| packet.to == address(other))));
+    let replied = (2..30).filter(|&other| net.sent_by(other).any(|it| it.to == address(1)));
+    assert!(replied.count() <= 3, "only a neighbour by name, and two witnesses of the burst");
 }

@@ -301,3 +301,15 @@ fn a_member_that_is_reached_through_a_relay_answers_that_way_too() {
     net.run(ms(700));
     assert!(!net.health(0, 3).direct && !net.health(3, 0).direct);
 }
+
+#[test]
+fn a_relay_that_has_never_written_to_the_listener_passes_on_a_whole_talk() {
+    let mut net = Net::silent_call(3, CALM, 1);
+    net.streams = vec![(0, 1), (0, 2)];
+    net.run(ms(1_000));
+    net.cut(0, 1);
+    net.run(ms(2_000));
+    net.forget();
+    net.run(ms(2_000));
+    assert_eq!(net.frames(1).count(), 100);
+}
