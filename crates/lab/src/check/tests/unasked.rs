@@ -321,7 +321,11 @@ fn close(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
 }
 
 fn sign_closing(story: &mut Story, at: u64, closed: CallId, heir: CallId) {
-    let draft = story.draft(&change(at, &[1], &[1]));
+    learn_closing(story, at, closed, heir, 1);
+}
+
+fn learn_closing(story: &mut Story, at: u64, closed: CallId, heir: CallId, signer: PeerIndex) {
+    let draft = story.draft(&change(at, &[signer], &[signer]));
     let ancestors = vec![(closed, story.last().number.into())];
     let charter = Arc::new(Charter { call: heir, ancestors, ..Charter::clone(&draft.charter) });
     let first = as_first(Content { charter, step: Digest([1; 32]), ..Content::clone(&draft) });
@@ -344,6 +348,24 @@ fn a_closing_is_consent_only_for_those_who_were_bound_for_the_closed_call() {
 fn went_unasked(mut story: Story) -> bool {
     story.act(3600, 1, Action::Event(RELATIVE, Event::Phase(Phase::Live)));
     story.check().violations.iter().any(|it| it.detail.contains("peer 1 went to 0909"))
+}
+
+#[test]
+fn a_ticket_outlasts_the_closing_of_its_call_only_for_a_signer() {
+    let goes_back = |signer, hangs_up: bool| {
+        let mut story = Story::new(5, 4000);
+        story.choose(2500, 1, Act::Ticket(RELATIVE));
+        if hangs_up {
+            phase(&mut story, 2600, 1, Phase::Leaving);
+        }
+        learn_closing(&mut story, 3050, RELATIVE, OTHER, signer);
+        story.act(3050, 1, Action::Event(OTHER, Event::Phase(Phase::Live)));
+        !went_unasked(seated_later(story, 1, 3100))
+    };
+    assert_eq!(
+        [goes_back(1, false), goes_back(2, false), goes_back(1, true)],
+        [true, false, false]
+    );
 }
 
 #[test]

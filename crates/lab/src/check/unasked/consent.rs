@@ -103,8 +103,13 @@ impl<'a> Consents<'a> {
             // A signer may go back to a call that it has closed at a past view.
             Note::Live(true) if own != before => {
                 let case = self.case;
-                let is_closed =
-                    |it: &Consent| is_entry(it.ground.note) && closes(case, it.to, call);
+                let has_first_seat =
+                    case.chain.get(call, 1).is_some_and(|it| it.seats.contains_key(&self.who));
+                let is_closed = |it: &Consent| {
+                    let is_ticket = matches!(it.ground.note, Note::Acted(Act::Ticket(_)));
+                    (is_entry(it.ground.note) || is_ticket && has_first_seat && it.to != call)
+                        && closes(case, it.to, call)
+                };
                 self.spend(|it| it.given_in != call && !is_closed(it));
             }
             // A hang-up ends what the person has asked for. What the quorum has chosen stands.
