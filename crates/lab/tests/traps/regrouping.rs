@@ -372,3 +372,19 @@ fn a_follower_whose_call_recovers_does_not_become_a_stranger_to_the_successor() 
     }
     call.advance(5_000).becomes_call_of("0-2", 100);
 }
+
+/// Peer 4 catches up on the call that it has left, which has meanwhile seated peer 5 and dropped them both.
+#[test]
+fn a_left_call_gains_no_companion() {
+    const KNOCK: u8 = 50;
+    let mut call = call_by_hand(5);
+    let ticket = call.split(&["0-3,5", "4"]).invite(0);
+    call.join("5", &ticket).within(500, |call| call.hears(5, 0));
+    call.split(&["0-3", "4", "5"]).becomes_call_of("0-3", 3_000);
+    call.command(4, |peer, now, id| peer.regroup(now, id)).unwrap();
+    let dropped_in = call.view_number(0);
+    // Without knocks its new call does not merge.
+    call.drop_datagrams(|_, _, bytes| bytes[0] == KNOCK).heal();
+    (0..20).for_each(|_| assert!(!call.advance(100).hears(5, 4)));
+    assert!(call.operate(4, |peer, _| peer.newest_views().any(|it| it.number.0 >= dropped_in)));
+}
