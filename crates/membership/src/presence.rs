@@ -75,8 +75,8 @@ pub(crate) struct Contact {
     pub met_at: Time,
     /// Until when it may fetch views without being listed.
     pub admitted_until: Time,
-    /// We still heard it when it lost its seat, so its knocks are no sign that it hears us.
-    pub may_be_deaf: bool,
+    /// We still heard it when this view took its seat, so its knocks are no sign that it hears us.
+    pub may_be_deaf: Option<ViewNumber>,
     /// We have told it where the leader is.
     pub introduced: bool,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
@@ -289,8 +289,8 @@ impl Presence {
             }
             if !seated && contact.seated_at.take().is_some() {
                 let steady = |link: Health| heard_at() - link.unbroken_since > BEAT;
-                contact.may_be_deaf =
-                    now - heard_at() < patience && net.health(peer).is_some_and(steady);
+                let is_heard = now - heard_at() < patience && net.health(peer).is_some_and(steady);
+                contact.may_be_deaf = is_heard.then_some(view.number);
             }
             let member = companion
                 || (listed && seat.is_some() && (seated || now - heard_at() < DROP_AFTER));
@@ -486,7 +486,7 @@ impl Contact {
             view,
             admitted_until,
             met_at: now,
-            may_be_deaf: false,
+            may_be_deaf: None,
             introduced: false,
             seated_at: None,
             answered_at: None,

@@ -7,7 +7,7 @@ use muster_lab::sim::{Options, Sim};
 found! {
     leave_taken_back_too_late;
     queue_that_has_gone: may_show("Calls stay stuck or apart", [NoSeat, Unheard], 2.2..=4.5);
-    returner_deaf_to_the_leader: may_show("Calls stay stuck or apart", [Unheard], 32.5..=33.0);
+    returner_deaf_to_the_leader;
     only_the_barred_is_found;
     nobody_but_the_dropped_answers;
     co_movers_lose_their_third: shows("Two who move together lose each other", [Gap], 7.5..=10.7);

@@ -76,3 +76,13 @@ fn a_leaver_can_join_again_though_nobody_has_the_view_that_records_its_leave() {
     let ticket = call.advance(1_000).invite(3);
     call.drop_nothing().join("2", &ticket).becomes_call_of("2,3", 3_000);
 }
+
+#[test]
+fn one_who_hears_the_leader_only_through_a_third_hangs_up_and_is_soon_back() {
+    let mut call = crate::call_by_hand(3);
+    call.step("do = 'split', sides = ['0', '2'], one_way = true").advance(3_000);
+    let ticket = call.invite(1);
+    call.command(2, muster_node::Peer::leave).unwrap();
+    call.within(1_000, |call| call.members(0) == [0, 1]);
+    call.join("2", &ticket).becomes_call_of("0-2", 2_500);
+}
