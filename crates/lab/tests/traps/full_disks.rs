@@ -102,6 +102,18 @@ fn it_follows_a_regrouper_who_is_still_alone() {
     assert!(call.advance(20_000).is_call_of("0,1"));
 }
 
+/// The first of them would freeze that call, and each further Regroup would leave somebody else out.
+#[test]
+fn all_who_follow_a_lone_regrouper_together_are_seated_though_two_have_full_disks() {
+    for (followers, all) in [(&[1, 2][..], "0-2"), (&[1, 2, 3], "0-3")] {
+        let mut call = call_by_hand(9);
+        fill(call.step("do = 'disk', who = '2', full = true")).make("4-8", "kill").advance(3_000);
+        regroup(&mut call, &[0]);
+        regroup(&mut call, followers);
+        call.advance(20_000).becomes_call_of(all, 0);
+    }
+}
+
 /// Its partner restarts while their call asks whether to merge.
 #[test]
 fn it_makes_no_quorum_for_a_move_that_nobody_has_asked_for() {
@@ -294,11 +306,7 @@ fn an_expulsion_waits_for_a_disk_that_has_hung_and_a_newcomer_gets_in() {
 
 #[test]
 fn one_that_comes_before_the_hang_is_noticed_does_not_freeze_the_call() {
-    let mut call = expulsion_that_needs_that_disk(4_000);
-    assert!(call.members(0).contains(&3) || call.is_told(0) && call.is_told(3));
-    muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
-        assert!(call.members(0).contains(&3), "the newcomer has no seat");
-    });
+    assert!(expulsion_that_needs_that_disk(4_000).members(0).contains(&3));
 }
 
 /// A call of two, and peer 2, who has come to it with a full disk.

@@ -1,17 +1,51 @@
 //! Keeping a returner whose disk is full from taking the call's quorum.
 //!
 //! Its seat would never vote and never be dropped. So where the list would need that vote, the
-//! returner first shows that it can save the newest view.
+//! returner first shows that it can save the newest view. One who follows a regroup has nobody else to
+//! talk to, and is seated all the same: last, and together with all who then wait.
 
-use muster_base::{DeviceId, Incarnation, Time};
+use std::time::Duration;
+
+use muster_base::{DeviceId, Incarnation, Time, ms};
 
 use crate::membership::Membership;
-use crate::message::Flag;
+use crate::message::{Flag, Status};
 use crate::presence::Reach;
-use crate::tuning::{BEAT, SLOW_WRITE};
+use crate::tuning::{BEAT, PROBE_EVERY, SLOW_WRITE};
 use crate::{Absentee, View, ViewNumber};
 
+/// How long the rest of a side have to follow a regroup, before a full disk freezes it.
+const LAST_CALL: Duration = ms(1_500);
+
 impl Membership {
+    /// Those who follow a regroup with a full disk, if their seats would take the quorum.
+    fn full_followers(&self, view: &View) -> Vec<(Incarnation, Time)> {
+        let is_full = |status: &Status| status.is(Flag::Unwritable);
+        let claims = self.agenda.applications().map(|it| &it.request.claim);
+        let full = claims.filter(|it| {
+            view.dropped(&it.device)
+                && !self.returns(view, &it.device)
+                && self.presence.contact(&it.incarnation).is_some_and(|it| is_full(&it.status))
+        });
+        let mut full = Vec::from_iter(
+            full.filter_map(|it| Some((it.incarnation, self.agenda.applied_at(it.device)?))),
+        );
+        let sound = self.presence.seats().iter().filter(|it| !is_full(&it.status)).count();
+        full.sort_by_key(|(_, applied_at)| *applied_at);
+        full.split_off((2 * sound).saturating_sub(view.seats.len() + 1).min(full.len()))
+    }
+
+    /// Whether those are due, since nobody else is missing or has come in time.
+    pub(super) fn is_last_call(&self, now: Time, view: &View) -> bool {
+        let mut missing = view.absent.iter().filter(|gone| gone.dropped);
+        // A lone member seats only those who have had time to show that they hear it.
+        let is_here = |at: Time| now - at > PROBE_EVERY + 2 * self.presence.round_trip();
+        self.full_followers(view).first().is_some_and(|(_, since)| {
+            now - *since >= LAST_CALL
+                || missing.all(|it| self.agenda.applied_at(it.device).is_some_and(is_here))
+        })
+    }
+
     /// Whether `peer` is known to have a full disk, and would freeze the call by its return.
     pub(in crate::membership) fn would_freeze(&self, view: &View, peer: &Incarnation) -> bool {
         self.presence.contact(peer).is_some_and(|contact| {
@@ -31,6 +65,11 @@ impl Membership {
             seat.has_taken_seat && !is_saving
         };
         let Some(contact) = contact else { return false };
+        if contact.status.is(Flag::Unwritable)
+            && self.full_followers(view).iter().any(|(follower, _)| follower == peer)
+        {
+            return !self.is_last_call(now, view);
+        }
         // Those who asked first may enter in the same view.
         let turn = |device: DeviceId| (self.agenda.applied_at(device), device);
         let applicants = self.agenda.applications().map(|it| it.request.claim.device);
@@ -50,7 +89,6 @@ impl Membership {
 
     /// Whether `device` was dropped, and a list with it and so many `ahead` of it would have no
     /// majority of other sound disks.
-    /// One who follows a regroup was dropped by none, and has asked for this call whatever comes of it.
     fn must_save(
         &self,
         view: &View,
@@ -58,10 +96,14 @@ impl Membership {
         ahead: usize,
         counts: impl Fn(&Reach) -> bool,
     ) -> bool {
-        let was_dropped = |it: &Absentee| it.since > ViewNumber(0) || self.closings.is_heir;
-        let returns = view.absentee(device).is_some_and(|it| it.dropped && was_dropped(it));
         let sound =
             self.presence.seats().iter().filter(|it| !it.status.is(Flag::Unwritable) && counts(it));
-        returns && 2 * sound.count() <= view.seats.len() + ahead + 1
+        self.returns(view, device) && 2 * sound.count() <= view.seats.len() + ahead + 1
+    }
+
+    /// One who follows a regroup was dropped by none, and has asked for this call whatever comes of it.
+    fn returns(&self, view: &View, device: &DeviceId) -> bool {
+        let was_dropped = |it: &Absentee| it.since > ViewNumber(0) || self.closings.is_heir;
+        view.absentee(device).is_some_and(|it| it.dropped && was_dropped(it))
     }
 }
