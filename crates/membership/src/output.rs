@@ -59,6 +59,8 @@ pub enum Lead {
     Headed(Ticket, DeviceId),
     /// Such a relative is said to be in reach, and only a ticket from its people can lead there.
     Apart(CallId),
+    /// Somebody seeks the call, at a gate that relatives share, and this branch has been given up.
+    Unanswered(Box<muster_net::Knock>),
 }
 
 /// What media needs to know of views and their keys.
