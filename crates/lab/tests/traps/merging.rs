@@ -365,3 +365,26 @@ fn whoever_regroups_just_before_a_heal_is_told_of_the_views_that_it_missed() {
     let is_told = |it: &(usize, Event)| matches!(it, (3, Event::Committed(passage)) if passage.view.hash() == newest);
     assert!(call.take_events().iter().any(is_told));
 }
+
+#[test]
+fn a_member_who_is_killed_in_mid_merge_goes_along_unasked() {
+    let stays_behind = |&(killed_ms, dead_ms): &(u64, u64)| {
+        let mut call = call_by_hand(7);
+        regroup(call.split(&["0-3", "4-6"]).advance(3_000), &[4, 5, 6]);
+        call.becomes_call_of("4-6", 1_000).advance(4_000).heal();
+        call.advance(killed_ms).make("6", "kill").advance(dead_ms).restart("6", "intact");
+        !(0..30).any(|_| call.advance(100).is_call_of("0-6"))
+    };
+    let cases = [0, 60, 120, 200].into_iter().flat_map(|at| [(at, 500), (at, 17_000)]);
+    assert_eq!(Vec::from_iter(cases.filter(stays_behind)), []);
+}
+
+#[test]
+fn two_whose_offered_call_freezes_as_they_regroup_talk_within_two_seconds() {
+    let mut call = call_by_hand(5);
+    call.make("2-4", "kill").advance(3_000);
+    regroup(&mut call, &[0, 1]);
+    call.becomes_call_of("0,1", 1_000).advance(4_000).restart("2,3", "intact").advance(2_000);
+    regroup(call.make("1", "kill").advance(500), &[2, 3]);
+    call.within(2_000, |call| call.all_hear("2,3"));
+}

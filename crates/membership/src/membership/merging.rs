@@ -86,8 +86,12 @@ impl Membership {
         self.stirred = true;
     }
 
-    /// The peer has given up on a relative. The person is told again of one that still answers.
-    pub fn stay(&mut self) {
+    /// The peer has given up on `relative`. The person is told again of one that still answers.
+    /// If it is the guide to that one, the vote has come to nothing.
+    pub fn stay(&mut self, relative: CallId) {
+        if self.heading().is_some_and(|it| (it.to, it.guide) == (relative, self.me.0)) {
+            self.void_heading();
+        }
         self.notices.retain(|it| !matches!(it.act, Act::Head(_, Some(_))));
         self.offer = None;
     }

@@ -2,7 +2,7 @@
 //!
 //! The signers keep the closed call's last views and its deed. Whoever still knocks at that call
 //! checks them from its own view on, a message at a time, and then follows unasked, as it would have
-//! returned.
+//! returned. Those who have merged keep the last views too, and the newest says where they went.
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;
@@ -21,7 +21,7 @@ use crate::membership::serving::FAR_VIEWS;
 use crate::message::{Answer, Message};
 use crate::record::{RecordItem, Stretch, Trail};
 use crate::tuning::REPEAT_EVERY;
-use crate::{Ending, Lead, Output, Trace, View, ViewNumber};
+use crate::{Absentee, Ending, Lead, Output, Trace, View, ViewNumber};
 
 /// How long a trail is asked for before the person is told of a successor that is not proven.
 const TRAIL_PATIENCE: Duration = ms(1_500);
@@ -39,11 +39,29 @@ impl Membership {
     /// Gives `heir` our trail, and the way on from the `closed` view that `deed` makes.
     pub(super) fn leave_trail(&self, heir: &mut Self, closed: &View, deed: SignedClosing) {
         let Some(history) = &self.history else { return };
-        let stretch = Stretch::new(history, &self.keeper.archive, closed, deed);
+        let stretch = Stretch::new(history, &self.keeper.archive, closed, Some(deed));
         heir.keeper.archive.inherit(&self.keeper.archive, self.call, stretch.after);
-        let mut trail: Trail = self.trail.iter().cloned().chain([stretch]).collect();
+        let closed = self.trail.iter().filter(|it| it.deed.is_some());
+        let mut trail: Trail = closed.cloned().chain([stretch]).collect();
         trail.drain(..trail.len().saturating_sub(MAX_ANCESTORS));
         heir.trail = trail;
+    }
+
+    /// Keeps the end of `old`, from which the person has come, if it has voted to go here.
+    pub fn keep_vote_of(&mut self, old: &Self) {
+        let is_voted = old.heading().is_some_and(|it| it.to == self.call);
+        let Some(history) = old.history.as_ref().filter(|_| is_voted) else { return };
+        if old.has_had_company() {
+            self.trail.retain(|it| it.deed.is_some());
+            self.trail.push(Stretch::new(history, &old.keeper.archive, history.view(), None));
+            self.save(RecordItem::Trail(self.trail.clone()), None);
+        }
+    }
+
+    /// Whether anybody else may come back to this branch.
+    fn has_had_company(&self) -> bool {
+        let has_been_here = |gone: &Arc<Absentee>| gone.dropped && gone.since > ViewNumber(0);
+        self.view().is_some_and(|it| it.seats.len() > 1 || it.absent.iter().any(has_been_here))
     }
 
     /// Opens a link to one who knocks at a closed call's `gate`, so that it can ask for the trail.
@@ -92,6 +110,11 @@ impl Membership {
     ) {
         let device = self.closings.stragglers.get(&asker.1).unwrap_or(&asker.0);
         let Some(stretch) = self.stretch_for(device, call) else { return };
+        if stretch.deed.is_none() {
+            let legs = stretch.from(have).map(|rest| vec![Leg::Chain(rest.chain())]);
+            let views = legs.map(|legs| Message::Legs(legs, Vec::new()));
+            return views.into_iter().for_each(|views| self.send(now, net, asker.1, views));
+        }
         let piece = match stretch.from(have) {
             Some(first) => Some(Close::Trail(self.trail_from(first, device))),
             None => self.legs_to(stretch, have).map(|legs| Close::Approach(call, legs)),
@@ -105,7 +128,9 @@ impl Membership {
         let mut bytes = wire::encode(&first).len();
         let later = later.take_while(|it| {
             bytes += wire::encode(it).len();
-            bytes < 2 * BATCH_BYTES && self.stretch_for(asker, it.charter.call).is_some()
+            it.deed.is_some()
+                && bytes < 2 * BATCH_BYTES
+                && self.stretch_for(asker, it.charter.call).is_some()
         });
         let later = Vec::from_iter(later.cloned());
         [vec![first], later].concat()
@@ -123,7 +148,8 @@ impl Membership {
     fn stretch_for(&self, asker: &DeviceId, call: CallId) -> Option<&Stretch> {
         let stretch = self.trail.iter().find(|it| it.charter.call == call)?;
         let belongs = self.view().is_some_and(|it| it.seat(asker).is_some() || it.dropped(asker));
-        let signed = stretch.deed.closing.roll.iter().any(|entry| entry.seat.device == *asker);
+        let mut roll = stretch.deed.iter().flat_map(|deed| &deed.closing.roll);
+        let signed = roll.any(|entry| entry.seat.device == *asker);
         (belongs || signed).then_some(stretch)
     }
 
@@ -206,7 +232,7 @@ impl Membership {
         trail: Trail,
     ) {
         let Some(start) = self.reached(view) else { return };
-        if let [Stretch { deed, .. }] = &trail[..]
+        if let [Stretch { deed: Some(deed), .. }] = &trail[..]
             && self.handle_done(now, net, deed.closing.hash(), deed.signatures.clone())
         {
             return;
@@ -268,7 +294,10 @@ impl Membership {
             ancestors.position(|(call, _)| *call == it.charter.call).unwrap_or(MAX_ANCESTORS)
         };
         let trail = &mut self.trail;
-        if trail.len() < MAX_ANCESTORS && trail.iter().all(|it| it.charter != stretch.charter) {
+        if trail.len() < MAX_ANCESTORS
+            && stretch.deed.is_some()
+            && trail.iter().all(|it| it.charter != stretch.charter)
+        {
             trail.push(stretch);
             trail.sort_by_key(|it| Reverse(age(it)));
             self.save(RecordItem::Trail(self.trail.clone()), None);

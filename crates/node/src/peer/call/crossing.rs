@@ -9,6 +9,7 @@ use muster_base::{CallId, DeviceId, Time, ms};
 use muster_membership::{
     Bars, CommandError, Event, Lead, Phase, Refusal, Regrouping, TELL_BY, Ticket, Trace,
 };
+use muster_net::Past;
 
 use super::{Call, Context, Place};
 use crate::peer::Action;
@@ -134,13 +135,16 @@ impl Call {
             self.next = None;
             return false;
         }
-        let own = own.id();
+        let (own, is_voted) = (own.id(), own.membership.heading().is_some());
         let is_due = match self.place {
             Place::In(_, rests_until) => cx.now >= rests_until,
             // Of rivals that merge at the same moment, the first that we try may be leaving for this one.
             // Nor is the same one asked anew through each of its members who answers.
             Place::Crossing(Crossing { to, .. }) => {
-                self.branch(to).is_none_or(|it| it.membership.refusal().is_some())
+                self.branch(to).map(|it| &it.membership).is_none_or(|trial| {
+                    let goes_on = trial.heading().is_some() && next.call() != to && !is_voted;
+                    trial.refusal().is_some() || goes_on
+                })
             }
             Place::Gone => false,
         };
@@ -194,7 +198,7 @@ impl Call {
                 self.rebuffs.retain(|_, until| now < *until);
                 self.rebuffs.insert(to, now + REBUFFED);
                 self.next.take_if(|(next, _)| next.call() == to);
-                self.give_up(from, now);
+                self.give_up(crossing, now);
             }
             Outcome::Failed => {
                 // A liar can end an attempt, and so must not make the next one wait.
@@ -203,7 +207,7 @@ impl Call {
                 });
                 let rests =
                     matches!(cause, Cause::Merge(_)) && (is_turned_away || now >= crossing.until);
-                self.give_up(from, if rests { now + REST } else { now });
+                self.give_up(crossing, if rests { now + REST } else { now });
                 // One act must do, so whoever finds nobody to follow starts a branch.
                 if crossing.cause == Cause::Regroup {
                     _ = self.regroup(cx, from);
@@ -213,9 +217,9 @@ impl Call {
         true
     }
 
-    fn give_up(&mut self, own: CallId, rests_until: Time) {
+    fn give_up(&mut self, Crossing { from: own, to, .. }: Crossing, rests_until: Time) {
         self.place = Place::In(own, rests_until);
-        self.branch_mut(own).into_iter().for_each(|own| own.membership.stay());
+        self.branch_mut(own).into_iter().for_each(|own| own.membership.stay(to));
     }
 
     fn arrive(&mut self, cx: &mut Context, from: CallId, to: CallId) {
@@ -300,7 +304,10 @@ impl Crossing {
         let is_frozen = trial.membership.status(now).phase == Phase::CutOff;
         let refusal = trial.membership.refusal().or(is_frozen.then_some(Refusal::CutOff));
         // A short stall must not void a person's act.
-        let has_waited = now - self.since >= TELL_BY;
+        // Where the air is short, another branch would only take more of it.
+        let is_short =
+            self.cause == Cause::Regroup && trial.links.pressure(now).past == Past::Short;
+        let has_waited = now - self.since >= TELL_BY * if is_short { 2 } else { 1 };
         let is_hopeless = match (refusal, self.cause) {
             (Some(Refusal::Barred | Refusal::Revoked), _) if own.channel().is_some() => None,
             (Some(Refusal::Denied), _) => None,
@@ -326,6 +333,12 @@ impl Crossing {
             (Some(Refusal::Stalled), Cause::Regroup) => Some(
                 has_waited && (trial.membership.view().is_none() || own.descends_from(self.to)),
             ),
+            // Its people could only regroup in their turn, and the two merge if it recovers.
+            (Some(Refusal::CutOff), Cause::Regroup)
+                if !(trial.membership.is_member() || is_short) =>
+            {
+                Some(true)
+            }
             (Some(_), Cause::Regroup) => Some(has_waited),
             // A channel may have another branch to offer by now.
             (Some(Refusal::NoCall | Refusal::CutOff), _) if own.channel().is_some() => {
@@ -344,8 +357,11 @@ impl Crossing {
     fn merge(&self, cx: &mut Context, loser: &mut Branch, winner: &mut Branch) -> Option<Outcome> {
         let is_voted = [self.aim, winner.id()].iter().any(|to| loser.membership.is_headed_for(*to));
         if !is_voted {
-            if loser.membership.is_stranded(cx.now) || winner.membership.heading().is_some() {
+            if loser.membership.is_stranded(cx.now) {
                 return Some(Outcome::Failed);
+            } else if winner.membership.heading().is_some() {
+                // It stays after all, or its people answer from elsewhere. To leave and come again costs two views.
+                return Some(Outcome::Waiting);
             } else if !loser.membership.fits_into(&winner.membership) {
                 return Some(Outcome::Rebuffed);
             }
