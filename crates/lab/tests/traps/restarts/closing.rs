@@ -113,6 +113,17 @@ fn a_dropped_member_follows_two_closings_unasked() {
 }
 
 #[test]
+fn a_dropped_member_follows_more_closings_than_a_view_has_ancestors() {
+    let mut call = call_by_hand(3);
+    black_out(call.advance(200), "0-2");
+    call.make("2", "kill").advance(4_000);
+    (0..10).for_each(|_| black_out(call.advance(200), "0,1"));
+    call.advance(5_000).take_events();
+    call.restart("2", "intact").becomes_call_of("0-2", 2_000);
+    assert!(!was_offered_a_regroup(&mut call));
+}
+
+#[test]
 fn a_signer_that_restarts_before_it_hears_the_end_follows_unasked() {
     let mut call = call_by_hand(3);
     let id = call.calls(0);

@@ -25,6 +25,10 @@ use crate::{Absentee, Ending, Lead, Output, Trace, View, ViewNumber};
 
 /// How long a trail is asked for before the person is told of a successor that is not proven.
 const TRAIL_PATIENCE: Duration = ms(1_500);
+/// A trail keeps more stretches than a view has ancestors, up to so many and so many bytes in all.
+/// In a call of two each restart is a closing.
+const MAX_STRETCHES: usize = 32;
+const TRAIL_BYTES: usize = 56 * 1024;
 
 /// Our search for a trail.
 pub(super) struct Tracking {
@@ -43,7 +47,7 @@ impl Membership {
         heir.keeper.archive.inherit(&self.keeper.archive, self.call, stretch.after);
         let closed = self.trail.iter().filter(|it| it.deed.is_some());
         let mut trail: Trail = closed.cloned().chain([stretch]).collect();
-        trail.drain(..trail.len().saturating_sub(MAX_ANCESTORS));
+        trim(&mut trail);
         heir.trail = trail;
     }
 
@@ -205,6 +209,12 @@ impl Membership {
         self.seeker.start_over();
     }
 
+    /// Whether `device` has a seat in a successor that a trail has proven.
+    pub(in crate::membership) fn is_on_trail(&self, device: &DeviceId) -> bool {
+        let reached = self.closings.tracking.as_ref().and_then(|it| it.reached.as_ref());
+        reached.is_some_and(|view| view.seat(device).is_some())
+    }
+
     /// Whether a trail is being followed.
     pub(in crate::membership) fn is_tracking(&self) -> bool {
         self.closings.tracking.is_some()
@@ -294,13 +304,20 @@ impl Membership {
             ancestors.position(|(call, _)| *call == it.charter.call).unwrap_or(MAX_ANCESTORS)
         };
         let trail = &mut self.trail;
-        if trail.len() < MAX_ANCESTORS
-            && stretch.deed.is_some()
-            && trail.iter().all(|it| it.charter != stretch.charter)
-        {
+        if stretch.deed.is_some() && trail.iter().all(|it| it.charter != stretch.charter) {
             trail.push(stretch);
             trail.sort_by_key(|it| Reverse(age(it)));
+            trim(trail);
             self.save(RecordItem::Trail(self.trail.clone()), None);
         }
+    }
+}
+
+/// Lets the oldest stretches go that there is no room for.
+fn trim(trail: &mut Trail) {
+    while trail.len() > MAX_STRETCHES
+        || trail.len() > MAX_ANCESTORS && wire::encode(trail).len() > TRAIL_BYTES
+    {
+        trail.remove(0);
     }
 }
