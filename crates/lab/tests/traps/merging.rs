@@ -388,3 +388,17 @@ fn two_whose_offered_call_freezes_as_they_regroup_talk_within_two_seconds() {
     regroup(call.make("1", "kill").advance(500), &[2, 3]);
     call.within(2_000, |call| call.all_hear("2,3"));
 }
+
+#[test]
+fn a_regroup_towards_a_call_that_has_just_merged_away_goes_straight_to_the_winner() {
+    for (first, second) in [(0, 1), (1, 0)] {
+        let mut call = call_by_hand(7);
+        call.make("3-6", "kill")
+            .split(&[&format!("{first},2"), &second.to_string()])
+            .advance(3_000);
+        regroup(&mut call, &[first, second]);
+        call.advance(500).split(&["0,1", "2"]).becomes_call_of("0,1", 3_000);
+        call.heal().command(2, |peer, now, id| peer.regroup(now, id)).unwrap();
+        call.becomes_call_of("0-2", 1_000);
+    }
+}

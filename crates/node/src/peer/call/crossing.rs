@@ -33,6 +33,8 @@ pub(super) struct Crossing {
     pub cause: Cause,
     since: Time,
     until: Time,
+    /// Whoever was asked for the seat has answered from another branch.
+    is_astray: bool,
 }
 
 /// Why a peer crosses.
@@ -62,7 +64,7 @@ enum Outcome {
 
 impl Crossing {
     pub fn new(now: Time, from: CallId, to: CallId, cause: Cause) -> Self {
-        Self { from, to, aim: to, cause, since: now, until: now + PATIENCE }
+        Self { from, to, aim: to, cause, since: now, until: now + PATIENCE, is_astray: false }
     }
 }
 
@@ -127,6 +129,15 @@ impl Call {
         });
     }
 
+    /// The people of the branch that is being tried seem to have gone on. Our own asks them, and judges.
+    pub(super) fn note_overtaken(&mut self, now: Time, way: &Ticket) -> bool {
+        let Place::Crossing(crossing) = &mut self.place else { return false };
+        crossing.is_astray = true;
+        let from = crossing.from;
+        let own = self.branch_mut(from).zip(way.addresses().next());
+        own.map(|(own, address)| own.membership.knock_soon(now, address)).is_some()
+    }
+
     /// Sets out for the relative that waits for its turn, if that has come.
     pub(super) fn try_next(&mut self, cx: &mut Context) -> bool {
         let Some((own, (next, _))) = self.own().zip(self.next.as_ref()) else { return false };
@@ -140,10 +151,10 @@ impl Call {
             Place::In(_, rests_until) => cx.now >= rests_until,
             // Of rivals that merge at the same moment, the first that we try may be leaving for this one.
             // Nor is the same one asked anew through each of its members who answers.
-            Place::Crossing(Crossing { to, .. }) => {
+            Place::Crossing(Crossing { to, is_astray, .. }) => {
                 self.branch(to).map(|it| &it.membership).is_none_or(|trial| {
-                    let goes_on = trial.heading().is_some() && next.call() != to && !is_voted;
-                    trial.refusal().is_some() || goes_on
+                    let goes_on = trial.heading().is_some() || is_astray && !trial.is_member();
+                    trial.refusal().is_some() || goes_on && next.call() != to && !is_voted
                 })
             }
             Place::Gone => false,
