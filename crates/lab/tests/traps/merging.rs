@@ -380,16 +380,6 @@ fn a_member_who_is_killed_in_mid_merge_goes_along_unasked() {
 }
 
 #[test]
-fn two_whose_offered_call_freezes_as_they_regroup_talk_within_two_seconds() {
-    let mut call = call_by_hand(5);
-    call.make("2-4", "kill").advance(3_000);
-    regroup(&mut call, &[0, 1]);
-    call.becomes_call_of("0,1", 1_000).advance(4_000).restart("2,3", "intact").advance(2_000);
-    regroup(call.make("1", "kill").advance(500), &[2, 3]);
-    call.within(2_000, |call| call.all_hear("2,3"));
-}
-
-#[test]
 fn a_regroup_towards_a_call_that_has_just_merged_away_goes_straight_to_the_winner() {
     for (first, second) in [(0, 1), (1, 0)] {
         let mut call = call_by_hand(7);

@@ -344,12 +344,6 @@ impl Crossing {
             (Some(Refusal::Stalled), Cause::Regroup) => Some(
                 has_waited && (trial.membership.view().is_none() || own.descends_from(self.to)),
             ),
-            // Its people could only regroup in their turn, and the two merge if it recovers.
-            (Some(Refusal::CutOff), Cause::Regroup)
-                if !(trial.membership.is_member() || is_short) =>
-            {
-                Some(true)
-            }
             (Some(_), Cause::Regroup) => Some(has_waited),
             // A channel may have another branch to offer by now.
             (Some(Refusal::NoCall | Refusal::CutOff), _) if own.channel().is_some() => {
