@@ -67,7 +67,7 @@ struct LeastSquares {
 pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<CapEstimate> {
     let believed = cap.map_or(0.0, |cap| 8_000.0 / cap as f32);
     let (mut fit, mut boldest) = (LeastSquares::default(), None::<(f32, LeastSquares)>);
-    for train in trains.since(trains.fit_from) {
+    for train in trains.since(trains.fit_from).filter(|train| !train.was_held(believed)) {
         let fits_bucket = !train.met_queue() && train.length() <= BUCKETS * trains.bucket(train.at);
         if !(cap.is_some() && fits_bucket) && fit.add(train, trains.is_late(train)) {
             let surprise = (fit.slope() - believed).abs() / fit.error(trains.noise());
@@ -119,7 +119,7 @@ pub(super) fn find_bucket(trains: &Trains, at: Time) -> Option<f32> {
 /// What the trains of one burst at `at` show by `now`, in bits a second, if that is a limit. A mark
 /// that has not been answered has taken at least until now.
 pub(super) fn first_impression(trains: &Trains, at: Time, now: Time) -> Option<u32> {
-    let trains_of_burst = || trains.since(at).filter(|train| train.at == at);
+    let trains_of_burst = || trains.since(at).filter(|it| it.at == at && !it.was_held(0.0));
     let stops = trains_of_burst().filter_map(|train| Some((train.head()?, &train.marks[1..])));
     let stops = stops.flat_map(|(head, stops)| {
         let overdue = (now - at).as_secs_f32() * 1e3 - head.delays.out - head.delays.back;
@@ -198,6 +198,16 @@ mod tests {
         assert_eq!(cap(&[(200.0, 0.0)], None), None);
         assert_eq!(cap(&[(200.0, 0.0); 2], None), Some(64_000));
         assert_eq!(cap(&[(100.0, 0.0)], None), Some(128_000));
+    }
+
+    #[test]
+    fn a_sender_that_is_paused_between_two_marks_shows_no_cap() {
+        let cap = |handover| {
+            let mut trains = trains(&[(100.0, 0.0); 2]);
+            trains.note_handover(Time::default(), ms(handover));
+            judge(&trains, None, 0).and_then(|it| it.cap)
+        };
+        assert_eq!([cap(100), cap(10)], [None, Some(128_000)]);
     }
 
     #[test]

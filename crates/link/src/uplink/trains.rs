@@ -48,6 +48,8 @@ pub(super) struct Train {
     pub at: Time,
     /// How long the head would wait if the cap were right.
     foreseen: f32,
+    /// How long its burst took to hand to the system.
+    handover: f32,
     first_id: MarkId,
     /// The bytes of the burst ahead of each mark, and its reply.
     pub marks: Vec<(f32, Option<TrainSample>)>,
@@ -70,7 +72,7 @@ pub(super) struct Trains {
 impl Train {
     pub fn new(at: Time, foreseen: Duration, offsets: &[usize]) -> Self {
         let marks = offsets.iter().map(|&offset| (offset as f32, None)).collect();
-        Self { at, foreseen: foreseen.as_secs_f32() * 1e3, first_id: 0, marks }
+        Self { at, foreseen: foreseen.as_secs_f32() * 1e3, handover: 0.0, first_id: 0, marks }
     }
 
     pub fn head(&self) -> Option<TrainSample> {
@@ -89,6 +91,13 @@ impl Train {
     /// How much longer that mark took than the head.
     pub fn spread(&self) -> Option<f32> {
         Some(self.marks.last()?.1?.delays.out - self.head()?.delays.out)
+    }
+
+    /// Whether our own processor has spread it, and by more than a cap that takes this `pace` for each byte.
+    pub fn was_held(&self, pace: f32) -> bool {
+        let delays = self.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
+        let spread = delays.clone().fold(f32::MIN, f32::max) - delays.fold(f32::MAX, f32::min);
+        self.handover > LEAST_NOISE.max(spread / 2.0).max(pace * self.length())
     }
 
     fn spread_of_replies(&self) -> f32 {
@@ -114,6 +123,11 @@ impl Trains {
         self.all.drain(..(self.all.len() + 1).saturating_sub(MAX_TRAINS));
         self.all.push_back(Train { first_id, ..train });
         first_id
+    }
+
+    pub fn note_handover(&mut self, at: Time, took: Duration) {
+        let trains = self.all.iter_mut().rev().take_while(|train| train.at >= at);
+        trains.for_each(|train| train.handover = took.as_secs_f32() * 1e3);
     }
 
     pub fn sent_at(&self, id: MarkId) -> Option<Time> {

@@ -48,6 +48,12 @@ impl Watch {
         self.watched.push_back(place);
     }
 
+    /// Forgets those sent `at` some time, if their `lag` in leaving would pass for a queue.
+    pub fn note_handover(&mut self, at: Time, lag: Duration) {
+        let is_late = lag.as_secs_f32() * 1e3 > RISE;
+        while self.watched.pop_back_if(|place| is_late && place.at >= at).is_some() {}
+    }
+
     /// Gives each once.
     pub fn take(&mut self, peer: Incarnation, sent: Stamp) -> Option<Place> {
         let found =
