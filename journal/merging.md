@@ -67,9 +67,6 @@ Two more causes were traced there. A member who hung up and asked again stayed s
 after 2.5 s, and keeps its seat once no proposer can hold it. And the checker reported one overdue wait again at each later try, with a later time, which fell outside the mark. It now reports a wait once.
 With the first alone, 3 seeds of 48 still failed outside the marks, so the test remains open to the next change of timing.
 
-## Not done
+## Since then
 
-- **A Regroup that always founds.** One still follows an offer first. In `teams_adrift` most of the longest silences, of 3.4 to 5.6 s, come when the offered branch loses a member just then: the follower waits 2.5 s, and the founder needs 2.1 s to be told and 1 s to tap.
-  By those timelines, founding at once would shorten the follower's wait and save the founder under a second, which would not meet the bound of 3 s.
-- **One chain and one finder.** So a member that is killed in mid-merge, before it has the view, is only offered the winner, and needs one act. With real processes that was 3 kills of 11, and 2 of 8 before.
-- **Private parts of `Membership`,** and one record and one set of links for a call. Tickets, bars and addresses are still copied from branch to branch.
+[A later entry](unsticking.md) has the merge as part of the trail, and the trial of a Regroup that always founds.

@@ -1,4 +1,4 @@
-# A disk that hung wedged a call that said it was live (partly fixed)
+# A disk that hung wedged a call that said it was live
 
 **Found by** the last tester of the core, with real processes. The second release does it too.
 
@@ -14,7 +14,9 @@
 
 **Cost.** A disk that takes over 15 s for a write casts no vote meanwhile. The warning asks whether the disk is full. The wire is unchanged.
 
-## Still open
+## The first 15 s
 
-A shorter time was not tried, since a call is meant to go on with syncs of several seconds. In the first 15 s people are [told that the call is stalled](../one-clock.md), and can regroup.
-But an expulsion that is proposed then freezes the call: `one_that_comes_before_the_hang_is_noticed_does_not_freeze_the_call`, marked. The leader could hold it back while a member that it needs has yet to save a view that is 2.5 s old.
+A shorter time was not tried, since a call is meant to go on with syncs of several seconds. Meanwhile people are [told that the call is stalled](../one-clock.md), and can regroup.
+
+An expulsion that was proposed then froze the call, since such a vote must be finished without its subject. A member now says when a write has taken 600 ms more than twice its last, and no expulsion counts on it meanwhile.
+A disk that is only slow never says so for long. The test is `one_that_comes_before_the_hang_is_noticed_does_not_freeze_the_call`. A disk that hangs during that very vote is a lost majority like any other.

@@ -1,4 +1,5 @@
-//! The lab's randomness. Each purpose has its own stream, so one choice never shifts another.
+//! The lab's randomness. Each purpose has its own stream. All links share one, so one more packet
+//! anywhere changes every later loss.
 
 use std::time::Duration;
 

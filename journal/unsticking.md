@@ -1,0 +1,41 @@
+# What kept people outside after the redesign
+
+The search at `3bc08f2a` played 2,606 seeds of up to 7 peers from 500000000. Three broke `progress`. They, the marked tests, `six_regroups_at_once` and `teams_adrift` were traced one by one.
+
+## Mended
+
+| Sign | Cause | Mend | What it gains by itself |
+| --- | --- | --- | --- |
+| [An upgrader stayed alone](bugs/upgrader-left-alone.md) | A relative's knock was seldom returned | Calls by ticket use the channels' lookout | See there |
+| Seeds 500003686 and 500003485: a Regroup every 3 to 5 s, without end | Each lone regrouper seated one follower with a full disk, and froze with the rest outside | Such a seat waits up to 1.5 s for the others, and its view takes all who wait | The first passes. In the second a gap of 9.5 s became 1.0 s |
+| A member that was killed in mid-merge needed a Regroup | Nobody kept the view that voted for the merge | Movers keep their old branch's last views, as one more stretch of the trail | With seven real processes it was back unasked in 3 runs of 3, and in none before |
+| Five closings cost a dropped member a Regroup, and in a call of two each restart is one | A trail had as many stretches as a view has ancestors | It is limited by bytes, and a member keeps a gate for each stretch | Ten closings are followed unasked |
+| In `six_regroups_at_once` one branch made ten views in 5 s, as scouts came and left | It had voted to go to a branch that then froze. That vote stood for 15 s, and each scout gave up its seat on seeing it | A guide that gives up withdraws the vote, and a scout keeps its seat meanwhile | That seed passes. On 32 seeds nothing beyond luck |
+| Two regroupers took 0.6 s to find each other | By reading: an abandoned trial took every other knock at the shared gate, and answered none | It hands them to the person's own branch | 0.3 s in that one case |
+| A Regroup went for 0.7 s to a branch that had merged away | The trial saw its people answer from elsewhere, and that was thrown away | Our own branch asks them at once | Not measured |
+
+[A returner who hears only a third](bugs/returner-deaf-to-the-leader.md) and [an expulsion beside a hung disk](bugs/disk-that-hangs.md) have their own entries.
+
+Only one merge is followed. The vote names a view of the winner, and a mover need not hold the winner's chain from there, so no second stretch could be checked.
+
+The same seeds, with all but the fourth and the last row and with the second try below, had 16 failures against 12. Three broke `progress`, and none safety.
+In two of the three, those who had to meet changed address together. In the third nobody held the call any more.
+
+## Tried, and left out
+
+| Try | Result |
+| --- | --- |
+| [A Regroup that always founds](regroup-always-founds.patch), and then merges | On four seeds of `teams_adrift` the p99 of silences was 2,340, 4,600, 3,980 and 2,380 ms, against 2,240, 3,800, 3,780 and 2,420. It made 176 branches against 89, and 996 views against 821. A press and a full disk must still follow, so no code would go |
+| Founding as soon as the branch on offer says that it is frozen | Both sides of the row above have it. It saved a quarter of a second where it applied. With it the search made 1,244 branches against 1,186 |
+| Asking nobody again for 2 s after an answer, where a queue has been full | Knocks and answers take 40% of the air in `six_regroups_at_once`. Yet `progress` broke on 23 seeds of 32, against 25 |
+| A floor under a link's round trip, at the least of its last four samples | [The shift on slow links](bugs/shift-hangs-up-in-order.md) stalled as before |
+| An heir from the middle as soon as two leaders leave in a row | Its first leaves were recorded after 2.1 s, which still fails that test |
+
+## Why `teams_adrift` misses its bounds
+
+Two of four seeds meet them. Each silence of over 3.5 s that was traced has two faults in a row: somebody comes back, is offered a branch of two, and one of those two is lost within the second that a person takes to act.
+The other needs 2.2 s to be sure of that, and a second to act. One such event is six of about 430 silences, so it sets the p99. Only acting unasked, or calling a member lost much sooner, would shorten it.
+
+## Why there are more Regroups than in 0.3.0
+
+They are the price of [owners and strangers](owners.md). An old or empty disk in a call of two cannot be told from a spare tablet across a split. Nothing was tried.
