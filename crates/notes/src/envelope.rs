@@ -33,6 +33,8 @@ pub(crate) enum Word {
     Gone(NoteId),
     /// From a note's author: all but these have it.
     Lacking(NoteId, Packed),
+    /// The sender would give this note. The reply is that one has it, or wants it.
+    Offers(NoteId),
 }
 
 /// A set of devices. Those that the envelope's view seats take a bit each.
@@ -50,7 +52,7 @@ pub(crate) struct Envelope<'a> {
 pub(crate) struct Header {
     tag: u8,
     pub view: ViewNumber,
-    from: SeatIndex,
+    pub from: SeatIndex,
     /// Whoever else overhears it answers only what is new.
     pub to: Seats,
     /// The nonce. Each incarnation has a key of its own in each view, and never counts anew.

@@ -102,6 +102,20 @@ fn a_dead_senders_text_gets_past_a_reader_who_has_lost_it() {
 }
 
 #[test]
+fn a_dead_senders_text_gets_past_any_number_who_have_lost_it() {
+    for keeper in 0..3 {
+        let mut call = Incident::with_members(9);
+        call.make("7", "kill").make("8", "text").advance(3_000).make("8", "kill").advance(3_000);
+        for forgetful in (0..7).filter(|it| *it != keeper) {
+            call.restart(&forgetful.to_string(), "empty").advance(1_000);
+        }
+        call.restart("7", "intact").becomes_call_of("0-7", 3_000);
+        call.within(4_000, |call| texts(call, 7).len() == 1);
+        call.finish();
+    }
+}
+
+#[test]
 fn a_full_disk_that_recovers_in_a_split_is_counted_afterwards() {
     let mut call = Incident::with_members(4);
     call.step("do = 'disk', who = 3, full = true").make("0", "text").advance(500);
@@ -159,6 +173,42 @@ fn a_flood_is_refused_costs_voice_nothing_and_holds_up_no_alert() {
     let report = call.finish();
     assert!(report.notes_refused > 1_000 && report.radio_drops == 0, "{report}");
     assert!(report.timed.gap_ms.p99 <= Some(2.0 * UNNOTICED as f64), "{report}");
+}
+
+#[test]
+fn a_lasting_flood_fills_no_backhaul_and_keeps_nobody_else_from_writing() {
+    let camp = "multicast_kbit = 6000, multicast_loss_percent = 5";
+    let mut call = Incident::from_scenario(&format!(
+        "peers = 14
+        network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = 1 }}
+        media = {{ talk = 'turns', talkers = 1 }}
+        radio = [{{ name = 'a', members = '0-6', {camp} }}, {{ name = 'b', members = '7-13', {camp} }}]
+        call = [{{ name = 'ops', members = '0-13' }}]"
+    ));
+    call.advance(5_000).step("do = 'radio', radio = 'a', backhaul_kbit = 320");
+    for second in 0..20 {
+        call.step("do = 'text', who = '1-5', count = 30, characters = 1000").advance(1_000);
+        if second == 4 {
+            call.make("6", "text");
+        }
+    }
+    assert!(texts(&mut call, 13).iter().any(|text| text.len() < 1_000));
+    let report = call.finish();
+    assert!(report.timed.gap_ms.max <= Some(300.0), "{report}");
+}
+
+#[test]
+fn texts_that_cannot_leave_do_not_pile_up() {
+    let mut call = Incident::with_members(2);
+    call.split(&["0", "1"]);
+    let [taken, later] = [(); 2].map(|()| {
+        call.step("do = 'text', who = 0, count = 30, characters = 1000").advance(10_000);
+        texts(&mut call, 0).len()
+    });
+    assert!(taken > 10 && later == taken, "{taken}, and then {later}");
+    call.heal().within(10_000, |call| texts(call, 1).len() == taken);
+    call.make("0", "text").within(3_000, |call| texts(call, 1).len() == taken + 1);
+    call.finish();
 }
 
 #[test]

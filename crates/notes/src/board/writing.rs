@@ -76,20 +76,6 @@ impl Allowance {
         let cost = note.readers().count().max(LEAST_RECEIPTS);
         self.receipts.take(now, note.origin, cost.min(self.receipts.level(now, &note.origin)));
     }
-
-    fn spend(&mut self, now: Time, writer: &Writer, body: &Body) -> Result<(), NoteError> {
-        let receipts = writer.readers.len().max(LEAST_RECEIPTS);
-        // All may write at once, before any has heard of the others' notes. The board must hold those.
-        let share = (BURST * writer.readers.len()).div_ceil(MAX_HELD - MAX_HELD / 10);
-        let cost = (NOTE_COST + body.length()).max(share);
-        if self.own.level(now, &writer.origin) < cost {
-            return Err(NoteError::TooOften);
-        } else if self.receipts.level(now, &writer.origin) < receipts {
-            return Err(NoteError::TooBusy);
-        }
-        self.own.take(now, writer.origin, cost);
-        Ok(())
-    }
 }
 
 impl Board {
@@ -112,7 +98,7 @@ impl Board {
                     return Ok(note);
                 }
             }
-            Body::Text(_) | Body::RollCall => self.allowance.spend(now, &writer, &body)?,
+            Body::Text(_) | Body::RollCall => self.spend(now, &writer, &body)?,
             Body::End | Body::Missed { .. } | Body::Position(_) => {}
         }
         let ends = self.to_end(writer.origin, &body);
@@ -151,11 +137,32 @@ impl Board {
         let held = self.get(id).filter(is_ours).ok_or(NoteError::NoSuchNote)?;
         let away =
             Vec::from_iter(writer.readers.iter().filter(|it| !held.is_meant_for(it)).copied());
-        self.allowance.spend(now, &writer, &held.note.clone().body)?;
+        self.spend(now, &writer, &held.note.clone().body)?;
         self.mark(now, id, |marks| marks.owed.extend(&away));
         self.save_now(id);
         self.tell_count(id);
         Ok(away)
+    }
+
+    fn spend(&mut self, now: Time, writer: &Writer, body: &Body) -> Result<(), NoteError> {
+        let (origin, receipts) = (writer.origin, writer.readers.len().max(LEAST_RECEIPTS));
+        // All may write at once, before any has heard of the others' notes. The board must hold those.
+        let share = (BURST * writer.readers.len()).div_ceil(MAX_HELD - MAX_HELD / 10);
+        let cost = |body: &Body| (NOTE_COST + body.length()).max(share);
+        // Nor may they pile up where they leave more slowly than the allowance grows.
+        let waits = |held: &&Held| {
+            held.is_like(origin, self.me, &Body::Text(String::new()))
+                && held.got().is_empty()
+                && !held.owed().is_disjoint(&writer.readers)
+        };
+        let waiting: usize = self.held.values().filter(waits).map(|it| cost(&it.note.body)).sum();
+        if self.allowance.own.level(now, &origin).min(BURST.saturating_sub(waiting)) < cost(body) {
+            return Err(NoteError::TooOften);
+        } else if self.allowance.receipts.level(now, &origin) < receipts {
+            return Err(NoteError::TooBusy);
+        }
+        self.allowance.own.take(now, origin, cost(body));
+        Ok(())
     }
 
     fn standing(&self, origin: Origin, like: &Body) -> impl Iterator<Item = &Held> {

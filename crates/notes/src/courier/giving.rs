@@ -8,7 +8,7 @@ use muster_base::{DeviceId, Retry, Time, ms};
 use muster_consensus::{Seat, View};
 use muster_net::{Delivery, Health, Ping, Work};
 
-use super::pace::{ORDINARY, REPORTS, URGENT};
+use super::pace::{Load, ORDINARY, REPORTS, URGENT};
 use super::{Contact, Courier, Scope};
 use crate::envelope::{Packed, Word};
 use crate::{Held, News, Note, NoteId};
@@ -22,11 +22,11 @@ const WATCH: Duration = ms(100);
 const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
 /// Each reader in the ring waits this much longer than the one before.
 const STAGGER: Duration = ms(10);
-/// How far along the ring a reader looks for one who lacks a note.
-const RING_STEPS: usize = 3;
+/// And this much longer for each reader that it looks past, up to a limit.
+const PASSING: [Duration; 2] = [ms(200), ms(2_000)];
 /// How long an author waits for slow receipts before it says who lacks a note.
 const TALLY_WAIT: Duration = ms(700);
-/// Saying so costs a packet for each reader, and a copy that goes round the ring about this many.
+/// Saying so costs a packet for each reader out of earshot, and a copy that goes round the ring about this many.
 const RING_PACKETS: usize = 8;
 /// How long a reader waits for an author that is back in touch to give its alert again.
 const REPORT_WAIT: Duration = ms(2_500);
@@ -36,6 +36,8 @@ const FLIGHT_BYTES: usize = 1_000;
 const ROUND_BYTES: usize = 2_000;
 /// What a note takes besides its text.
 const NOTE_BYTES: usize = 170;
+/// A flight of more bytes is offered first, to a reader who may well have it.
+const WORTH_AN_OFFER: usize = 400;
 /// So few get a message each.
 const FEW: usize = 3;
 
@@ -47,6 +49,31 @@ pub(super) struct Flight {
     present_since: Option<Time>,
     tries: u32,
     due_at: Time,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Given,
+    Offered,
+    Wanted,
+}
+
+impl Flight {
+    /// Its receiver lacks this note.
+    pub fn handle_want(&mut self, now: Time, id: NoteId) {
+        if self.stage == Stage::Offered && self.ids.contains(&id) {
+            (self.stage, self.due_at) = (Stage::Wanted, now);
+        }
+    }
+}
+
+/// A flight that may leave now.
+struct Due<'a> {
+    seat: &'a Seat,
+    notes: &'a [Arc<Note>],
+    flight: Flight,
 }
 
 /// The other members who may be given anything, and since when each is in touch, if it is.
@@ -130,14 +157,16 @@ impl Courier {
         let readers = ring.filter(|(device, _)| held.note.is_for(device));
         let in_touch = readers.filter_map(|(device, (_, since))| Some((*device, (*since)?)));
         // One who has had it, and has been away since, may have lost it.
-        let ends =
-            |(device, since): &(_, _)| held.owed().contains(device) || *since <= held.came_at;
-        let (next, since) = in_touch.take(RING_STEPS).find(ends)?;
+        let ends = |(_, (device, since)): &(_, (_, _))| {
+            held.owed().contains(device) || *since <= held.came_at
+        };
+        let (passed, (next, since)) = (0..).zip(in_touch).find(ends)?;
         let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
         // The whole ring must not set out at once.
         let place = members.range(..self.me.0).count() as u32;
-        let wait = AUTHORS_TURN[usize::from(is_gone)] + STAGGER * place;
-        let is_due = held.is_second_hand || cx.now >= held.came_at.max(since) + wait;
+        let passing = (PASSING[0] * passed).min(PASSING[1]);
+        let wait = AUTHORS_TURN[usize::from(is_gone)] + STAGGER * place + passing;
+        let is_due = held.is_second_hand && passed == 0 || cx.now >= held.came_at.max(since) + wait;
         (is_due && held.owed().contains(&next)).then_some(next)
     }
 
@@ -150,52 +179,65 @@ impl Courier {
         lane: usize,
         debts: &BTreeMap<DeviceId, Vec<Arc<Note>>>,
     ) {
-        if lane == ORDINARY && !debts.is_empty() {
+        let mut due = Vec::new();
+        for (device, notes) in debts {
+            let (seat, notes) = (members[device].0, first_of(notes));
+            if let Some(mut flight) = self.next_try(cx, members[device], lane, ids(notes)) {
+                // It may be the receipt that was lost, or the author's word of it.
+                let may_have = (flight.tries > 0 || notes[0].author != self.me.0)
+                    && self.contact(seat).flights[lane].stage != Stage::Wanted;
+                let is_long = notes.iter().map(|it| weight(it)).sum::<usize>() > WORTH_AN_OFFER;
+                if lane == ORDINARY && may_have && is_long {
+                    flight.stage = Stage::Offered;
+                }
+                due.push(Due { seat, notes, flight });
+            }
+        }
+        let Some(seat) = view.index(&self.me.0).filter(|_| !due.is_empty()).map(u32::from) else {
+            return;
+        };
+        // Those who do not answer must not keep the rest waiting.
+        due.sort_by_key(|it| it.flight.tries);
+        let open = worth_a_spread(cx, view, members, &due);
+        let start = open.iter().position(|it| due.iter().any(|due| due.begins_in([it])));
+        let first = first_of(&open[start.unwrap_or(open.len())..]);
+        if lane == ORDINARY {
+            let crosses = due.iter().any(|it| cx.net.way(cx.now, &it.seat.incarnation).abroad);
+            let load = Load { seat, spread: first.iter().map(|it| weight(it)).sum(), crosses };
+            let held = self.pace.hold(cx.now, cx.net.pressure(cx.now), load);
             let bulk_at = cx.now + cx.net.pace(cx.now, Work::Bulk);
-            let held = self.pace.hold(cx.now, cx.net.pressure(cx.now));
             if let Some(free_at) = held.max(Some(bulk_at)).filter(|at| cx.now < *at) {
                 return self.wake_by(free_at);
             }
         }
-        let mut due = Vec::new();
-        for (device, notes) in debts {
-            let notes = first_of(notes);
-            if let Some(flight) = self.next_try(cx, members[device], lane, ids(notes)) {
-                due.push((members[device].0, notes, flight));
-            }
-        }
-        // Those who do not answer must not keep the rest waiting.
-        due.sort_by_key(|(.., flight)| flight.tries);
-        // One spread serves all whose notes anybody may overhear.
-        let mut open = Vec::<Arc<Note>>::new();
-        let wanted = BTreeSet::from_iter(due.iter().flat_map(|it| it.1).map(|note| note.id()));
-        for held in cx.board.notes(cx.origin).filter(|held| wanted.contains(&held.note.id())) {
-            if is_for_all(view, members, |device| held.is_meant_for(device)) {
-                open.push(held.note.clone());
-            }
-        }
-        let open = first_of(&open);
-        let is_open = |note: &Arc<Note>| open.iter().any(|it| it.id() == note.id());
-        let (mut sent, mut spread, mut bytes) = (Vec::new(), 0, 0);
-        if due.iter().filter(|it| it.1.iter().all(is_open)).count() > FEW {
-            sent.extend(due.extract_if(.., |it| it.1.iter().all(is_open)));
-            let many = Vec::from_iter(sent.iter().map(|it| it.0));
-            spread = self.send_notes(cx, view, &many, Delivery::Spread, open);
-        }
-        let mut due = due.into_iter().peekable();
-        while let Some(it) = due.next_if(|_| lane == URGENT || spread + bytes < ROUND_BYTES) {
-            let is_bare = it.2.tries == 0 && cx.is_air_dear();
+        let mut crowd = Vec::from_iter(due.extract_if(.., |it| it.begins_in(&open)));
+        let (mut due, mut sent, mut bytes) = (due.into_iter().peekable(), Vec::new(), 0);
+        while let Some(it) = due.next_if(|_| lane == URGENT || bytes < ROUND_BYTES) {
+            let is_bare = it.flight.tries == 0 && cx.is_air_dear();
             let delivery = if is_bare { Delivery::Once } else { Delivery::Reliable };
-            bytes += self.send_notes(cx, view, &[it.0], delivery, it.1);
+            bytes += if it.flight.stage == Stage::Offered {
+                let offers = Vec::from_iter(it.flight.ids.iter().copied().map(Word::Offers));
+                self.send(cx, &[it.seat], delivery, &offers)
+            } else {
+                self.send_notes(cx, view, &[it.seat], delivery, it.notes)
+            };
             sent.push(it);
         }
-        if !sent.is_empty() {
-            self.pace.note_sent(cx.now, lane, sent.len(), [spread, bytes]);
+        // Whoever is behind catches up first, or it would need a copy of its own of each later text.
+        let mut spread = 0;
+        if !crowd.is_empty() && (lane == URGENT || bytes < FLIGHT_BYTES) {
+            let served = Vec::from_iter(crowd.extract_if(.., |it| it.begins_in(first)));
+            let seats = Vec::from_iter(served.iter().map(|it| it.seat));
+            spread = self.send_notes(cx, view, &seats, Delivery::Spread, first);
+            sent.extend(served);
         }
-        if due.peek().is_some() {
+        if !sent.is_empty() {
+            self.pace.note(cx.now, lane, (seat, sent.len()), [spread, bytes]);
+        }
+        if due.peek().is_some() || !crowd.is_empty() {
             self.wake_by(self.pace.end(lane));
         }
-        sent.into_iter().for_each(|(seat, _, flight)| self.take_off(cx, seat, lane, flight));
+        sent.into_iter().for_each(|it| self.take_off(cx, it.seat, lane, it.flight));
     }
 
     /// The flight of `ids`, if they are to be sent now.
@@ -220,7 +262,7 @@ impl Courier {
             return None;
         }
         let due_at = cx.now + Retry::wait(first, tries).min(LONGEST_WAIT.max(first));
-        Some(Flight { ids, present_since, tries, due_at })
+        Some(Flight { ids, present_since, tries, due_at, stage: Stage::Given })
     }
 
     fn take_off(&mut self, cx: &mut Scope, seat: &Seat, lane: usize, flight: Flight) {
@@ -284,7 +326,7 @@ impl Courier {
             if let Some(flight) = self.next_try(cx, members[&author], REPORTS, ids.collect()) {
                 let delivery = if flight.tries == 0 { Delivery::Once } else { Delivery::Reliable };
                 self.take_off(cx, members[&author].0, REPORTS, flight);
-                self.pace.note_sent(cx.now, REPORTS, members.len(), [0; 2]);
+                self.pace.note(cx.now, REPORTS, (0, members.len()), [0; 2]);
                 let words = reports.into_iter().map(|(id, answered)| Word::Stands(id, answered));
                 self.send(cx, &[members[&author].0], delivery, &Vec::from_iter(words));
             }
@@ -298,7 +340,9 @@ impl Courier {
         self.untallied.retain(|id, _| cx.board.get(*id).is_some());
         let is_complete =
             |id: &NoteId| cx.board.get(*id).is_none_or(|it| !it.owed().iter().any(is_present));
-        let worth = self.untallied.iter().filter(|(_, it)| it.0 * RING_PACKETS > members.len());
+        let is_apart = |seat: &&Seat| !cx.net.way(cx.now, &seat.incarnation).in_earshot;
+        let packets = in_touch(members).filter(is_apart).count();
+        let worth = self.untallied.iter().filter(|(_, it)| it.0 * RING_PACKETS > packets);
         let Some(due_at) = worth.clone().map(|(_, (_, since))| *since + TALLY_WAIT).min() else {
             return;
         };
@@ -318,6 +362,29 @@ impl Courier {
     }
 }
 
+impl Due<'_> {
+    fn begins_in<'a>(&self, notes: impl IntoIterator<Item = &'a Arc<Note>>) -> bool {
+        self.flight.stage == Stage::Given
+            && notes.into_iter().any(|it| it.id() == self.notes[0].id())
+    }
+}
+
+/// The notes that are due to many, and that anybody may overhear, in order.
+fn worth_a_spread(cx: &Scope, view: &View, members: &Members, due: &[Due]) -> Vec<Arc<Note>> {
+    let mut readers = BTreeMap::<NoteId, usize>::new();
+    let given = due.iter().filter(|it| it.flight.stage == Stage::Given);
+    given.flat_map(|it| &it.flight.ids).for_each(|id| *readers.entry(*id).or_default() += 1);
+    let is_open = |held: &&Held| {
+        readers.get(&held.note.id()) > Some(&FEW)
+            && is_for_all(view, members, |device| held.is_meant_for(device))
+    };
+    cx.board.notes(cx.origin).filter(is_open).map(|held| held.note.clone()).collect()
+}
+
+fn weight(note: &Note) -> usize {
+    NOTE_BYTES + note.body.length()
+}
+
 fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {
     members.values().filter(|(_, present)| present.is_some()).map(|(seat, _)| *seat)
 }
@@ -335,7 +402,7 @@ fn ids(notes: &[Arc<Note>]) -> Vec<NoteId> {
 fn first_of(notes: &[Arc<Note>]) -> &[Arc<Note>] {
     let mut bytes = 0;
     let fitting = notes.iter().take_while(|note| {
-        bytes += NOTE_BYTES + note.body.length();
+        bytes += weight(note);
         bytes <= FLIGHT_BYTES
     });
     &notes[..fitting.count().max(1).min(notes.len())]

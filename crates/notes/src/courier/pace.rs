@@ -20,8 +20,8 @@ pub(super) const REPORTS: usize = 2;
 const TURNS: [Duration; 3] = [ms(1), ms(3), ms(2)];
 /// What each byte of text adds to a spell: 64 kbit/s.
 const PER_BYTE: Duration = Duration::from_micros(125);
-/// For a minute after any queue, the last spread's bytes are waited for so many times more, up to a
-/// limit. With its parity, a spread puts about three times its length on a link that it crosses.
+/// Across a shared link, and for a minute after any queue, the last flight's bytes are waited for so
+/// many times more, up to a limit. An author cannot see a queue on its own way out. With its parity, a spread puts about three times its length on a link that it crosses.
 const THRIFT: u32 = 15;
 const LONGEST_THRIFT: Duration = ms(2_000);
 /// A device that wakes to a backlog must not go on waiting for it.
@@ -30,53 +30,57 @@ const LONGEST_BACKLOG: Duration = ms(12_000);
 const QUEUE: Duration = ms(40);
 const LONGEST_YIELD: Duration = ms(3_000);
 const LOOK: Duration = ms(100);
+/// See [`steps`].
+const DIAL: u32 = 128;
 
 /// The spells of one call, as this member reckons them.
 #[derive(Default)]
 pub(super) struct Pace {
     /// When those of each lane end.
     ends: [Time; 3],
-    /// When our next texts may leave.
-    free_at: Time,
-    /// The part of the last spell of texts that was for bytes which were spread.
-    last_spread: Duration,
+    /// The last spell of texts, and its bytes.
+    last: (Duration, usize),
+    /// The seat that last spread texts.
+    last_author: u32,
+    /// Since when we have had texts to spread.
+    ready_since: Option<Time>,
     yields_since: Option<Time>,
 }
 
+/// Texts that are ready to leave.
+pub(super) struct Load {
+    /// Our own.
+    pub seat: u32,
+    /// The bytes that would be spread.
+    pub spread: usize,
+    /// Whether any reader is beyond a link that others share.
+    pub crosses: bool,
+}
+
 impl Pace {
-    /// Takes a flight of our own to so many, with the bytes that were spread and those sent to each.
-    /// After a spread, any other author goes first.
-    pub fn note_sent(
+    /// Takes a flight from the seat `author`, which may be ours, to so many readers, with the bytes
+    /// that were spread and those sent to each. Gives the start of its spell.
+    pub fn note(
         &mut self,
         now: Time,
         lane: usize,
-        readers: usize,
+        (author, readers): (u32, usize),
         [spread, each]: [usize; 2],
-    ) {
-        let start = self.add(now, lane, readers, spread + each);
+    ) -> Time {
+        let start = self.ends[lane].clamp(now, now + LONGEST_BACKLOG);
+        let mut spell = TURNS[lane] * readers as u32;
         if lane == ORDINARY {
-            let pause = (self.ends[lane] - start) * u32::from(spread > 0) / 2;
-            self.last_spread = PER_BYTE * spread as u32;
-            (self.free_at, self.yields_since) = (self.ends[lane] + pause, None);
+            spell += PER_BYTE * (spread + each) as u32;
+            (self.last, self.ready_since, self.yields_since) = ((spell, spread + each), None, None);
+            self.last_author = if spread > 0 { author } else { self.last_author };
         }
+        self.ends[lane] = start + spell;
+        start
     }
 
-    /// Takes another's spread, to so many. Gives the turn of our `seat` to answer it.
-    pub fn note_heard(
-        &mut self,
-        now: Time,
-        lane: usize,
-        (seat, readers): (u32, usize),
-        bytes: usize,
-    ) -> Time {
-        let start = self.add(now, lane, readers, bytes);
-        if lane == ORDINARY {
-            // Those who wait set out at moments that lie far apart, and the rest hear of the first.
-            let pause = (self.ends[lane] - start) * (seat * 79 % 128) / 256;
-            self.last_spread = PER_BYTE * bytes as u32;
-            self.free_at = self.free_at.max(self.ends[lane] + pause);
-        }
-        start + TURNS[lane] * (seat % readers.max(1) as u32)
+    /// How long after the start of a spell this `seat` answers.
+    pub fn turn(lane: usize, seat: u32, readers: usize) -> Duration {
+        TURNS[lane] * (seat % readers.max(1) as u32)
     }
 
     /// Until when the receipts of this lane may only be waiting for their turns.
@@ -84,10 +88,19 @@ impl Pace {
         self.ends[lane]
     }
 
-    /// When to ask again, unless a flight of texts may leave now.
-    pub fn hold(&mut self, now: Time, pressure: Pressure) -> Option<Time> {
-        let thrift = self.last_spread * THRIFT * u32::from(pressure.past > Past::Calm);
-        let free_at = self.free_at + thrift.min(LONGEST_THRIFT);
+    /// When to ask again, unless this `load` may leave now.
+    pub fn hold(&mut self, now: Time, pressure: Pressure, load: Load) -> Option<Time> {
+        let is_thrifty = load.crosses || pressure.past > Past::Calm;
+        let mut free_at = self.ends[ORDINARY] + thrift(self.last.1) * u32::from(is_thrifty);
+        if load.spread > 0 {
+            let mut round = self.last.0;
+            // Where a few that set out together would fill a queue, even the first waits for its moment.
+            if load.crosses {
+                free_at = free_at.max(*self.ready_since.get_or_insert(now));
+                round = thrift(load.spread);
+            }
+            free_at = free_at + round / 2 * steps(self.last_author, load.seat) / DIAL;
+        }
         if now < free_at {
             return Some(free_at);
         }
@@ -96,12 +109,14 @@ impl Pace {
         self.yields_since = is_pressed.then_some(since);
         (is_pressed && now < since + LONGEST_YIELD).then_some(now + LOOK)
     }
+}
 
-    /// Gives the start of the new spell.
-    fn add(&mut self, now: Time, lane: usize, readers: usize, bytes: usize) -> Time {
-        let start = self.ends[lane].clamp(now, now + LONGEST_BACKLOG);
-        let bytes = if lane == ORDINARY { bytes as u32 } else { 0 };
-        self.ends[lane] = start + TURNS[lane] * readers as u32 + PER_BYTE * bytes;
-        start
-    }
+fn thrift(bytes: usize) -> Duration {
+    (PER_BYTE * bytes as u32 * THRIFT).min(LONGEST_THRIFT)
+}
+
+/// Those who wait set out in turn, round a dial, and the rest hear of the first. Neighbouring seats lie
+/// far apart on it, and the `last` author is a whole round away.
+fn steps(last: u32, seat: u32) -> u32 {
+    DIAL - last.wrapping_sub(seat).wrapping_mul(79) % DIAL
 }

@@ -6,7 +6,7 @@ use muster_base::{Signature, ms, wire};
 use muster_consensus::{Kind, Seat, View};
 use muster_net::Delivery;
 
-use super::pace::{ORDINARY, URGENT};
+use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
 use crate::envelope::{Envelope, Word};
 use crate::note::Content;
@@ -69,8 +69,10 @@ impl Courier {
         }
         if let Some(lane) = letter.lane.filter(|_| is_spread) {
             let addressed = envelope.header.to.of(&view).count();
-            let place = (seat.into(), if is_overheard { view.seats.len() } else { addressed });
-            let turn = self.pace.note_heard(cx.now, lane, place, arrival.envelope.len());
+            let readers = if is_overheard { view.seats.len() } else { addressed };
+            let flight = (envelope.header.from.into(), readers);
+            let start = self.pace.note(cx.now, lane, flight, [arrival.envelope.len(), 0]);
+            let turn = start + Pace::turn(lane, seat.into(), readers);
             let contact = self.contact(&from);
             contact.turn = Some(contact.turn.map_or(turn, |earlier| earlier.min(turn)));
         }
@@ -94,6 +96,7 @@ impl Courier {
             | Word::Over(id)
             | Word::Wants(id)
             | Word::Gone(id)
+            | Word::Offers(id)
             | Word::Lacking(id, _) => id,
         };
         let held = cx.board.get(id).filter(|held| held.note.origin == origin);
@@ -139,6 +142,7 @@ impl Courier {
                     let contact = self.contact(from);
                     contact.holds.remove(&id);
                     contact.unsaved.0.remove(&id);
+                    contact.flights[ORDINARY].handle_want(now, id);
                     contact.wants.extend((contact.wants.len() < MAX_WORDS).then_some(id));
                 }
                 Some(_) => {}
@@ -151,6 +155,8 @@ impl Courier {
                         .extend(cx.board.notes(origin).any(is_next).then_some(Word::Gone(id)));
                 }
             },
+            Word::Offers(_) if !cx.board.has_had(id) => letter.replies.push(Word::Wants(id)),
+            Word::Offers(_) => _ = self.contact(from).receipts.insert(id, false),
             Word::Gone(_) if !cx.board.has_had(id) => cx.board.forget(id),
             Word::Lacking(_, lacking) if author == Some(from.device) => {
                 let lacking = lacking.unpack(letter.view);
