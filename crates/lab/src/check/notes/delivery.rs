@@ -15,9 +15,6 @@ use crate::record::entry::Note;
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
-/// So many readers in a row who have lost a text break the ring in which they pass it on.
-const RING_STEPS: usize = 3;
-
 struct Round<'a> {
     post: &'a Post<'a>,
     /// When each peer said that it had a seat and a key.
@@ -79,9 +76,7 @@ impl Round<'_> {
                 able.intersect(&either.collect())
             })
         };
-        let forgetful = text.readers.iter().filter(|it| self.post.has_forgotten(**it, NEVER));
-        let passes =
-            is_named && !self.post.is_accused(text.author) && forgetful.count() < RING_STEPS;
+        let passes = is_named && !self.post.is_accused(text.author);
         let from_readers = text.readers.iter().copied().filter(|_| passes).flat_map(from_reader);
         let from_author = self.has(text.author, id).intersect(&self.together(text.author, reader));
         let offered: Spans = from_readers.chain(from_author).collect();
