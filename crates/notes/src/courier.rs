@@ -138,10 +138,11 @@ impl Courier {
             self.keys.iter_mut().for_each(|(_, until)| _ = until.get_or_insert(now + GRACE));
             self.contacts.retain(|it, _| view.seat(it).is_some() || view.dropped(it));
         }
-        let is_new = view.number == self.newest && self.key().is_none();
         let seat = view.seat_of(self.me).and_then(|_| view.index(&self.me.0));
-        if let Some((secret, seat)) = secret.zip(seat).filter(|_| is_new) {
-            self.keys.push((ViewKey { view: view.clone(), secret: secret.clone(), seat }, None));
+        if let Some((secret, seat)) = secret.zip(seat).filter(|_| self.awaits(view.number)) {
+            // Whoever catches up has the keys of views that are over, and envelopes may wait for those.
+            let until = (view.number < self.newest).then_some(now + GRACE);
+            self.keys.push((ViewKey { view: view.clone(), secret: secret.clone(), seat }, until));
             self.stirred = true;
         }
     }
@@ -197,6 +198,11 @@ impl Courier {
     /// The newest view's.
     fn key(&self) -> Option<&ViewKey> {
         self.keys.last().filter(|(_, until)| until.is_none()).map(|(key, _)| key)
+    }
+
+    /// Whether the key of this view may yet come.
+    fn awaits(&self, view: ViewNumber) -> bool {
+        self.keys.last().is_none_or(|(key, _)| key.view.number < view)
     }
 
     fn wake_by(&mut self, at: Time) {

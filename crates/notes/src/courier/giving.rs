@@ -8,7 +8,7 @@ use muster_base::{DeviceId, Retry, Time, ms};
 use muster_consensus::{Seat, View};
 use muster_net::{Delivery, Health, Ping, Work};
 
-use super::pace::{Load, ORDINARY, REPORTS, URGENT};
+use super::pace::{Load, ORDINARY, REPORTS, SHORT, URGENT};
 use super::{Contact, Courier, Scope};
 use crate::envelope::{Packed, Word};
 use crate::{Held, News, Note, NoteId};
@@ -36,8 +36,6 @@ const FLIGHT_BYTES: usize = 1_000;
 const ROUND_BYTES: usize = 2_000;
 /// What a note takes besides its text.
 const NOTE_BYTES: usize = 170;
-/// A flight of more bytes is offered first, to a reader who may well have it.
-const WORTH_AN_OFFER: usize = 400;
 /// So few get a message each.
 const FEW: usize = 3;
 
@@ -186,7 +184,7 @@ impl Courier {
                 // It may be the receipt that was lost, or the author's word of it.
                 let may_have = (flight.tries > 0 || notes[0].author != self.me.0)
                     && self.contact(seat).flights[lane].stage != Stage::Wanted;
-                let is_long = notes.iter().map(|it| weight(it)).sum::<usize>() > WORTH_AN_OFFER;
+                let is_long = notes.iter().map(|it| weight(it)).sum::<usize>() > SHORT;
                 if lane == ORDINARY && may_have && is_long {
                     flight.stage = Stage::Offered;
                 }
@@ -202,7 +200,7 @@ impl Courier {
         let start = open.iter().position(|it| due.iter().any(|due| due.begins_in([it])));
         let first = first_of(&open[start.unwrap_or(open.len())..]);
         if lane == ORDINARY {
-            let crosses = due.iter().any(|it| cx.net.way(cx.now, &it.seat.incarnation).abroad);
+            let crosses = due.iter().any(|it| it.crosses(cx));
             let load = Load { seat, spread: first.iter().map(|it| weight(it)).sum(), crosses };
             let held = self.pace.hold(cx.now, cx.net.pressure(cx.now), load);
             let bulk_at = cx.now + cx.net.pace(cx.now, Work::Bulk);
@@ -211,16 +209,19 @@ impl Courier {
             }
         }
         let mut crowd = Vec::from_iter(due.extract_if(.., |it| it.begins_in(&open)));
-        let (mut due, mut sent, mut bytes) = (due.into_iter().peekable(), Vec::new(), 0);
+        let (mut due, mut sent) = (due.into_iter().peekable(), Vec::new());
+        let (mut bytes, mut abroad) = (0, 0);
         while let Some(it) = due.next_if(|_| lane == URGENT || bytes < ROUND_BYTES) {
             let is_bare = it.flight.tries == 0 && cx.is_air_dear();
             let delivery = if is_bare { Delivery::Once } else { Delivery::Reliable };
-            bytes += if it.flight.stage == Stage::Offered {
+            let length = if it.flight.stage == Stage::Offered {
                 let offers = Vec::from_iter(it.flight.ids.iter().copied().map(Word::Offers));
                 self.send(cx, &[it.seat], delivery, &offers)
             } else {
                 self.send_notes(cx, view, &[it.seat], delivery, it.notes)
             };
+            bytes += length;
+            abroad += length * usize::from(it.crosses(cx));
             sent.push(it);
         }
         // Whoever is behind catches up first, or it would need a copy of its own of each later text.
@@ -232,7 +233,8 @@ impl Courier {
             sent.extend(served);
         }
         if !sent.is_empty() {
-            self.pace.note(cx.now, lane, (seat, sent.len()), [spread, bytes]);
+            // A copy for one reader has no parity.
+            self.pace.note(cx.now, lane, (seat, sent.len()), [spread + bytes, spread + abroad / 3]);
         }
         if due.peek().is_some() || !crowd.is_empty() {
             self.wake_by(self.pace.end(lane));
@@ -261,7 +263,9 @@ impl Courier {
             self.wake_by(due_at);
             return None;
         }
-        let due_at = cx.now + Retry::wait(first, tries).min(LONGEST_WAIT.max(first));
+        // A reader can be out of reach for a second or two, and never be known to be.
+        let steps = if lane == URGENT { tries / 2 } else { tries };
+        let due_at = cx.now + Retry::wait(first, steps).min(LONGEST_WAIT.max(first));
         Some(Flight { ids, present_since, tries, due_at, stage: Stage::Given })
     }
 
@@ -363,6 +367,10 @@ impl Courier {
 }
 
 impl Due<'_> {
+    fn crosses(&self, cx: &Scope) -> bool {
+        cx.net.way(cx.now, &self.seat.incarnation).abroad
+    }
+
     fn begins_in<'a>(&self, notes: impl IntoIterator<Item = &'a Arc<Note>>) -> bool {
         self.flight.stage == Stage::Given
             && notes.into_iter().any(|it| it.id() == self.notes[0].id())

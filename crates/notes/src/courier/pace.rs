@@ -16,6 +16,8 @@ pub(super) const URGENT: usize = 0;
 pub(super) const ORDINARY: usize = 1;
 pub(super) const REPORTS: usize = 2;
 
+/// A flight of so few bytes costs little more than any packet.
+pub(super) const SHORT: usize = 400;
 /// Each seat answers this long after the one before.
 const TURNS: [Duration; 3] = [ms(1), ms(3), ms(2)];
 /// What each byte of text adds to a spell: 64 kbit/s.
@@ -38,9 +40,9 @@ const DIAL: u32 = 128;
 pub(super) struct Pace {
     /// When those of each lane end.
     ends: [Time; 3],
-    /// The last spell of texts, and its bytes.
+    /// The last spell of texts, and its bytes that call for [`THRIFT`].
     last: (Duration, usize),
-    /// The seat that last spread texts.
+    /// The seat that last sent any such.
     last_author: u32,
     /// Since when we have had texts to spread.
     ready_since: Option<Time>,
@@ -58,21 +60,21 @@ pub(super) struct Load {
 }
 
 impl Pace {
-    /// Takes a flight from the seat `author`, which may be ours, to so many readers, with the bytes
-    /// that were spread and those sent to each. Gives the start of its spell.
+    /// Takes a flight from the seat `author`, which may be ours, to so many readers, with all its
+    /// bytes and those that call for [`THRIFT`]. Gives the start of its spell.
     pub fn note(
         &mut self,
         now: Time,
         lane: usize,
         (author, readers): (u32, usize),
-        [spread, each]: [usize; 2],
+        [bytes, dear]: [usize; 2],
     ) -> Time {
         let start = self.ends[lane].clamp(now, now + LONGEST_BACKLOG);
         let mut spell = TURNS[lane] * readers as u32;
         if lane == ORDINARY {
-            spell += PER_BYTE * (spread + each) as u32;
-            (self.last, self.ready_since, self.yields_since) = ((spell, spread + each), None, None);
-            self.last_author = if spread > 0 { author } else { self.last_author };
+            spell += PER_BYTE * bytes as u32;
+            (self.last, self.ready_since, self.yields_since) = ((spell, dear), None, None);
+            self.last_author = if dear > 0 { author } else { self.last_author };
         }
         self.ends[lane] = start + spell;
         start
@@ -93,11 +95,10 @@ impl Pace {
         let is_thrifty = load.crosses || pressure.past > Past::Calm;
         let mut free_at = self.ends[ORDINARY] + thrift(self.last.1) * u32::from(is_thrifty);
         if load.spread > 0 {
-            let mut round = self.last.0;
+            let round = if load.crosses { thrift(load.spread) } else { self.last.0 };
             // Where a few that set out together would fill a queue, even the first waits for its moment.
-            if load.crosses {
+            if load.crosses && load.spread > SHORT {
                 free_at = free_at.max(*self.ready_since.get_or_insert(now));
-                round = thrift(load.spread);
             }
             free_at = free_at + round / 2 * steps(self.last_author, load.seat) / DIAL;
         }

@@ -50,7 +50,7 @@ impl Courier {
         let envelope: Envelope = wire::decode(&arrival.envelope)?;
         let mut keys = self.keys.iter().map(|(key, _)| key);
         let Some(key) = keys.find(|key| key.view.number == envelope.header.view) else {
-            return Some(envelope.header.view < self.newest);
+            return Some(!self.awaits(envelope.header.view));
         };
         let is_overheard = !envelope.header.to.contains(key.seat);
         let key = Some(key).filter(|_| !is_overheard || arrival.from.is_none())?;
@@ -71,7 +71,7 @@ impl Courier {
             let addressed = envelope.header.to.of(&view).count();
             let readers = if is_overheard { view.seats.len() } else { addressed };
             let flight = (envelope.header.from.into(), readers);
-            let start = self.pace.note(cx.now, lane, flight, [arrival.envelope.len(), 0]);
+            let start = self.pace.note(cx.now, lane, flight, [arrival.envelope.len(); 2]);
             let turn = start + Pace::turn(lane, seat.into(), readers);
             let contact = self.contact(&from);
             contact.turn = Some(contact.turn.map_or(turn, |earlier| earlier.min(turn)));
