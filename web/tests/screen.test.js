@@ -82,6 +82,7 @@ test("the QR code lets a newcomer ask, the members vote, and their codes agree",
   await sees(anas, ticket.toLowerCase());
   const eves = await (await new Peer(t, "Eve").start("join", ticket)).page();
   await sees(eves, "Asking to join");
+  await sees(eves, "The members are voting on it.");
   await sees(anas, /Let Eve#\w{8} into Ana's call\?/);
   await shoot(anas, "vote");
   await isUsable(anas);

@@ -298,6 +298,8 @@ pub struct CallStatus {
     pub regroup_offer: Option<CallId>,
     /// Why a join or leave waits.
     pub refusal: Option<Refusal>,
+    /// Whether the members' people are being asked to admit this peer.
+    pub voted_on: bool,
     /// Whether the call's record can be written.
     pub writable: bool,
     /// While this peer talks, how many listeners report that they play it. Media fills it in.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use muster_base::{Time, ms};
 
 use crate::Refusal;
+use crate::message::Verdict;
 
 /// Whoever has been outside for so long is told, and a call that has kept a request so long is stalled.
 pub const TELL_BY: Duration = ms(2_500);
@@ -18,6 +19,8 @@ pub(crate) struct Telling {
     outside_since: Option<Time>,
     /// What we were last refused with at a door.
     verdict: Option<Refusal>,
+    /// Whether a member has said that the people are being asked about us.
+    is_voted_on: bool,
     /// What the person is shown, and since when.
     shown: Option<(Refusal, Time)>,
 }
@@ -26,6 +29,7 @@ impl Telling {
     /// Starts or stops the clock. Gives when it runs out, if that is still to come.
     pub fn watch(&mut self, now: Time, is_outside: bool) -> Option<Time> {
         self.outside_since = is_outside.then(|| self.outside_since.unwrap_or(now));
+        self.is_voted_on &= is_outside;
         self.outside_since.map(|since| since + TELL_BY).filter(|due| now < *due)
     }
 
@@ -49,6 +53,18 @@ impl Telling {
     /// Takes somebody's word. `None` is that of a member who will see to our seat.
     pub fn heed(&mut self, verdict: Option<Refusal>) {
         self.verdict = verdict;
+    }
+
+    /// Takes what an answer says of a vote on us. One that only bids us wait says nothing.
+    pub fn follow_vote(&mut self, verdict: Verdict) {
+        if verdict != Verdict::Wait {
+            self.is_voted_on = verdict == Verdict::Voting;
+        }
+    }
+
+    /// Whether that is all that we are known to wait for.
+    pub fn is_voted_on(&self) -> bool {
+        self.is_voted_on && matches!(self.shown(), None | Some(Refusal::Stalled))
     }
 
     pub fn shown(&self) -> Option<Refusal> {

@@ -411,6 +411,9 @@ pub struct CallState {
     pub polls: Vec<PollReport>,
     pub regroup_offer: Option<String>,
     pub refusal: Option<Failure>,
+    /// Whether the members are voting on admitting this device.
+    #[serde(default)]
+    pub voted_on: bool,
     pub writable: bool,
     /// Whether one person rang another, so that it ends when one of them hangs up.
     pub rung: bool,

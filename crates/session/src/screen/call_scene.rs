@@ -146,6 +146,10 @@ fn standing(call: &CallState, voice: Audibility) -> Banner {
     let why =
         call.refusal.as_ref().map(|why| without_commands(&format!("Waiting: {}.", why.message)));
     let (mood, headline, detail) = match call.phase {
+        PhaseReport::Joining | PhaseReport::Returning if call.voted_on => {
+            let detail = "The members are voting on it. Nobody hears you yet.";
+            (Mood::Doubtful, "Asking to join".into(), detail.into())
+        }
         PhaseReport::Joining => {
             (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
         }
@@ -332,6 +336,7 @@ mod tests {
             polls: Vec::new(),
             regroup_offer: None,
             refusal: None,
+            voted_on: false,
             writable: true,
             rung: false,
             notes: Default::default(),

@@ -245,6 +245,7 @@ impl ShownCall {
             polls: questions.list(cx, status),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: refusal.map(|refusal| self.explain(refusal)),
+            voted_on: status.voted_on,
             writable: status.writable,
             rung: self.rung,
             notes: Default::default(),
