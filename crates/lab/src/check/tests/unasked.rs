@@ -203,6 +203,30 @@ fn a_hang_up_frees_a_device_of_a_second_record_that_it_restarted_with() {
 }
 
 #[test]
+fn records_that_are_found_after_the_one_that_is_shown_do_not_take_its_place() {
+    const LEFT: CallId = CallId([6; 16]);
+    let is_free = |hangs_up: bool, has_third: bool| {
+        may_be_seated(|story| {
+            story.restart(2200, 1);
+            phase(story, 2200, 1, Phase::Returning);
+            offer(story, 2200, LEFT);
+            story.act(2200, 1, Action::Trace(LEFT, Trace::Restored(story.last())));
+            story.act(2200, 1, Action::Event(LEFT, Event::Phase(Phase::Leaving)));
+            if has_third {
+                offer(story, 2200, OTHER);
+                story.act(2200, 1, Action::Trace(OTHER, Trace::Restored(story.last())));
+            }
+            if hangs_up {
+                phase(story, 2400, 1, Phase::Leaving);
+            }
+        })
+    };
+    for has_third in [false, true] {
+        assert!(is_free(true, has_third) && !is_free(false, has_third), "{has_third}");
+    }
+}
+
+#[test]
 fn a_second_record_that_was_never_shown_is_not_held_once_the_first_call_has_ended() {
     let is_free = |ends: bool| {
         may_be_seated(|story| {

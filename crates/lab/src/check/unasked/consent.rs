@@ -87,8 +87,11 @@ impl<'a> Consents<'a> {
     pub fn advance(&mut self) {
         let (noted, before) = (self.notes[self.played], self.own());
         let Noted { call, note, at, .. } = noted;
-        self.holdings.advance(self.notes, self.played);
         self.played += 1;
+        if before.is_some_and(|own| own != call) && is_found_hung_up(self.notes, &noted) {
+            return;
+        }
+        self.holdings.advance(self.notes, self.played - 1);
         let (own, shown) = (self.own(), self.shown.or(before));
         let is_theirs = [before, shown].contains(&Some(call));
         if own == Some(call) && matches!(note, Note::Live(_) | Note::Ended) {
@@ -122,7 +125,8 @@ impl<'a> Consents<'a> {
             _ => {}
         }
         let consent = match note {
-            Note::Restored(_) | Note::Live(true) if own != before => Some((call, call)),
+            Note::Restored(_) if before != Some(call) => Some((call, call)),
+            Note::Live(true) if own != before => Some((call, call)),
             Note::Live(false) | Note::Incarnation(_) if own.is_none() => Some((call, call)),
             Note::Moved(to) if self.shown == Some(to) => Some((to, to)),
             Note::Acted(Act::Ticket(to) | Act::Regroup(to)) => Some((to, call)),
@@ -221,6 +225,9 @@ impl Holdings {
         let is_own = held.last().is_some_and(|own| own.call == noted.call);
         match noted.note {
             Note::Live(true) if is_led_on_after_a_hang_up(notes, at) => {}
+            Note::Restored(_) if is_found_beside(held.last(), notes, noted) => {
+                held.insert(0, *noted);
+            }
             note if is_entry(note) && !is_own => {
                 held.retain(|it| it.call != noted.call);
                 held.push(*noted);
@@ -237,6 +244,22 @@ impl Holdings {
             _ => {}
         }
     }
+}
+
+/// Whether `noted` is of a restart, and of a call that its person had hung up before.
+fn is_found_hung_up(notes: &[Noted], noted: &Noted) -> bool {
+    let at_once = notes[notes.partition_point(|it| it.at < noted.at)..].iter();
+    let mut its = at_once.take_while(|it| it.at == noted.at).filter(|it| it.call == noted.call);
+    its.any(|it| matches!(it.note, Note::Restored(_))) && its.any(|it| it.note == Note::Leaving)
+}
+
+/// Whether the restart that `found` this record shows `own` in its place.
+fn is_found_beside(own: Option<&Noted>, notes: &[Noted], found: &Noted) -> bool {
+    let shows = |call| {
+        let mut at_once = notes.iter().take_while(|it| it.at <= found.at);
+        at_once.any(|it| it.call == call && matches!(it.note, Note::Live(_)))
+    };
+    own.is_some_and(|own| shows(own.call)) && !shows(found.call)
 }
 
 /// One who hung up and asks again may be led on in the instant that note `at` takes its leave back.
