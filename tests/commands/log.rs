@@ -82,6 +82,34 @@ fn the_log_tells_a_card_holder_from_a_guest_and_a_revocation_from_an_expulsion()
 }
 
 #[test]
+fn the_log_tells_of_a_failed_expulsion_and_of_a_cancelled_ticket() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let ([_anns, mut bobs, _cats], [ann, bob, _]) = (call_of(&devices), &devices);
+    let has = |row: &str| eventually(|| told(&rows(ann, &[])).into_iter().find(|it| it == row));
+    ann.ask(&["expel", "Cat"]);
+    bobs.next("poll");
+    bob.ask(&["vote", "no"]);
+    has("Cat not_expelled");
+    let ticket = ann.invite(&[]);
+    ann.ask(&["invite", "--cancel"]);
+    Device::new("Max").start(&["join", &ticket]).fails(11, "cancelled");
+    has("Max turned_away");
+    let table = ann.words(&["log", "--csv"]);
+    assert!(table.contains(",not_expelled,Cat,") && table.contains(",turned_away,Max,"), "{table}");
+}
+
+#[test]
+fn a_card_holder_who_leaves_at_once_is_not_logged_as_a_guest() {
+    let [ann, bo] = enrolled([("Ann", "A-1", ""), ("Bo", "B-2", "")]);
+    let (_anns, ticket) = ann.call(&[]);
+    let bos = bo.join(&ticket);
+    bos.signal(Signal::SIGINT);
+    let has_gone = |row: &Value| row["event"] == "left";
+    let rows = eventually(|| Some(rows(&ann, &[])).filter(|rows| rows.iter().any(has_gone)));
+    assert!(rows.iter().all(|row| row["mark"] != "guest"), "{rows:?}");
+}
+
+#[test]
 fn the_log_tells_who_came_went_and_spoke_and_anybody_can_verify_it() {
     let [ann, bob, ..] = eventful_call();
     let all = told(&rows(&ann, &[]));

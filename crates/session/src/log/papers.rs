@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use jiff::{SignedDuration, Timestamp};
 use muster_node::{Credential, Name, OrgId};
 use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
 
 use super::{LogEntry, LogLine};
+
+/// How long after an expulsion the notice that caused it may arrive.
+const SPREADS_IN: SignedDuration = SignedDuration::from_secs(10);
 
 /// They arrive after the joins that they explain, so all are read before any view.
 #[derive(Default)]
@@ -14,8 +18,8 @@ pub struct LoggedPapers {
     /// That of the device's last card in the call. None if it had no card to check others by.
     pub organisation: Option<OrgId>,
     credentials: BTreeMap<String, BTreeMap<OrgId, Credential>>,
-    /// The callsign of each revoked device, and the notice's first place in the log.
-    revoked: BTreeMap<(OrgId, String), (Name, usize)>,
+    /// The callsign of each revoked device, and the notice's first place and time in the log.
+    revoked: BTreeMap<(OrgId, String), (Name, usize, Timestamp)>,
 }
 
 /// What a row says of somebody besides their name.
@@ -37,7 +41,7 @@ impl LoggedPapers {
             }
             LogEntry::Revoked { notice: it } if it.is_from(it.organisation) => {
                 self.organisation = Some(it.organisation);
-                let held = (it.callsign.clone(), place);
+                let held = (it.callsign.clone(), place, line.at.time);
                 self.revoked.entry((it.organisation, it.device.to_string())).or_insert(held);
             }
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
@@ -46,6 +50,16 @@ impl LoggedPapers {
             _ => {}
         }
         Ok(())
+    }
+
+    /// When the log first has a notice about `device`, which so had a card.
+    pub fn noticed_at(&self, device: &str) -> Option<Timestamp> {
+        Some(self.revoked.get(&(self.organisation?, device.to_owned()))?.2)
+    }
+
+    /// Whether that was at about this `time`.
+    pub fn is_noticed_around(&self, device: &str, time: Timestamp) -> bool {
+        self.noticed_at(device).is_some_and(|at| at.duration_since(time).abs() <= SPREADS_IN)
     }
 
     /// That of a device which showed `name`, as of `place`, or else before any notice. Only one

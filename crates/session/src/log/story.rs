@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use muster_node::{CallId, Cause, DeviceId, Digest, Name, ViewNumber};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,9 @@ use super::{LogEntry, LogLine, Speaker};
 use crate::names::{label_among, labels, tag};
 use crate::report::MotionReport;
 use crate::session::safety_code;
+
+/// How long after a join the newcomer's card may reach the log.
+const SHOWN_IN: SignedDuration = SignedDuration::from_secs(3);
 
 /// One thing that happened.
 #[derive(Serialize)]
@@ -155,6 +158,7 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
         story.read(line, verify, &stories);
         stories.insert(line.call.clone(), story);
     }
+    stories.values_mut().for_each(Story::unmark_the_unmet);
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories
 }
@@ -304,6 +308,9 @@ impl Story {
             let notices_until = match cause {
                 // The view can outrun the notice that caused it.
                 Some(Cause::Notice) => Some(usize::MAX),
+                None if is_upheld && self.papers.is_noticed_around(&device, row.time) => {
+                    Some(usize::MAX)
+                }
                 // A notice that came before the news of a vote may be from long after that vote.
                 Some(_) if row.late => None,
                 None if row.late && event == Happening::Expelled && !is_upheld => None,
@@ -313,6 +320,35 @@ impl Story {
             Marks { mark: row.mark, callsign: row.callsign } =
                 self.papers.standing(&device, name, notices_until);
             self.rows.push(row);
+        }
+    }
+
+    /// Cards are shown after a join. So somebody who was only ever seated for a moment is not known to be
+    /// a guest, and nor is somebody whose card has been revoked.
+    fn unmark_the_unmet(&mut self) {
+        let (mut came_at, mut is_brief) = (BTreeMap::new(), BTreeMap::new());
+        for row in self.rows.iter().filter(|row| row.mark == Some("guest")) {
+            let device = row.device.clone();
+            match row.event {
+                Happening::Joined | Happening::Returned => {
+                    _ = came_at.entry(device).or_insert(row.time)
+                }
+                Happening::Left | Happening::Dropped => {
+                    let stay = came_at.remove(&device).map(|at| row.time.duration_since(at));
+                    *is_brief.entry(device).or_insert(true) &= stay.is_some_and(|it| it < SHOWN_IN);
+                }
+                _ => {}
+            }
+        }
+        // People have acted on an urgent press, so it keeps the mark that they were shown.
+        for Row { device, mark, .. } in
+            self.rows.iter_mut().filter(|it| it.event != Happening::Urgent)
+        {
+            let is_unmet = || {
+                is_brief.get(device) == Some(&true) && !came_at.contains_key(device)
+                    || device.as_ref().is_some_and(|it| self.papers.noticed_at(it).is_some())
+            };
+            mark.take_if(|it| *it == "guest" && is_unmet());
         }
     }
 
