@@ -156,6 +156,34 @@ fn pipes_carry_raw_sound_and_events_step_aside() {
 }
 
 #[test]
+fn sound_that_goes_round_between_two_pairs_of_pipes_dies_away() {
+    let [ann, north, south] = ["Ann", "North", "South"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call", "--speaker", "out.wav"]));
+    let ticket = anns.ticket();
+    let mut gateways = [&north, &south].map(|device| {
+        let mut command = peer(device, &["join", &ticket, "--mic=-", "--speaker=-", "--rate=8000"]);
+        command.stdin(Stdio::piped()).stderr(Stdio::null());
+        Process::unread(command)
+    });
+    for (from, to) in [(0, 1), (1, 0)] {
+        let mut aired = gateways[from].child.stdout.take().unwrap();
+        let mut received = gateways[to].child.stdin.take().unwrap();
+        std::thread::spawn(move || {
+            let mut block = [0; 160];
+            while aired.read_exact(&mut block).and_then(|()| received.write_all(&block)).is_ok() {}
+        });
+    }
+    let count = |list: &str| ann.ask(&["status"])["calls"][0][list].as_array().map(Vec::len);
+    eventually(|| (count("listeners")? == 2).then_some(()));
+    let path = ann.home.with_file_name("in.wav");
+    save_tune(&path);
+    let mut message = ann.run(&["say", path.to_str().unwrap()]);
+    anns.hears(&["North", "South"]);
+    assert_eq!(message.exit(), 0);
+    eventually(|| (count("playing")? == 0).then_some(()));
+}
+
+#[test]
 fn a_newcomer_hears_nothing_that_waited_in_a_stalled_gateway() {
     let [ann, bo, radio, log] = ["Ann", "Bo", "Radio", "Log"].map(Device::new);
     let (_ann, ticket) = ann.call(&[]);

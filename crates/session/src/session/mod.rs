@@ -250,7 +250,7 @@ impl App for Session {
                 let view = self.view_of(id, &speaker).cloned();
                 let seated_in = self.logged_call(cx, id, speaker);
                 self.log_frame(cx, (id, seated_in), speaker, &frame);
-                let route = self.route(id);
+                let mut route = self.route(id);
                 let Some(call) = self.calls.get_mut(&id) else { return };
                 let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
                 let kind = || {
@@ -258,9 +258,10 @@ impl App for Session {
                         view.as_deref().into_iter().chain(cx.peer.heard_through(id, &speaker));
                     views.filter_map(|view| Some(view.seat(&speaker)?.kind)).next()
                 };
-                if let Some(sound) =
-                    self.sound.as_ref().filter(|it| call.is_played() && it.plays(kind))
+                if let Some(sound) = self.sound.as_ref().filter(|_| call.is_played())
+                    && let Some(gain) = sound.gain_for(kind)
                 {
+                    route.gains = route.gains.map(|it| it * gain);
                     let is_pressed = call.hearing.urgent(cx.now).any(|(it, _)| it == speaker);
                     if is_pressed {
                         sound.handle_urgent(speaker);

@@ -48,6 +48,9 @@ const FILL: Duration = Duration::from_secs(2);
 const HUNG: Duration = Duration::from_millis(1_500);
 /// How often a missing device is looked for again.
 const RETRY: Duration = Duration::from_secs(2);
+/// What pipes play of another gateway: 3 dB less, so that sound which goes round between the two dies
+/// away. They cannot leave it out as a radio does, since programs talk with each other through them.
+const LOSS: f32 = std::f32::consts::FRAC_1_SQRT_2;
 const KEPT_IN_MEMORY: &str = "Up to two hours of talk are kept in memory until that works again.";
 
 /// The sound of one peer, shared by its threads and screens.
@@ -345,11 +348,16 @@ impl Sound {
         self.radio.is_some()
     }
 
-    /// Whether it plays a speaker of this `kind`, if that is known. A radio that aired another's talk
+    /// How loudly it plays a speaker of this `kind`, if at all. A gateway that aired another's talk
     /// might be heard by that one, and be aired in turn.
-    pub fn plays(&self, kind: impl FnOnce() -> Option<Kind>) -> bool {
-        let radio = self.options.radio.as_ref();
-        radio.is_none_or(|radio| radio.patch || kind().is_some_and(|kind| kind != Kind::Radio))
+    pub fn gain_for(&self, kind: impl FnOnce() -> Option<Kind>) -> Option<f32> {
+        match &self.options.radio {
+            Some(radio) if !radio.patch => kind().filter(|it| *it != Kind::Radio).map(|_| 1.0),
+            None if self.options.is_piped_both_ways() => {
+                Some(if matches!(kind(), Some(Kind::Gateway | Kind::Radio)) { LOSS } else { 1.0 })
+            }
+            _ => Some(1.0),
+        }
     }
 
     /// Whether a page has the sound. None can take a radio's.

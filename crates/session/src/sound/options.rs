@@ -74,6 +74,10 @@ impl SoundOptions {
         self.speaker.as_deref().is_some_and(is_pipe)
     }
 
+    pub fn is_piped_both_ways(&self) -> bool {
+        self.takes_stdin() && self.takes_stdout()
+    }
+
     /// The file to record to.
     pub fn recording(&self) -> Option<&Path> {
         self.speaker.as_deref().filter(|path| !is_pipe(path))
