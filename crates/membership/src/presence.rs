@@ -420,6 +420,11 @@ impl Presence {
         self.seats[usize::from(seat)].status = status;
     }
 
+    /// Whether the call is so large that downloads, commits and anything that all members do are dear.
+    pub fn is_large(&self) -> bool {
+        self.seats.len() > 2 * FEW
+    }
+
     pub fn seats(&self) -> &[Reach] {
         &self.seats
     }
