@@ -19,7 +19,9 @@ use crate::stream::Stream;
 /// The others wait this long, and up to half as long again.
 const SENTINELS: usize = 4;
 pub(super) const LEAVE_TO_SENTINELS: Duration = ms(170);
-/// That wait is halved to leave time for the answer, unless a call has more seats and quicker round trips.
+/// In a larger call, one report from each to a dead talker would be enough to make a queue.
+const ALL_SPEAK_UP: usize = 32;
+/// The wait for sentinels is halved to leave time for the answer, unless a call has more seats and quicker round trips.
 const HURRIED: (usize, Duration) = (16, ms(110));
 /// A stream that flows brings a bundle within this time.
 const FLOWING: Duration = ms(100);
@@ -118,7 +120,9 @@ impl Listening {
             // So most speak up once if there is room, and else only while it lives, or if they may be
             // deaf to all multicast.
             let deaf = matches!(before, 0 | 2) && !cx.links.hears_multicast(now);
-            let is_cheap = !repeats || cx.links.pressure(now).past == Past::Calm;
+            let has_room =
+                cx.keys.members() <= ALL_SPEAK_UP && cx.links.pressure(now).past == Past::Calm;
+            let is_cheap = !repeats || has_room;
             let lives = locked_out || if before == 0 { is_cheap } else { answered };
             if envoy.is_some() && !(lives || deaf || is_sentinel(cx, &speaker)) {
                 continue;

@@ -36,6 +36,9 @@ const LEAST_LOSS: [f32; 2] = [0.01, 0.05];
 const WORTH_A_SPARE: [f32; 2] = [0.25, 0.7];
 /// One who gets none cannot ask. That may happen to somebody in this share of broadcasts.
 const UNNOTICED: f32 = 0.02;
+/// The same for a short multicast to more than so many listeners, where one more copy costs each little.
+const ALL_MISSED: f32 = 0.002;
+const CROWD: usize = 24;
 /// A broadcast whose way proves wrong within this long is routed again.
 const RECENT: Duration = ms(600);
 /// So many are remembered, to know a repeat.
@@ -202,6 +205,10 @@ impl Links {
         let Some(body) = cut.body(message) else { return };
         let loss = self.group.as_ref().map_or(0.0, |group| group.loss.share()).max(LEAST_LOSS[1]);
         let shards = enough(body.shape, loss, listeners, listeners);
+        // An entrant waits for the last listener, and one who misses a certificate finds that out late.
+        let is_risky = cut.count == 1 && loss.powi(shards as i32) * listeners as f32 > ALL_MISSED;
+        let has_room = !self.pressure(now).filled && shards < body.shape.total;
+        let shards = shards + usize::from(is_risky && has_room && listeners > CROWD);
         self.spreading.gathering.note_aired(cut, shards);
         for index in 0..shards {
             self.queue_multicast(now, cut.shard(&body, index, shards - 1 - index));
