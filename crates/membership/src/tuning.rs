@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use muster_base::ms;
 
+/// What is put off for this long waits only for the driver to read, write and send what it has.
+pub const INSTANT: Duration = Duration::from_micros(1);
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);
 /// The time between a member's beats, and between the hub's bulletins: see [`beat`].

@@ -122,6 +122,8 @@ pub enum Fact<'a> {
     InCamp(Incarnation, bool),
     /// The same of its voice.
     Voice(Incarnation, Voice),
+    /// It has knocked, here or at a member. So it is worth sending to, however long it was silent.
+    Knocked(Incarnation),
     /// It lacks our key, and cannot open what we multicast just now.
     Keyless(Incarnation),
     /// It has convened us to a circle with this key, in the place of any other.

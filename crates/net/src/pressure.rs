@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// A device in more calls is laden.
 pub const FEW_CALLS: u32 = 4;
+/// At so many bits a second, a download takes about as long as a frame lasts.
+const FAST_RADIO: u32 = 4_000_000;
 
 /// How hard the device's paths are pressed at one moment. The default is a wide, idle network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +32,17 @@ impl Pressure {
     /// Whether so many calls share the device that each must ask little of it, and it should lead none.
     pub fn is_laden(&self) -> bool {
         self.other_calls >= FEW_CALLS
+    }
+
+    /// Whether somebody else would send a long message better. Not if our cap is only the rate of a
+    /// fast radio that we share with them.
+    pub fn is_narrow(&self) -> bool {
+        self.cap.is_some_and(|cap| self.is_narrow_at(cap.rate))
+    }
+
+    /// The same, of a neighbour whose cap is `rate`.
+    pub fn is_narrow_at(&self, rate: u32) -> bool {
+        !self.shared || rate < FAST_RADIO
     }
 
     /// Whether nothing that has been seen speaks against a few more packets.

@@ -109,6 +109,9 @@ impl Net for Links {
             Fact::Site(peer, site) => self.set_site(&peer, site),
             Fact::InCamp(peer, hears) => self.set_in_camp(&peer, hears),
             Fact::Voice(peer, voice) => self.set_voice_of(&peer, voice),
+            Fact::Knocked(peer) => {
+                self.table.find(&peer).inspect(|slot| self.table[*slot].handle_knocked(now));
+            }
             Fact::Keyless(peer) => self.spare_multicast(now, &peer),
             Fact::Convener(peer, key) => self.join_circle(peer, key),
             Fact::Above(peer) => self.set_above(peer),

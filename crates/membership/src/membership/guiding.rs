@@ -12,13 +12,14 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Digest, Time, wire};
 use muster_consensus::Step;
 use muster_keys::{Holder, LeafPrints};
-use muster_net::{Delivery, Fact, Net};
+use muster_net::{Delivery, Fact, Net, Past};
 
 use super::Membership;
 use crate::limits::MAX_GUESTS;
 use crate::message::{Addresses, Answer, Application, Fetch, Flag, Guide, Message, Paxos};
+use crate::presence::Reach;
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
-use crate::{View, ViewNumber};
+use crate::{Seat, View, ViewNumber};
 
 /// After so many, an entrant leaves it to its knocks to find out what became of its seat.
 const MAX_REMINDERS: usize = 3;
@@ -54,6 +55,10 @@ impl Wards {
     pub fn note_welcomed(&mut self, now: Time, entrant: Holder, next: &View, leaves: LeafPrints) {
         let (view, welcomed) = (ViewNumber(next.number.0 - 1), Some(next.hash()));
         self.waiting.insert(entrant, Ward { view, leaves, welcomed, until: now + GUEST_LIFE });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.due.is_empty()
     }
 
     /// Takes on those who have said what they lack.
@@ -99,8 +104,14 @@ impl Membership {
         }
         // Only the issuer's word spares a newcomer the views since an old ticket.
         // But that may be cut off, and where there is room a few jumps cost less than finding out.
+        let can_vouch = |(reach, seat): (&Reach, &Arc<Seat>)| {
+            lacks.is_for_issuer(&reach.voice)
+                && seat.since <= lacks.have
+                && self.presence.is_prompt(reach)
+        };
+        let has_issuer = self.presence.seats().iter().zip(&view.seats).any(can_vouch);
         let affords = self.round.campaign.is_ours()
-            && net.pressure(now).is_roomy()
+            && (net.pressure(now).is_roomy() || (self.presence.is_large() && !has_issuer))
             && view.number.0 - lacks.have.0 < AFFORDABLE_VIEWS;
         let needs_issuer = lacks.whole && is_stale(lacks.have, view.number) && !affords;
         if needs_issuer && !lacks.is_for_issuer(&self.me.1) {
@@ -112,8 +123,11 @@ impl Membership {
             let leader = self.presence.reach(view.index(&view.leader)?);
             let is_far = net.way(now, &knocker.1).near && !net.way(now, &leader.voice).near;
             let is_able = leader.holds_key() && !leader.status.is(Flag::Leaving);
-            let will = is_able && leader.device != self.me.0 && !self.presence.is_thin() && !is_far;
-            return will.then_some(Guide::Leader);
+            let rate = u32::from(leader.status.thin_kbit) * 1_000;
+            let is_narrow = self.presence.is_thin() && net.pressure(now).is_narrow_at(rate);
+            let will = is_able && leader.device != self.me.0 && !is_narrow && !is_far;
+            let door = self.leaders_door(now, net, leader);
+            return will.then_some(door.map_or(Guide::Leader, Guide::LeaderAt));
         }
         let wards = &self.catch_up.wards;
         let is_ours = |(who, (_, taken)): &(&Holder, &(Time, bool))| {
@@ -133,13 +147,21 @@ impl Membership {
         takes.then_some(Guide::Answerer)
     }
 
+    /// In a small call a knocker soon tries every door anyway.
+    fn leaders_door(&self, now: Time, net: &dyn Net, leader: &Reach) -> Option<SocketAddr> {
+        let has_room = net.pressure(now).past == Past::Calm && !self.presence.is_thin();
+        let is_heard = leader.heard_at.is_some_and(|at| now - at < self.presence.lately());
+        let pays = self.presence.is_large() && has_room && !net.way(now, &leader.voice).abroad;
+        net.health(&leader.voice).filter(|link| link.direct && is_heard && pays)?.address
+    }
+
     /// Takes an `answer`'s word on who deals with our knock.
     pub(super) fn await_guide(&mut self, now: Time, net: &mut dyn Net, answer: &Answer) {
         let trip = self.fetch_trip(now, net);
         let leader = self.view().and_then(|view| view.seat(&view.leader)).cloned();
         match answer.guide.filter(|_| answer.view > self.number()) {
             Some(Guide::Answerer) => self.catch_up.expect(answer.incarnation, now),
-            Some(Guide::Leader) => {
+            Some(Guide::Leader | Guide::LeaderAt(_)) => {
                 leader.inspect(|it| {
                     _ = self.presence.meet(now, net, (it.device, it.incarnation), None)
                 });
@@ -191,6 +213,10 @@ impl Membership {
             let hint = self.address_of(net, &knocker.1).unwrap_or(home);
             self.presence.meet(now, net, knocker, Some(hint));
         }
+        // A large call seldom probes the silent.
+        if self.presence.is_large() {
+            net.note(now, Fact::Knocked(knocker.1));
+        }
     }
 
     /// Notes where those were whom `view` has taken from `previous`, while we still have their links.
@@ -238,7 +264,7 @@ impl Membership {
             let entrant = (claim.device, claim.incarnation);
             // One who has a seat and lacks only the key has no guide.
             if view.seat_of(entrant).is_some() {
-                let leads = next.leader == self.me.0 && net.pressure(now).cap.is_none();
+                let leads = next.leader == self.me.0 && !net.pressure(now).is_narrow();
                 let leaves = LeafPrints::default();
                 let sends = leads && entrant != self.me;
                 if let Some(keys) = sends.then(|| self.key.welcome(next, step, &leaves)).flatten() {
