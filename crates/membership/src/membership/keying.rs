@@ -13,7 +13,7 @@ use crate::ViewNumber;
 use crate::group_key::Progress;
 use crate::message::Proposed;
 use crate::presence::Reach;
-use crate::tuning::BUSY_TICK;
+use crate::tuning::{BUSY_TICK, INSTANT};
 use crate::{KeyEvent, Output, Trace, View};
 
 /// How long a keying may take beyond its round trips. Where the air is short it is the second: a new
@@ -59,12 +59,21 @@ impl Membership {
     }
 
     /// Does what the newest proposal calls for and our vote need not wait for. That is put off for an
-    /// instant, in which the driver starts the write and sends what is ready.
+    /// instant, in which the driver starts the write and sends what is ready. A voter who guides nobody
+    /// needs the key only a round trip later, and leaves its processor free until the vote has gone.
     pub(super) fn follow_proposal(&mut self, now: Time, net: &mut dyn Net) {
         let Some(since) = self.round.unstaged.take() else { return };
-        if now == since {
+        let only_votes = self.round.answered_at.is_some()
+            && self.presence.is_large()
+            && !self.round.campaign.is_ours()
+            // There the certificate is sealed under the new key.
+            && !net.own().in_camp
+            && self.catch_up.wards.is_empty();
+        let slack = if only_votes { self.presence.round_trip() / 3 } else { INSTANT };
+        let due = since + slack.clamp(INSTANT, BUSY_TICK);
+        if now < due {
             self.round.unstaged = Some(since);
-            return self.wake_by(now + Duration::from_micros(1));
+            return self.wake_by(due);
         }
         let Some((next, step)) = self.round.proposals.first().cloned() else { return };
         self.stage(now, net, &next, &step);
