@@ -124,8 +124,9 @@ impl SocketReader {
 impl Socket for Udp {
     fn sources(&self) -> Urgencies<Option<BorrowedFd<'_>>> {
         let Urgencies { prompt, unhurried } = &self.port.lanes;
-        let prompt = self.multicast.source().unwrap_or(prompt.as_fd());
-        Urgencies { prompt: Some(prompt), unhurried: Some(unhurried.as_fd()) }
+        let lanes = Urgencies { prompt: prompt.as_fd(), unhurried: unhurried.as_fd() };
+        let Urgencies { prompt, unhurried } = self.multicast.sources(lanes);
+        Urgencies { prompt: Some(prompt), unhurried: Some(unhurried) }
     }
 
     fn receive(&mut self, now: Time, readable: Urgencies<bool>, each: &mut Inlet) {
@@ -135,14 +136,19 @@ impl Socket for Udp {
         }
         if readable.prompt {
             reader.read(now, port.lanes.prompt.as_fd(), false, each);
+        }
+        if readable.prompt || (readable.unhurried && multicast.is_unhurried()) {
+            let mut datagrams = 0;
             for group in multicast.readable() {
                 // The kernel gives a copy to all on this host, since others may be in the group.
                 reader.read(now, group, false, &mut |now, from, datagram| {
+                    datagrams += 1;
                     if from.port() != port.address.port() || !multicast.groups.is_own(from.ip()) {
                         each(now, from, datagram);
                     }
                 });
             }
+            multicast.count(now, datagrams, port.lanes.unhurried.as_fd());
         }
     }
 
