@@ -113,7 +113,7 @@ impl Net for Links {
                 self.table.find(&peer).inspect(|slot| self.table[*slot].handle_knocked(now));
             }
             Fact::Keyless(peer) => self.spare_multicast(now, &peer),
-            Fact::Convener(peer, key) => self.join_circle(peer, key),
+            Fact::Convener(peer, key) => self.join_circle(now, peer, key),
             Fact::Above(peer) => self.set_above(peer),
             Fact::Below(peer) => self.add_below(peer),
         }

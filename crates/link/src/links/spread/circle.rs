@@ -66,10 +66,13 @@ impl Links {
         self.spreading.circle.as_ref().is_some_and(|it| it.convener == Some(self.table[slot].peer))
     }
 
-    /// Takes the multicasts that `convener` seals under `key`, in the place of any other circle's.
-    pub(crate) fn join_circle(&mut self, convener: Incarnation, key: [u8; 16]) {
+    /// Takes the multicasts that `convener` seals under `key`, in the place of any other circle's. The last
+    /// to be convened gets them together with the key, and maybe first.
+    pub(crate) fn join_circle(&mut self, now: Time, convener: Incarnation, key: [u8; 16]) {
         if self.spreading.circle.as_ref().is_none_or(|circle| *circle.key != key) {
             self.spreading.circle = Some(Circle::new(key, Some(convener)));
+            let early = self.group.as_mut().map(|group| group.take_for_circle(now));
+            early.iter().flatten().for_each(|(_, datagram)| _ = self.open_in_circle(now, datagram));
         }
     }
 
@@ -166,6 +169,8 @@ impl Links {
         let circle = self.spreading.circle.as_ref();
         let plain = circle.and_then(|circle| open_under(&circle.aead, datagram));
         let Some((circle, plain)) = circle.zip(plain) else {
+            let group = self.group.as_mut().filter(|_| claims_circle(datagram));
+            group.into_iter().for_each(|group| group.keep_for_circle(now, datagram));
             return claims_circle(datagram) && !self.is_outside();
         };
         let slot = circle.convener.and_then(|convener| self.table.find(&convener));
