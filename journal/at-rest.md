@@ -24,11 +24,10 @@ While listening, the loudspeaker's thread takes 0.7 to 0.8% in 100 wakes, and th
 In 3 of 12 silent channels of four, one member woke about 115 times a second and took 2.3 to 2.8%, where the rest woke 17 times. The first run did not show it, and it was wrongly taken for mended.
 Printing the round's state at each busy tick gave the same line for all six such members: an answer was awaited, and nothing had been promised.
 
-`open_for` counts any vote that is on its way to the disk as an answer in this round. If the certificate overtakes the write, that is a vote for the view just installed, and nothing ever clears it.
-The member ticks every 20 ms and probes until the next view.
+`open_for` counted any vote that was on its way to the disk as an answer in this round. If the certificate overtakes the write, that is a vote for the view just installed, and nothing ever cleared it.
+The member ticked every 20 ms and probed until the next view.
 
-[The patch](at-rest.patch) is one line, with a test that counts 101 wakes in 2 s without it. **It is not applied.** Such a member's probes are part of every simulated run that has one,
-so it deals new luck to the fault tests, and it came too late to be compared on fresh seeds.
+The cure is one line, which clears the answer when nothing is promised. Its test counts 101 wakes in 2 s without it.
 
 ## What is left
 

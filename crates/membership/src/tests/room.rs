@@ -32,6 +32,8 @@ pub struct Room {
     pub now: Time,
     pub peers: BTreeMap<usize, Peer>,
     pub meddler: Option<Meddler>,
+    /// The peer whose writes do not end by themselves.
+    pub hung_disk: Option<usize>,
     /// The payload of each knock that arrived from a peer.
     pub knocks: Vec<Vec<u8>>,
     /// Every view that anybody has installed. A second one of any number fails the test.
@@ -88,8 +90,18 @@ impl Room {
         let (peers, meddler, knocks, views, merges, datagrams) = Default::default();
         let outsider = Links::new(dice.fork());
         let founder = Membership::start(now, who(0), dice.fork(), "call".parse().unwrap(), false);
-        let mut room =
-            Self { now, peers, meddler, knocks, views, merges, outsider, datagrams, dice };
+        let mut room = Self {
+            now,
+            peers,
+            meddler,
+            hung_disk: None,
+            knocks,
+            views,
+            merges,
+            outsider,
+            datagrams,
+            dice,
+        };
         room.add(0, founder);
         for peer in 1..members {
             room.join(peer, 0);
@@ -277,7 +289,9 @@ impl Room {
                     Write::Append(entry) => peer.disk.push(entry),
                     Write::Replace(entry) => peer.disk = vec![entry],
                 }
-                peer.membership.handle_saved(self.now, true);
+                if self.hung_disk != Some(index) {
+                    peer.membership.handle_saved(self.now, true);
+                }
             }
             Output::Archive(pages) => {
                 peer.archive.resize(pages.offset as usize, 0);

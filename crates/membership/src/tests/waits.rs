@@ -198,3 +198,22 @@ fn a_leader_that_is_outbid_in_every_view_makes_one_idle_view_and_still_leads() {
     room.join(4, 2);
     room.settle(&[0, 1, 2, 3, 4]);
 }
+
+#[test]
+fn a_member_whose_vote_is_overtaken_by_the_certificate_comes_to_rest() {
+    let mut room = Room::of(4);
+    room.hung_disk = Some(3);
+    room.join(4, 0);
+    room.advance(100);
+    let now = room.now;
+    room.hung_disk = None;
+    room.at(3).handle_saved(now, true);
+    room.settle(&[0, 1, 2, 3, 4]);
+    room.advance(5_000);
+    let mut wakes = Vec::from_iter((0..400).map(|_| {
+        room.advance(5);
+        room.at(3).poll_timeout()
+    }));
+    wakes.dedup();
+    assert!(wakes.len() < 50, "{} wakes in 2 s", wakes.len());
+}

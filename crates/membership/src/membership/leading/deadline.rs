@@ -47,7 +47,8 @@ impl Membership {
         } else if self.voter.acceptor().promised().is_some() {
             self.round.answered_at.get_or_insert(now);
         } else {
-            return Duration::ZERO;
+            // What is on its way to the disk, if anything, is a vote for the view that we now have.
+            self.round.answered_at = None;
         }
         now - self.round.answered_at.unwrap_or(now)
     }
