@@ -55,7 +55,7 @@ pub struct CallBrief {
     /// Whether it is a standing channel.
     pub channel: bool,
     /// The size of its frames.
-    pub frame_bytes: usize,
+    pub frames: crate::record::FrameSize,
     /// Its ids so far, oldest first. Each regroup adds one.
     pub ids: Vec<CallId>,
 }

@@ -12,7 +12,7 @@ pub(crate) mod memo;
 mod recorder;
 
 pub use file::RecordFile;
-pub use frames::{FRAME_US, capture_time, frame, next_sequence};
+pub use frames::{FRAME_US, FrameSize, capture_time, frame, next_sequence};
 pub(crate) use frames::{clock_sequence, is_intact};
 pub use log::{Applied, CallPlan, Deed, DiskState, Expect, LinkSetting, Log};
 pub use recorder::Recorder;

@@ -65,6 +65,8 @@ pub struct CallSpec {
 pub struct MediaSpec {
     /// The size of each frame.
     pub frame_bytes: usize,
+    /// Whether frames shrink as speech does, when the peer asks for that.
+    pub steps_down: bool,
     /// Who talks.
     pub talk: TalkSpec,
     /// With turns, how many talk at once.
@@ -307,6 +309,7 @@ impl Default for MediaSpec {
     fn default() -> Self {
         Self {
             frame_bytes: 80,
+            steps_down: false,
             talk: TalkSpec::All,
             talkers: 2,
             spurt: Duration::from_secs(3),

@@ -52,6 +52,10 @@ pub struct Shape {
 }
 
 impl Load {
+    pub fn with_payload(self, payload: usize) -> Self {
+        Self { payload, ..self }
+    }
+
     /// The bits a second of one stream, with `frames` to a packet.
     fn stream(&self, frames: usize, signed: bool) -> usize {
         let bytes = PACKET_BYTES + usize::from(signed) * SIGNED_BYTES;
@@ -64,6 +68,13 @@ impl Load {
 
     fn frames_in_packet(&self) -> usize {
         MAX_BUNDLE / (self.payload + FRAME_BYTES)
+    }
+
+    /// Whether our uplink carries the least that `listeners` need: a packet each, or two forwarders.
+    pub fn fits(&self, listeners: usize) -> bool {
+        let frames = self.max_frames(listeners);
+        let least = (listeners * self.stream(frames, false)).min(2 * self.stream(frames, true));
+        self.uplink.is_none_or(|uplink| least <= uplink as usize * PLANNED_SHARE / 100)
     }
 
     /// How many talkers fit, if all their listeners have uplinks of this many bits a second.

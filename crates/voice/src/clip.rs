@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use muster_media::Frame;
 
-use crate::codec::{self, Decoder, FRAME_BYTES, FrameSource};
+use crate::codec::{self, Decoder, FrameSource};
 use crate::{BLOCK, Block, FRAME};
 
 /// A frame whose number is further than this from the last is of another talk.
@@ -15,7 +15,7 @@ const MAX_CONCEALED: usize = 5;
 
 /// The frames of one stretch of talk, by number.
 #[derive(Clone, Default)]
-pub struct Clip(Vec<(u32, [u8; FRAME_BYTES])>);
+pub struct Clip(Vec<(u32, Box<[u8]>)>);
 
 /// Decodes a clip from its start.
 pub(crate) struct Player {
@@ -34,13 +34,9 @@ impl Clip {
 
     /// Takes a frame, in any order. Says whether it was new, and was voice.
     pub fn add(&mut self, frame: &Frame) -> bool {
-        let payload =
-            frame.payload.as_slice().try_into().ok().filter(|it: &[u8; _]| codec::is_voice(it));
         let place = self.0.binary_search_by_key(&frame.sequence, |(number, _)| *number).err();
-        payload
-            .zip(place)
-            .map(|(payload, at)| self.0.insert(at, (frame.sequence, payload)))
-            .is_some()
+        let place = place.filter(|_| codec::is_voice(&frame.payload));
+        place.map(|at| self.0.insert(at, (frame.sequence, frame.payload[..].into()))).is_some()
     }
 
     /// How many it holds.

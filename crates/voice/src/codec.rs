@@ -1,12 +1,13 @@
-//! Opus, as Muster uses it: wideband speech, each frame with a rough copy of the one before.
+//! Opus, as Muster uses it: wideband speech, each full frame with a rough copy of the one before.
 //! A steady tone goes in the music mode instead, since the speech mode leaves holes in it.
 
-use opus_pure::{Application, OpusDecoder, OpusEncoder, RateControl, Signal, packet};
+use muster_media::RUNGS;
+use opus_pure::{Application, Bandwidth, OpusDecoder, OpusEncoder, RateControl, Signal, packet};
 
 use crate::{FRAME, RATE};
 
-/// The size of every frame, silent or not: sizes that vary give away what is said.
-pub const FRAME_BYTES: usize = 80;
+/// The size of every frame, silent or not, unless the network has no room for that.
+pub const FRAME_BYTES: usize = RUNGS[0];
 /// Sets the share of each frame that goes to the copy.
 const EXPECTED_LOSS_PERCENT: i32 = 10;
 /// Lower levels often fail to fit a sudden loud sound into its frames, and then drop or overshoot it.
@@ -23,7 +24,6 @@ pub struct Encoder {
 impl Encoder {
     pub fn new() -> Self {
         let mut opus = OpusEncoder::new(RATE as i32, 1, Application::Voip).expect("an Opus rate");
-        opus.bitrate_bps = (FRAME_BYTES * 8 * RATE as usize / FRAME) as i32;
         opus.rate_control = RateControl::Cbr;
         opus.use_dtx = false;
         opus.packet_loss_perc = EXPECTED_LOSS_PERCENT;
@@ -31,19 +31,31 @@ impl Encoder {
         Self { opus: Box::new(opus), is_tone: false }
     }
 
-    /// None if Opus cannot fill the frame exactly. Listeners then treat it as lost.
-    pub fn encode(&mut self, samples: &[f32]) -> Option<Vec<u8>> {
-        let mut payload = vec![0; FRAME_BYTES];
+    /// None if Opus cannot fill so many `bytes` exactly. Listeners then treat it as lost.
+    pub fn encode(&mut self, samples: &[f32], bytes: usize) -> Option<Vec<u8>> {
+        let mut payload = vec![0; bytes];
         let is_tone = unpredictable(samples) < if self.is_tone { TONE.1 } else { TONE.0 };
-        if self.is_tone && !is_tone {
-            // The speech mode would go on from where it left off, and repeat the tone's start.
+        let (band, _) = band(bytes);
+        // The speech mode would go on from where it left off, and repeat the tone's start. And it would
+        // wait for a pause to change its band.
+        if (self.is_tone && !is_tone) || self.opus.force_bandwidth.is_some_and(|it| it != band) {
             *self = Self::new();
         }
-        self.is_tone = is_tone;
+        (self.is_tone, self.opus.force_bandwidth) = (is_tone, Some(band));
+        self.opus.bitrate_bps = (bytes * 8 * RATE as usize / FRAME) as i32;
         // Only the speech mode carries the copy, and asking for one keeps Opus in that mode.
         self.opus.use_inband_fec = !is_tone;
         self.opus.signal_type = Some(if is_tone { Signal::Music } else { Signal::Voice });
-        (self.opus.encode(samples, FRAME, &mut payload).ok()? == FRAME_BYTES).then_some(payload)
+        (self.opus.encode(samples, FRAME, &mut payload).ok()? == bytes).then_some(payload)
+    }
+}
+
+/// The band of a frame of so many `bytes`, and its first byte for mono speech and music of 20 ms, less
+/// two bits of framing. The lowest rung is easier to follow with all its bits spent below 4 kHz.
+fn band(bytes: usize) -> (Bandwidth, [u8; 2]) {
+    match bytes < RUNGS[1] {
+        true => (Bandwidth::Narrowband, [1 << 3, 19 << 3]),
+        false => (Bandwidth::Wideband, [9 << 3, 23 << 3]),
     }
 }
 
@@ -97,10 +109,8 @@ impl Decoder {
 /// Whether `payload` could have come from an [`Encoder`]. Almost any bytes are valid Opus, and
 /// decode to loud noise, so this is much stricter than the decoder.
 pub fn is_voice(payload: &[u8]) -> bool {
-    /// The first byte, less its two bits of framing: mono wideband speech or music of 20 ms.
-    const CONFIGURATIONS: [u8; 2] = [9 << 3, 23 << 3];
-    payload.len() == FRAME_BYTES
-        && CONFIGURATIONS.contains(&(payload[0] & !3))
+    RUNGS.contains(&payload.len())
+        && band(payload.len()).1.contains(&(payload[0] & !3))
         && packet::frame_count(payload).is_ok_and(|count| count == 1)
         && payload.iter().any(|byte| *byte != payload[0])
 }

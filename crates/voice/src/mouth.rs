@@ -6,9 +6,9 @@ use std::time::Duration;
 use muster_base::{CallId, Time, ms};
 use muster_media::Frame;
 
-use crate::FRAME;
 use crate::codec::Encoder;
 use crate::squelch::Squelch;
+use crate::{FRAME, FRAME_BYTES};
 
 /// A source that gives nothing for this long has paused, and is not merely late.
 const PAUSE: Duration = ms(200);
@@ -37,6 +37,7 @@ pub struct Mouth {
     newest_mark: Time,
     spurt: Option<Spurt>,
     squelch: Option<Squelch>,
+    rung: Option<usize>,
     /// Until then the microphone is in use, and a message waits.
     live_until: Time,
     /// While there is one, the message counts the periods, and the microphone does not.
@@ -79,6 +80,11 @@ impl Mouth {
             self.newest_mark = mark;
             self.marks.push(mark);
         }
+    }
+
+    /// Gives the frames from now on so many `bytes`, which is one of [`muster_media::RUNGS`].
+    pub fn set_rung(&mut self, bytes: usize) {
+        self.rung = Some(bytes);
     }
 
     /// Says whether silence is left unsent. At first it is sent, as it is under a person's button.
@@ -135,7 +141,7 @@ impl Mouth {
         self.count_pause(now);
         self.message.take_if(|(to, voice)| *to != call || voice.began < self.newest_mark);
         let (_, voice) = self.message.get_or_insert_with(|| (call, Voice::new(now)));
-        let spoken = voice.encode(call, self.sequence, samples);
+        let spoken = voice.encode(call, self.sequence, samples, self.rung);
         self.sequence = self.sequence.saturating_add(1);
         self.unused = self.sequence;
         Some(Vec::from_iter(spoken))
@@ -174,7 +180,7 @@ impl Mouth {
             let voice = spurt.voice.get_or_insert_with(|| Voice::new(from));
             voice.began = voice.began.min(from);
             (self.sequence, self.unused) = (self.unused, self.unused.saturating_add(1));
-            frames.extend(voice.encode(spurt.call, self.sequence, &samples));
+            frames.extend(voice.encode(spurt.call, self.sequence, &samples, self.rung));
         }
     }
 }
@@ -184,8 +190,14 @@ impl Voice {
         Self { encoder: Encoder::new(), began }
     }
 
-    fn encode(&mut self, call: CallId, sequence: u32, samples: &[f32]) -> Option<Spoken> {
-        let frame = Frame { sequence, payload: self.encoder.encode(samples)? };
-        Some(Spoken { call, frame, began: self.began })
+    fn encode(
+        &mut self,
+        call: CallId,
+        sequence: u32,
+        samples: &[f32],
+        rung: Option<usize>,
+    ) -> Option<Spoken> {
+        let payload = self.encoder.encode(samples, rung.unwrap_or(FRAME_BYTES))?;
+        Some(Spoken { call, frame: Frame { sequence, payload }, began: self.began })
     }
 }

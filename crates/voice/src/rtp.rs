@@ -95,7 +95,7 @@ impl Sender {
         spurt.timestamp = timestamp.wrapping_add(ticks);
         let pcm = samples.iter().map(|sample| to_pcm(*sample));
         let bytes = match self.payload {
-            Payload::Opus(_) => spurt.encoder.encode(&samples)?,
+            Payload::Opus(_) => spurt.encoder.encode(&samples, crate::FRAME_BYTES)?,
             Payload::Pcmu => pcm.map(encode_ulaw).collect(),
             Payload::Pcma => pcm.map(encode_alaw).collect(),
         };

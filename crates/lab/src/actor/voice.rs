@@ -14,6 +14,8 @@ pub(super) struct SyntheticVoice {
     next: u32,
     /// The first frame that is not due.
     end: u32,
+    /// The size of the last frame that was fitted to a rung.
+    bytes: usize,
     awaited: Vec<(Awaited, Time)>,
 }
 
@@ -37,7 +39,13 @@ impl SyntheticVoice {
         let oldest = record::next_sequence(me, now).saturating_sub(BUFFERED_FRAMES);
         let sequence = self.next.max(oldest);
         self.next = sequence + 1;
-        (sequence < self.end).then(|| record::frame(me, part.call, sequence, part.frame_bytes))
+        (sequence < self.end).then(|| record::frame(me, part.call, sequence, part.frames.bytes))
+    }
+
+    /// Cuts `frame` to a `rung`. True if the one before had another size.
+    pub fn fit(&mut self, frame: &mut Frame, rung: usize) -> bool {
+        frame.payload.truncate(rung);
+        std::mem::replace(&mut self.bytes, frame.payload.len()) != frame.payload.len()
     }
 
     pub fn listen_for(&mut self, now: Time, speakers: Vec<Awaited>) {

@@ -395,11 +395,14 @@ impl Director {
     }
 
     fn part(&self, call: CallIndex) -> CallBrief {
-        let frame_bytes = self.scenario.calls[call].media.frame_bytes;
+        let media = self.scenario.calls[call].media;
         CallBrief {
             call,
             channel: self.scenario.calls[call].channel,
-            frame_bytes,
+            frames: crate::record::FrameSize {
+                bytes: media.frame_bytes,
+                steps_down: media.steps_down,
+            },
             ids: self.cast.calls[call].ids.clone(),
         }
     }

@@ -8,6 +8,24 @@ use super::LifeRecord;
 use super::entry::{DELAY_UNIT_US, RecordEntry, entries};
 
 impl LifeRecord {
+    /// Whether its person was talking at the frame of this `sequence`.
+    pub fn talks_at(&self, sequence: u32) -> bool {
+        let change = |entry| match entry {
+            RecordEntry::Talk { from, talking, .. } if from <= sequence => Some(talking),
+            _ => None,
+        };
+        entries(&self.bytes).filter_map(change).last().unwrap_or(false)
+    }
+
+    /// The sizes of its own frames, if those step down, each with the first sequence number that has it.
+    pub fn rungs(&self) -> Vec<(u32, usize)> {
+        let rung = |entry| match entry {
+            RecordEntry::Rung { from, bytes, .. } => Some((from, bytes)),
+            _ => None,
+        };
+        entries(&self.bytes).filter_map(rung).collect()
+    }
+
     /// Each frame of `speaker` that was decrypted, in that order: its sequence number, and the
     /// time since its capture.
     pub fn arrivals(&self, speaker: &DeviceId) -> Vec<(u32, Duration)> {

@@ -53,6 +53,8 @@ pub(crate) enum RecordEntry<'a> {
     Rare(&'a str),
     /// Something about an alert or a text.
     Memo(CallIndex, NoteId, Memo),
+    /// From this sequence number on, frames that step down have this size.
+    Rung { call: CallIndex, from: u32, bytes: usize },
 }
 
 /// A view's number and hash.

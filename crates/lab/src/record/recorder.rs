@@ -46,7 +46,7 @@ struct RecordWriter<S> {
 struct RecordedCall {
     id: CallId,
     index: CallIndex,
-    frame_bytes: usize,
+    size: frames::FrameSize,
     streams: Vec<RecordedStream>,
     lanes: VecDeque<RecordedLane>,
     written: VecDeque<Digest>,
@@ -102,11 +102,11 @@ impl<S: Sink> Recorder<S> {
     }
 
     /// Says which of the scenario's calls `id` is. Successors are bound without being told.
-    pub fn bind(&mut self, id: CallId, index: CallIndex, frame_bytes: usize) {
+    pub fn bind(&mut self, id: CallId, index: CallIndex, size: frames::FrameSize) {
         if self.slot(id).is_none() {
             self.out.put(&RecordEntry::Bind(id, index));
             let (streams, lanes, written) = Default::default();
-            self.calls.push(RecordedCall { id, index, frame_bytes, streams, lanes, written });
+            self.calls.push(RecordedCall { id, index, size, streams, lanes, written });
         }
     }
 
@@ -114,6 +114,11 @@ impl<S: Sink> Recorder<S> {
     /// time to send them.
     pub fn talk(&mut self, call: CallIndex, from: u32, talking: bool) {
         self.out.put(&RecordEntry::Talk { call, from, talking });
+    }
+
+    /// From frame `from` on, this peer's frames in `call` have so many `bytes`.
+    pub fn rung(&mut self, call: CallIndex, from: u32, bytes: usize) {
+        self.out.put(&RecordEntry::Rung { call, from, bytes });
     }
 
     /// The person has chosen, by an act of their own, to be heard in `call`.
@@ -228,7 +233,7 @@ impl<S: Sink> Recorder<S> {
     }
 
     fn bind_successor(&mut self, parent: CallSlot, successor: CallId) {
-        self.bind(successor, self.calls[parent].index, self.calls[parent].frame_bytes);
+        self.bind(successor, self.calls[parent].index, self.calls[parent].size);
     }
 
     /// A successor's first view may be traced before the peer says that it has moved.
@@ -273,7 +278,8 @@ impl<S: Sink> Recorder<S> {
         }
         call.streams[at].next = sequence.wrapping_add(1);
         self.out.put(&RecordEntry::Played { stream, delay: delay(now, speaker, sequence) });
-        if !frames::is_intact(speaker, call.index, call.frame_bytes, (sequence, &frame.payload)) {
+        let bytes = call.size.expected(frame.payload.len());
+        if !frames::is_intact(speaker, call.index, bytes, (sequence, &frame.payload)) {
             self.out.put(&RecordEntry::Garbled { stream });
         }
     }
@@ -284,7 +290,7 @@ impl<S: Sink> Recorder<S> {
         };
         let view = sealed.view.0;
         let key = (view, key_id);
-        let origin = frames::origin(self.born, self.calls[slot].frame_bytes);
+        let origin = frames::origin(self.born, self.calls[slot].size.bytes);
         let sequence = sealed.sequence.wrapping_add(origin);
         let lanes = &mut self.calls[slot].lanes;
         let at = lanes.iter().position(|lane| lane.key == key).unwrap_or_else(|| {

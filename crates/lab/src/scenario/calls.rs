@@ -12,8 +12,16 @@ use crate::dice::Dice;
 
 const MAX_MEMBERS: usize = 128;
 const MAX_CALLS: u64 = 100_000;
-const MEDIA_KEYS: &[&str] =
-    &["frame_bytes", "talk", "talkers", "spurt_s", "late_ms", "arrivals", "must_carry"];
+const MEDIA_KEYS: &[&str] = &[
+    "frame_bytes",
+    "steps_down",
+    "talk",
+    "talkers",
+    "spurt_s",
+    "late_ms",
+    "arrivals",
+    "must_carry",
+];
 
 /// Reads every call, dealing members where the file asks for that.
 pub(super) fn calls(root: TomlTable, peers: usize, seed: u64) -> Result<Vec<CallSpec>> {
@@ -109,6 +117,7 @@ fn media(table: TomlTable, base: MediaSpec) -> Result<MediaSpec> {
     let spurt = |field: TomlField| field.number(0.02..=MAX_SECONDS).map(seconds);
     Ok(MediaSpec {
         frame_bytes: count("frame_bytes", 1, MAX_FRAME)?.unwrap_or(base.frame_bytes),
+        steps_down: table.read("steps_down", TomlField::flag)?.unwrap_or(base.steps_down),
         talk: table.read("talk", talk)?.unwrap_or(base.talk),
         talkers: count("talkers", 0, MAX_MEMBERS)?.unwrap_or(base.talkers),
         spurt: table.read("spurt_s", spurt)?.unwrap_or(base.spurt),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Time};
-use muster_media::Earshot;
+use muster_media::{Earshot, RUNGS};
 use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
 
 use super::{Branch, Peer};
@@ -89,6 +89,13 @@ impl Peer {
         deaf.retain(|device| !listeners.contains_key(device));
         deaf.extend((!call.listening).then(|| self.who.identity.device()));
         deaf
+    }
+
+    /// Which of [`RUNGS`] the network has room for in `call`: the bytes that the next frame of speech
+    /// should have. Whoever asks must do so for every frame, and is held back only on the lowest.
+    pub fn rung(&mut self, now: Time, call: CallId) -> usize {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+        speaking.map(|held| held.media.rung(now, &held.links)).min().unwrap_or(RUNGS[0])
     }
 
     /// Says whether what is spoken from now on is an urgent press. That displaces ordinary talk

@@ -63,6 +63,8 @@ pub struct Sound {
     also: Mutex<Vec<CallId>>,
     /// For [`Mouth::cut`], in microseconds: the peer's thread must not wait for the encoder.
     mark: AtomicU64,
+    /// For [`Mouth::set_rung`]: the last frame that was sent, and the lowest rung of its calls.
+    rung: Mutex<(u32, usize)>,
     /// When the microphone last gave a block, in microseconds.
     captured_at: AtomicU64,
     /// Set while a thread stands in for the microphone.
@@ -163,6 +165,7 @@ impl Sound {
             mouth: Mutex::default(),
             also: Mutex::default(),
             mark: AtomicU64::new(0),
+            rung: Mutex::new((0, muster_voice::FRAME_BYTES)),
             fills_until: Mutex::default(),
             blocked_since: Mutex::default(),
             captured_at: AtomicU64::new(0),
@@ -248,6 +251,12 @@ impl Sound {
     /// Takes the mark with which the peer has refused a frame.
     pub fn cut(&self, mark: Time) {
         self.mark.fetch_max(mark.as_micros(), Ordering::Relaxed);
+    }
+
+    /// Takes the rung that a call asks for as it is given the frame of this `sequence`.
+    pub fn step(&self, sequence: u32, bytes: usize) {
+        let mut rung = lock(&self.rung);
+        *rung = (sequence, if rung.0 == sequence { rung.1.min(bytes) } else { bytes });
     }
 
     /// Sounds the tone that goes with `report`, if there is one.
@@ -435,6 +444,7 @@ impl Sound {
     fn mouth(&self) -> MutexGuard<'_, Mouth> {
         let mut mouth = lock(&self.mouth);
         mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));
+        mouth.set_rung(lock(&self.rung).1);
         mouth
     }
 

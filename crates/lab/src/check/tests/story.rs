@@ -314,7 +314,7 @@ impl Story {
             let now = Time::from_micros(at.as_micros() - self.clock_offsets[*peer]);
             let recorder = recorders.entry((*peer, self.life(*peer, *at))).or_insert_with(|| {
                 let mut recorder = Recorder::new(Vec::new(), now, *peer, self.log.devices[*peer]);
-                recorder.bind(CALL, 0, FRAME_BYTES);
+                recorder.bind(CALL, 0, record::FrameSize { bytes: FRAME_BYTES, steps_down: false });
                 recorder.talk(0, 0, !self.silent.contains(peer));
                 recorder
             });
