@@ -11,7 +11,7 @@ use litemap::LiteMap;
 use muster_base::{DeviceId, Digest, Incarnation, Time, ms};
 use muster_keys::{EpochSecret, Holder};
 use muster_link::Links;
-use muster_membership::{Seats, View, ViewNumber};
+use muster_membership::{SeatIndex, Seats, View, ViewNumber};
 
 use crate::companions::Companions;
 use crate::drawn::DrawnKey;
@@ -20,6 +20,8 @@ use crate::handing::KEYS_OF_ONE;
 
 /// How long after the first newer certificate a key is erased.
 const KEEP_OUTDATED: Duration = ms(3_000);
+/// A forwarder may be this far behind. Its multicast is under its own view's key, which listeners soon erase.
+const FORWARDER_LAG: Duration = ms(700);
 /// The most keys of proposed views that are kept.
 const MAX_STAGED: usize = 8;
 
@@ -238,6 +240,25 @@ impl Keychain {
     pub fn listener(&self, peer: &Incarnation) -> Option<DeviceId> {
         let allowed = self.seated_in().is_none() || self.is_member(peer);
         self.with(ViewNumber::default(), peer).filter(|it| allowed && !self.shut_out.contains(it))
+    }
+
+    /// The oldest view that the `forwarder` in a seat of `view` may still be at, and which seats its
+    /// `listeners` have there. Nobody who has since been expelled may be able to open its multicast.
+    pub fn in_earlier_view(
+        &self,
+        now: Time,
+        view: &View,
+        (forwarder, listeners): (SeatIndex, Seats),
+    ) -> Option<(ViewNumber, Seats)> {
+        let together_since = view.seats[usize::from(forwarder)].since.max(self.seated_since);
+        let Key { view: earlier, .. } = self.keys.iter().find(|key| {
+            key.view.number >= together_since
+                && key.view.barred == view.barred
+                && key.outdated_at.is_some_and(|at| now - at < FORWARDER_LAG)
+        })?;
+        let stayers = listeners.of(view).filter(|(_, seat)| seat.since <= earlier.number);
+        let seats = stayers.filter_map(|(_, seat)| Seats::index_of(earlier, &seat.incarnation));
+        Some((earlier.number, seats.collect()))
     }
 
     /// Whether another's frame of `view` may be passed to `peer`, who has a seat in that view.

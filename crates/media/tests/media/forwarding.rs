@@ -308,3 +308,16 @@ fn the_silence_of_a_dropped_speaker_is_not_taken_for_a_thin_uplink() {
     call.run(1_000);
     assert_eq!(call.peers[6].links.pressure(call.now).cap.map(|cap| cap.rate), None);
 }
+
+#[test]
+fn forwarders_who_lack_the_newest_view_pass_its_frames_on() {
+    let mut call = thin();
+    call.run(2_000);
+    // Every later seat moves up by one.
+    let view = call.decide([Leave(2)]);
+    let prompt = [1, 7, 19, 35];
+    call.install(prompt, &view);
+    let frames = call.listen(400);
+    assert_eq!(call.gap_ms(prompt, &frames), 0);
+    assert_eq!(call.heard(1, 2, &frames), 0);
+}
