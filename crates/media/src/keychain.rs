@@ -22,6 +22,8 @@ use crate::handing::KEYS_OF_ONE;
 const KEEP_OUTDATED: Duration = ms(3_000);
 /// A forwarder may be this far behind. Its multicast is under its own view's key, which listeners soon erase.
 const FORWARDER_LAG: Duration = ms(700);
+/// A call that changes about once a second has so many keys at a time.
+const SETTLED: usize = 5;
 /// The most keys of proposed views that are kept.
 const MAX_STAGED: usize = 8;
 
@@ -186,6 +188,11 @@ impl Keychain {
 
     pub fn adopted_at(&self) -> Option<Time> {
         self.adopted_at
+    }
+
+    /// Whether views are not following each other: so few keys have yet to be erased.
+    pub fn is_settled(&self) -> bool {
+        self.keys.len() <= SETTLED
     }
 
     pub fn seated_since(&self) -> ViewNumber {
