@@ -106,7 +106,7 @@ mod tests {
         let (mut ladder, mut size) = (Ladder::default(), RUNGS[0]);
         let mut sizes = Vec::from_iter((0..until).step_by(20).map(|at| {
             let queue = queue(at, size).unwrap_or(Queue::None);
-size = ladder.step(Time::default() + ms(at), queue, |it| it <= most);
+            size = ladder.step(Time::default() + ms(at), queue, |it| it <= most);
             (at, size)
         }));
         sizes.dedup_by_key(|(_, size)| *size);
@@ -115,9 +115,11 @@ size = ladder.step(Time::default() + ms(at), queue, |it| it <= most);
 
     #[test]
     fn the_longer_a_queue_stands_the_more_rungs_it_costs() {
-        let during = |span: std::ops::Range<u64>| changes(9_000, 80, |at, _| span.contains(&at).then_some(Queue::Seen));
+        let during = |span: std::ops::Range<u64>| {
+            changes(9_000, 80, |at, _| span.contains(&at).then_some(Queue::Seen))
+        };
         assert_eq!(during(600..981), [(0, 80)]);
-assert_eq!(during(600..1_201), [(0, 80), (1_000, 30), (3_200, 80)]);
+        assert_eq!(during(600..1_201), [(0, 80), (1_000, 30), (3_200, 80)]);
         assert_eq!(
             during(600..3_001),
             [(0, 80), (1_000, 30), (2_200, 20), (5_000, 30), (7_000, 80)]
@@ -132,7 +134,9 @@ assert_eq!(during(600..1_201), [(0, 80), (1_000, 30), (3_200, 80)]);
 
     #[test]
     fn a_size_that_always_makes_a_queue_is_tried_ever_more_seldom() {
-        let tries = changes(200_000, 80, |_, size| (size == 80).then_some(Queue::Full)).into_iter().filter(|it| it.1 == 80);
+        let tries = changes(200_000, 80, |_, size| (size == 80).then_some(Queue::Full))
+            .into_iter()
+            .filter(|it| it.1 == 80);
         assert_eq!(Vec::from_iter(tries.map(|it| it.0 / 1_000)), [2, 6, 14, 30, 62, 126, 190]);
     }
 }

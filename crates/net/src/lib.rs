@@ -68,6 +68,10 @@ pub trait Net: Any + Send {
     /// Where `peer` is, seen from here. The default if its link is not open.
     fn way(&self, now: Time, peer: &Incarnation) -> Way;
 
+    /// When to repeat what is sent every `period`, and was at `last`. It may be a little early, so as to
+    /// share a wake with the device's other calls.
+    fn next_beat(&self, last: Time, period: Duration) -> Time;
+
     /// All that is known of congestion.
     fn pressure(&self, now: Time) -> Pressure;
 

@@ -36,7 +36,8 @@ impl Link {
     /// Any pulse along the route stands for a beat. The jitter parts members who began together.
     pub(super) fn handle_pulsed(&mut self, now: Time, common: &mut Common) {
         let mut jitter = |period: Duration| period * common.random.below(16) as u32 / 256;
-        (self.pulsed_at, self.beat_at) = (now, self.beat.map(|it| now + (it - jitter(it))));
+        let next = |it| common.uplink.common_beat(now, it).unwrap_or(now + (it - jitter(it)));
+        (self.pulsed_at, self.beat_at) = (now, self.beat.map(next));
     }
 
     /// Whether a beat should ride on a datagram that leaves now.

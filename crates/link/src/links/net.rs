@@ -148,6 +148,10 @@ impl Net for Links {
         }
     }
 
+    fn next_beat(&self, last: Time, period: Duration) -> Time {
+        self.common.uplink.common_beat(last, period).unwrap_or(last + period)
+    }
+
     fn pressure(&self, now: Time) -> Pressure {
         Links::pressure(self, now)
     }

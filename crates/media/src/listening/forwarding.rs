@@ -29,12 +29,17 @@ impl Listening {
         if onward.seats.is_empty() || late || cx.keys.with(id.view, &came.from).is_none() {
             return;
         }
-        let own = cx.keys.view(id.view).filter(|it| Seats::index_of(it, &came.from) == Some(id.seat));
-        let earlier = || onward.earlier.and_then(|(view, seats)| Some((cx.keys.view(view)?, seats)));
-        let Some((view, seats)) = own.map(|view| (view, onward.seats)).or_else(earlier) else { return };
+        let own =
+            cx.keys.view(id.view).filter(|it| Seats::index_of(it, &came.from) == Some(id.seat));
+        let earlier =
+            || onward.earlier.and_then(|(view, seats)| Some((cx.keys.view(view)?, seats)));
+        let Some((view, seats)) = own.map(|view| (view, onward.seats)).or_else(earlier) else {
+            return;
+        };
         let served = came.passed;
         came.passed = served.max(view.number);
-        let peers = seats.of(view).filter(|(_, seat)| seat.since > served).map(|it| it.1.incarnation);
+        let peers =
+            seats.of(view).filter(|(_, seat)| seat.since > served).map(|it| it.1.incarnation);
         let (near, mut far): (Vec<_>, Vec<_>) = (peers
             .filter(|it| cx.keys.may_forward(id.view, it)))
         .partition(|peer| onward.may_multicast && cx.links.in_earshot(cx.now, peer));

@@ -181,8 +181,9 @@ impl Presence {
             };
         let news = self.seats.iter().zip(&told).any(is_news);
         let first = claims && *claimed_at < Some(self.hub.since()) || heir.is_some();
-        let due =
-            sent_at.filter(|_| !first).map_or(now, |at| at + if news { gap } else { self.beat() });
+        let due = sent_at
+            .filter(|_| !first)
+            .map_or(now, |at| if news { at + gap } else { net.next_beat(at, self.beat()) });
         let asks = |seat: &&Reach| {
             let told = self.contacts.get(&seat.voice).and_then(|contact| contact.told());
             !said.contains_key(&seat.voice)
@@ -218,7 +219,7 @@ impl Presence {
         }
         (publisher.sent_at, publisher.said) = (Some(now), told.into_iter().collect());
         publisher.claimed_at = Some(now);
-        Some(now + self.beat())
+        Some(net.next_beat(now, self.beat()))
     }
 
     /// What to say of `seat`, and whether it is late.
