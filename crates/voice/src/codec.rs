@@ -10,8 +10,9 @@ use crate::{FRAME, RATE};
 pub const FRAME_BYTES: usize = RUNGS[0];
 /// Sets the share of each frame that goes to the copy.
 const EXPECTED_LOSS_PERCENT: i32 = 10;
-/// Lower levels often fail to fit a sudden loud sound into its frames, and then drop or overshoot it.
-const COMPLEXITY: i32 = 3;
+/// Levels under 3 often fail to fit a sudden loud sound into its frames, and then drop or overshoot it.
+/// This one makes up for the copies that a listener on a steady path does not wait for.
+const COMPLEXITY: i32 = 5;
 /// A tone begins where less than the first share of a frame's power is [`unpredictable`], and ends
 /// at the second. The gap keeps a noisy one from changing the mode to and fro.
 const TONE: (f32, f32) = (0.005, 0.03);

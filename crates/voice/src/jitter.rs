@@ -2,9 +2,10 @@
 //!
 //! Its only clock is the count of samples that the listener has played. A frame's *transit* is
 //! that count when it arrives, less its place in the speaker's own count; the *lag* is the same
-//! difference when it is played. Both hold an unknown offset, which cancels. The buffer keeps the
-//! lag one frame above nearly all recent transits, so that the copy of a lost frame is there in
-//! time. Network jitter, drift between the two sound cards and a listener who plays in bursts all
+//! difference when it is played. Both hold an unknown offset, which cancels. On a steady path the
+//! buffer keeps the lag at the longest recent transit. On any other it is one frame above nearly all
+//! of them, so that the copy of a lost frame is there in time.
+//! Network jitter, drift between the two sound cards and a listener who plays in bursts all
 //! show up as changes of transit, and so need no code of their own.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -36,11 +37,23 @@ const MAX_FRAMES: usize = 30;
 const URGENT: Samples = 3 * PERIOD;
 /// How many missing frames in a row are concealed. Then the speaker is taken to have stopped.
 const MAX_CONCEALED: u32 = 5;
+/// A path is lossy once it has lost the second more than the first share of its frames, and until it
+/// has made up for that. No more than the third are held against it.
+const LOSSY: (f32, f32, f32) = (0.02, 3.0, 6.0);
+/// A new speaker's path counts as lossy until so many frames have come.
+const UNPROVEN: usize = 15;
+/// If none of so many frames has had a block to spare, the next may well be late.
+const CLOSE_CALLS: usize = 75;
+/// So many frames bring a new decoder to much the same state as all before them did.
+const WARM_UP: usize = 12;
 
 pub struct JitterBuffer {
     frames: BTreeMap<u32, Vec<u8>>,
     /// Sequence numbers and their transits, newest last.
     transits: VecDeque<(i64, Samples)>,
+    /// The frames lost beyond the share in [`LOSSY`], and whether that makes the path so.
+    excess: f32,
+    is_lossy: bool,
     /// None between stretches of talk.
     playing: Option<Playing>,
     /// Decoded, and not yet played.
@@ -54,6 +67,8 @@ pub struct JitterBuffer {
 
 struct Playing {
     decoder: Decoder,
+    /// The last frames that it was given.
+    recent: VecDeque<Vec<u8>>,
     /// No frame before this one is held. Wider than a sequence number, so that it can pass the last.
     next: i64,
     /// Frames made up while the buffer was empty, when nobody could tell late from lost. They
@@ -81,6 +96,8 @@ impl JitterBuffer {
         Self {
             frames: BTreeMap::new(),
             transits: VecDeque::new(),
+            excess: UNPROVEN as f32 * LOSSY.0,
+            is_lossy: true,
             playing: None,
             ready: VecDeque::new(),
             foreign_until: now,
@@ -144,6 +161,7 @@ impl JitterBuffer {
             let due = due.filter(|_| paced);
             self.playing = due.map(|next| Playing {
                 decoder: Decoder::new(),
+                recent: VecDeque::new(),
                 next,
                 advanced: 0,
                 concealed: 0,
@@ -158,13 +176,20 @@ impl JitterBuffer {
         let first = i64::from(*entry.key());
         let advanced = std::mem::take(&mut playing.advanced);
         self.reception.concealed += u64::from(advanced);
-        playing.next = first.min(playing.next + i64::from(advanced));
+        let skipped = (first - playing.next).min(advanced.into());
+        if skipped == 1 && first == playing.next + 1 {
+            playing.recover(entry.get());
+        }
+        playing.next += skipped;
         let (lag, missing) = (at - playing.next * PERIOD, first - playing.next);
         playing.next += 1;
+        self.excess =
+            (self.excess + (skipped + missing.min(1)) as f32 - LOSSY.0).clamp(0.0, LOSSY.2);
+        self.is_lossy = self.excess > if self.is_lossy { 0.0 } else { LOSSY.1 };
         let samples = match missing {
             0 => {
                 self.reception.played += 1;
-                playing.decoder.decode(FrameSource::Frame(&entry.remove()))
+                playing.decode(entry.remove())
             }
             1 => {
                 self.reception.recovered += 1;
@@ -188,8 +213,15 @@ impl JitterBuffer {
     fn steer(&mut self, lag: Samples, samples: &[f32; FRAME]) {
         let short = self.wanted_lag(GROW_PERCENT) - lag;
         let spare = lag - self.wanted_lag(SHRINK_PERCENT);
-        let wrong = short > 0 || spare >= BLOCK as Samples;
-        match wrong.then(|| stretch::period(samples, short.max(spare) >= URGENT)).flatten() {
+        let (error, is_quiet) = (short.max(spare), stretch::is_quiet(samples));
+        let period = match error {
+            1.. if is_quiet => Some(BLOCK.min(error as usize)),
+            _ if short > 0 || spare >= BLOCK as Samples => {
+                stretch::period(samples, error >= URGENT)
+            }
+            _ => None,
+        };
+        match period {
             Some(period) if short > 0 => self.ready.extend(stretch::lengthen(samples, period)),
             Some(period) => self.ready.extend(stretch::shorten(samples, period)),
             None => return self.ready.extend(samples),
@@ -197,16 +229,38 @@ impl JitterBuffer {
         self.reception.stretched += 1;
     }
 
-    /// The lag at which all but `percent` of recent frames came a frame before they were needed.
+    /// The lag at which all but `percent` of recent frames came a frame before they were needed. On a
+    /// steady path all would wait for the sake of one in a hundred, so there they come just in time.
     fn wanted_lag(&self, percent: usize) -> Samples {
-        let mut transits: Vec<_> = self.transits.iter().map(|(_, transit)| *transit).collect();
-        let fastest = *transits.iter().min().expect("the first frame left a transit");
+        let transits = self.transits.iter().map(|(_, transit)| *transit);
+        let extremes = transits.clone().min().zip(transits.clone().max());
+        let (fastest, slowest) = extremes.expect("the first frame left a transit");
+        if !self.is_lossy && slowest - fastest < PERIOD {
+            let lately = transits.rev().take(CLOSE_CALLS).fold(slowest, Samples::min);
+            return slowest.max(lately + BLOCK as Samples);
+        }
+        let mut transits = Vec::from_iter(transits);
         let rank = transits.len() - 1 - transits.len() * percent / 100;
         (*transits.select_nth_unstable(rank).1 + PERIOD).min(fastest + MAX_WAIT)
     }
 }
 
 impl Playing {
+    fn decode(&mut self, payload: Vec<u8>) -> [f32; FRAME] {
+        let samples = self.decoder.decode(FrameSource::Frame(&payload));
+        self.recent.drain(..self.recent.len().saturating_sub(WARM_UP - 1));
+        self.recent.push_back(payload);
+        samples
+    }
+
+    /// The `next` frame's copy is too late to be heard. But half of what a made-up frame costs is in those
+    /// after it, so they go on from the copy. A decoder cannot be wound back, and a new one catches up.
+    fn recover(&mut self, next: &[u8]) {
+        self.decoder = Decoder::new();
+        let sources = self.recent.iter().map(|payload| FrameSource::Frame(payload));
+        sources.chain([FrameSource::Next(next)]).for_each(|source| _ = self.decoder.decode(source));
+    }
+
     /// Makes up a frame. A run of them fades, so that the last ends in silence.
     fn conceal(&mut self) -> impl Iterator<Item = f32> + use<> {
         let left = (MAX_CONCEALED.saturating_sub(self.concealed) as usize * FRAME) as f32;

@@ -12,11 +12,13 @@ const QUIET: f32 = 1e-5;
 /// How well two periods must correlate for the splice to go unheard.
 const ALIKE: f32 = 0.9;
 
+/// Whether any length up to a block would go unheard.
+pub fn is_quiet(frame: &[f32; FRAME]) -> bool {
+    power(frame) < QUIET
+}
+
 /// The length to add or take out, if there is one that would go unheard or the need is `urgent`.
 pub fn period(frame: &[f32; FRAME], urgent: bool) -> Option<usize> {
-    if power(frame) < QUIET {
-        return Some(BLOCK);
-    }
     let likeness = |period: usize| {
         let (first, second) = (&frame[..BLOCK], &frame[period..period + BLOCK]);
         let product: f32 = first.iter().zip(second).map(|(a, b)| a * b).sum();
