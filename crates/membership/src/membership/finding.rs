@@ -19,6 +19,7 @@ impl Membership {
     /// Sets where to knock besides the addresses that the call itself knows.
     pub fn set_neighbours(&mut self, neighbours: &Neighbours) {
         self.neighbours = neighbours.clone();
+        self.post.iter_mut().for_each(|post| post.lookout.stir());
         self.stirred = true;
     }
 
