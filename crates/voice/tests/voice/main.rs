@@ -9,6 +9,7 @@ mod pipes;
 mod radios;
 mod reels;
 mod rtp;
+mod rungs;
 mod signal;
 mod squelch;
 mod talking;
