@@ -1,6 +1,6 @@
 //! From a roster to a folder of cards. A rerun writes only the files that would differ.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -11,7 +11,7 @@ use muster_session::org::news::{CardHolder, EnrolReport, Leftover, OrgReport, Or
 
 use super::handed::{Drawn, Handed};
 use super::office::Office;
-use super::parallel::{in_parallel, try_in_parallel};
+use super::parallel::{beside, in_parallel, try_in_parallel};
 use super::{draft, files, roster, sheet};
 
 const SHEET: &str = "cards.html";
@@ -20,7 +20,12 @@ const NOTICES: &str = "revoked.notices";
 
 pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport, Failure> {
     let text = files::read(roster, Reason::BadRoster)?;
-    let people = roster::parse(&text, office.register.channels()).map_err(|problem| {
+    let (register, folder) = (&office.register, office.folder());
+    let ((given, mut handed, drawn), people) = beside(
+        || (by_callsign(register), Handed::read(folder), Drawn::read(folder)),
+        || roster::parse(&text, register.channels()),
+    );
+    let people = people.map_err(|problem| {
         Reason::BadRoster
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
     })?;
@@ -30,19 +35,13 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     }
     ours_to_replace(&out.join(SHEET), sheet::HEAD.as_bytes())?;
     let register = &office.register;
-    let mut given = BTreeMap::<_, Vec<Entry>>::new();
-    register
-        .issued()
-        .for_each(|it| given.entry(it.callsign.folded()).or_default().push(it.clone()));
     let given_to = |card: &Card| given.get(&card.credential().callsign.folded());
-    let mut handed = Handed::read(office.folder());
     let lacks_a_channel = |card: &Card| {
         let new = card.credential();
         let gives_all = |old: &Entry| new.channels.iter().all(|it| old.channels.contains(it));
         given_to(card)
             .is_some_and(|all| !all.iter().any(|it| it.device == new.device && gives_all(it)))
     };
-    let drawn = Drawn::read(office.folder());
     let place = out.canonicalize().map_err(|error| files::unwritable(out, error))?;
     let found = try_in_parallel(&people, |person| {
         let card = register.card(person);
@@ -63,7 +62,6 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     // The folder may know of cards that a restored register does not.
     let earlier = cards.iter().filter_map(|(earlier, _)| earlier.as_ref());
     earlier.for_each(|credential| office.register.record(credential));
-    let still_valid = leftovers(&office.register, cards.iter().map(|(_, card)| card));
     // A card's file may be gone, as the folder should be once the cards are given out.
     let is_changed = |(earlier, card): &(Option<Credential>, Card)| {
         let was_other = handed.differs(card);
@@ -72,15 +70,26 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
             None => was_other.unwrap_or_else(|| lacks_a_channel(card)),
         }
     };
-    let have_changed = cards.iter().zip(in_parallel(&cards, is_changed));
+    let register = &office.register;
+    let (still_valid, have_changed) = beside(
+        || leftovers(register, cards.iter().map(|(_, card)| card)),
+        || in_parallel(&cards, is_changed),
+    );
+    let have_changed = cards.iter().zip(have_changed);
     let new = have_changed.clone().filter(|(it, has)| it.0.is_none() && !has).count();
     let owed = Vec::from_iter(have_changed.filter(|(_, has)| *has).map(|((_, card), _)| card));
     let changed = Vec::from_iter(owed.iter().map(|card| CardHolder::of(card.credential())));
     handed.owe(owed.into_iter()).map_err(|error| office.unusable(error))?;
     let cards: Vec<_> = cards.into_iter().map(|(_, card)| card).collect();
     // A card is on record before it exists, so that every card can be revoked.
-    cards.iter().for_each(|card| office.register.record(card.credential()));
-    office.save()?;
+    let record = || {
+        cards.iter().for_each(|card| office.register.record(card.credential()));
+        office.save()
+    };
+    let channels = || BTreeSet::<_>::from_iter(cards.iter().flat_map(Card::channels)).len();
+    let overview = || beside(|| sheet::page(&cards), || (roster::strays(&people), channels()));
+    let ((page, (strays, channels)), saved) = beside(overview, record);
+    saved?;
 
     let due = cards.iter().zip(&finished).filter(|(_, finished)| finished.is_none());
     let due = Vec::from_iter(due.map(|(card, _)| card));
@@ -92,7 +101,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         files::refresh(&file("png"), &image)?;
         Ok(Drawn::mark(&place, card, &image))
     })?;
-    files::refresh(&out.join(SHEET), sheet::page(&cards).as_bytes())?;
+    files::refresh(&out.join(SHEET), page.as_bytes())?;
     let notices = office.register.notices();
     let is_there = || fs::read(out.join(NOTICES)).is_ok_and(|it| it == notices.text().as_bytes());
     if notices.summary().count > 0 && !is_there() {
@@ -106,21 +115,31 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     files::sync(out)?;
     Drawn::save(office.folder(), finished.chain(&marks)).map_err(|error| office.unusable(error))?;
     handed.give(&cards).map_err(|error| office.unusable(error))?;
-    let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();
-    Ok(OrgReport::Enrolled(EnrolReport {
+    let report = EnrolReport {
         organisation: Organisation::of(&office.register),
         people: cards.len(),
-        channels: channels.len(),
+        channels,
         new,
         unchanged: cards.len() - new - changed.len(),
         changed,
         still_valid,
-        strays: roster::strays(&people),
+        strays,
         without_channel: Vec::from_iter(
             people.iter().filter(|it| it.channels.is_empty()).map(|it| it.callsign.to_string()),
         ),
         sheet: out.join(SHEET).display().to_string(),
-    }))
+    };
+    // Freeing these takes a tenth of a large run, and nobody need wait for it.
+    std::thread::spawn(move || drop((people, given, handed, drawn)));
+    Ok(OrgReport::Enrolled(report))
+}
+
+fn by_callsign(register: &Register) -> HashMap<String, Vec<Entry>> {
+    let mut given = HashMap::<_, Vec<Entry>>::new();
+    register
+        .issued()
+        .for_each(|it| given.entry(it.callsign.folded()).or_default().push(it.clone()));
+    given
 }
 
 /// The card in `text`, which is from the file of that callsign. Another organisation's card is never overwritten.
@@ -171,7 +190,7 @@ fn ours_to_replace(path: &Path, start: &[u8]) -> Result<(), Failure> {
 /// The cards in people's hands that give more than this roster does. Nothing is revoked unasked:
 /// a roster may be only a part of the organisation, and a revocation cannot be undone.
 fn leftovers<'a>(register: &Register, cards: impl Iterator<Item = &'a Card>) -> Vec<Leftover> {
-    let now: BTreeMap<_, _> =
+    let now: HashMap<_, _> =
         cards.map(|card| (card.credential().callsign.folded(), card.credential())).collect();
     let leftover = |old: &Entry| {
         let why = match now.get(&old.callsign.folded()) {

@@ -26,3 +26,11 @@ pub fn try_in_parallel<T: Sync, R: Send>(
 ) -> Result<Vec<R>, Failure> {
     in_parallel(items, work).into_iter().collect()
 }
+
+/// Both results, of which the first is worked out on another core.
+pub fn beside<A: Send, B>(one: impl FnOnce() -> A + Send, other: impl FnOnce() -> B) -> (A, B) {
+    thread::scope(|scope| {
+        let (one, other) = (scope.spawn(one), other());
+        (one.join().expect("no panic"), other)
+    })
+}

@@ -73,11 +73,15 @@ pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Vec<Person>, St
     }
     let read = in_parallel(&rows, |row| (row, header.person(row, &known)));
     let order = Order::of(&header, &read, &known);
-    for (cells, person) in read {
+    let checked = in_parallel(&read, |(cells, person)| {
+        let person = person.as_ref().map_err(String::clone)?;
+        order.check(cells, person)?;
+        Ok(Vec::from_iter(person.callsign.folded().split(' ').map(as_seen)))
+    });
+    for ((cells, person), seen) in read.into_iter().zip(checked) {
         let row = cells.number;
-        let person = person.and_then(|person| {
-            order.check(cells, &person)?;
-            let seen = Vec::from_iter(person.callsign.folded().split(' ').map(as_seen));
+        let person = seen.and_then(|seen| {
+            let person = person?;
             match *first_use.entry(seen).or_insert(row) {
                 first if first == row => Ok(person),
                 first => Err(format!("row {first} has the callsign \"{}\" too", person.callsign)),

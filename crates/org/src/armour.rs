@@ -53,8 +53,10 @@ pub(crate) fn read_all<T: DeserializeOwned>(
     kind: &'static str,
     text: &str,
 ) -> Vec<Result<T, PaperError>> {
-    let letters = text.chars().filter(char::is_ascii_alphanumeric);
-    let letters = Zeroizing::new(letters.map(|c| c.to_ascii_uppercase()).collect::<String>());
+    // It never grows, which would leave a copy unwiped.
+    let mut letters = Zeroizing::new(String::with_capacity(text.len()));
+    letters.extend(text.split(|c: char| !c.is_ascii_alphanumeric()));
+    letters.make_ascii_uppercase();
     let label = label(kind);
     let papers = letters.split(&label).skip(1).filter_map(|rest| match rest.as_bytes() {
         [VERSION, rest @ ..] => Some(decode(kind, rest).ok_or(PaperError::Damaged(kind))),
