@@ -49,10 +49,10 @@ fn holes(samples: &[f32]) -> usize {
 }
 
 #[test]
-fn a_steady_stream_plays_untouched_one_frame_after_it_arrives() {
+fn a_steady_stream_settles_one_block_after_it_arrives() {
     let heard = hear(&encode(&vowel(2)), steady);
-    assert_eq!(heard.reception, Reception { played: 100, ..Reception::default() });
-    assert_eq!((holes(&heard.samples), heard.last_wait), (0, 20));
+    assert_eq!(heard.reception, Reception { played: 100, stretched: 1, ..Reception::default() });
+    assert_eq!((holes(&heard.samples), heard.last_wait), (0, 10));
     assert!((level(&heard.samples[FRAME..101 * FRAME]) / level(&vowel(2)) - 1.0).abs() < 0.2);
     assert_eq!(level(&heard.samples[106 * FRAME..]), 0.0, "concealment ends in silence");
 }
@@ -143,7 +143,8 @@ fn a_radio_s_narrow_sound_is_not_taken_for_a_tone_and_keeps_its_copies() {
 fn a_lost_frame_is_played_from_its_copy_which_beats_a_guess() {
     // Opus takes a sound that has always been there for background, and makes no copy of it.
     let frames = encode(&[vec![0.0; 50 * FRAME], vowel(3)].concat());
-    let whole = hear(&frames, steady).samples;
+    // With no loss it is played a block sooner.
+    let whole = [vec![0.0; BLOCK], hear(&frames, steady).samples].concat();
     let error = |heard: &Heard| -> f32 {
         let lost = (5..200).step_by(10).map(|n| (n + 1) * FRAME..(n + 2) * FRAME);
         lost.map(|span| difference(&heard.samples[span.clone()], &whole[span])).sum()
@@ -154,6 +155,16 @@ fn a_lost_frame_is_played_from_its_copy_which_beats_a_guess() {
     assert_eq!((guessed.reception.concealed, guessed.reception.recovered), (20, 20));
     assert!(error(&copied) < error(&guessed) / 1.5, "{} {}", error(&copied), error(&guessed));
     assert_eq!((holes(&copied.samples), holes(&guessed.samples)), (0, 0));
+}
+
+#[test]
+fn a_rare_loss_is_made_up_and_holds_no_other_frame_back() {
+    let heard = hear(&encode(&vowel(8)), |n| steady(n).filter(|_| n % 100 != 50));
+    assert_eq!(
+        heard.reception,
+        Reception { played: 396, recovered: 0, concealed: 4, stretched: 1 }
+    );
+    assert_eq!((holes(&heard.samples[..400 * FRAME]), heard.last_wait), (0, 10));
 }
 
 #[test]
