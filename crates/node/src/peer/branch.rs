@@ -28,6 +28,8 @@ pub(super) struct Branch {
     pub media: Media,
     pub courier: Courier,
     pub role: Role,
+    /// When it will be, if the person has left it.
+    pub given_up_at: Option<Time>,
     /// What membership has found, for the call to act on.
     leads: VecDeque<Lead>,
     /// Its successor, if the peer has been past that one's first view and is there no longer.
@@ -86,6 +88,7 @@ impl Branch {
             media,
             courier: Courier::new((who.identity.device(), incarnation)),
             role: Role::Tried(None),
+            given_up_at: None,
             leads: VecDeque::new(),
             outlived: None,
             told: Vec::new(),
@@ -202,6 +205,8 @@ impl Branch {
 
     pub fn poll_timeout(&self) -> Time {
         let others = self.links.poll_timeout().into_iter().chain(self.media.poll_timeout());
+        let others =
+            others.chain(self.given_up_at.filter(|_| matches!(self.role, Role::Left { .. })));
         others.chain(self.courier.poll_timeout()).fold(self.membership.poll_timeout(), Time::min)
     }
 

@@ -105,7 +105,9 @@ impl Call {
         let moved = there.in_touch.iter().copied().chain(left).filter(|it| !here.contains(it));
         old.media.exclude(&Vec::from_iter(moved));
         let needed = there.view.is_none() || here.iter().any(|it| !old.membership.shuts_out(it));
-        let is_due = now - since > if needed { PATIENCE } else { OVERLAP };
+        let due = since + if needed { PATIENCE } else { OVERLAP };
+        let is_due = now >= due;
+        old.given_up_at = (!is_due).then_some(due);
         if is_sought {
             return false;
         } else if is_due && !old.membership.is_retired() {
