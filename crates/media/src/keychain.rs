@@ -250,7 +250,7 @@ impl Keychain {
     }
 
     /// The oldest view that the `forwarder` in a seat of `view` may still be at, and which seats its
-    /// `listeners` have there.
+    /// `listeners` have there. Nobody who has since been expelled may be able to open its multicast.
     pub fn in_earlier_view(
         &self,
         now: Time,
@@ -260,6 +260,7 @@ impl Keychain {
         let together_since = view.seats[usize::from(forwarder)].since.max(self.seated_since);
         let Key { view: earlier, .. } = self.keys.iter().find(|key| {
             key.view.number >= together_since
+                && key.view.barred == view.barred
                 && key.outdated_at.is_some_and(|at| now - at < FORWARDER_LAG)
         })?;
         let stayers = listeners.of(view).filter(|(_, seat)| seat.since <= earlier.number);
