@@ -16,7 +16,11 @@ import soundfile
 from score import score
 
 ROOT = Path(__file__).resolve().parents[2]
-STORM = (ROOT / "scenarios/rekey_storm.toml").read_text().replace("frame_bytes = 80", "steps_down = true")
+STORM = (
+    (ROOT / "scenarios/rekey_storm.toml")
+    .read_text()
+    .replace("frame_bytes = 80", "steps_down = true")
+)
 
 
 def call(members: int, seconds: int, network: str, talkers: int = 0) -> str:

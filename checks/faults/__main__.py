@@ -28,6 +28,7 @@ SHARING: list[Story] = [
     leaks.revoked_among_guests,
     leaks.minority_admits,
     wedges.no_chain,
+    gaps.speech_steps_down,
     words.talk_beside_the_barred,
     words.ring_busy_with_the_caller,
     words.expelled_member_called_guest,

@@ -16,8 +16,8 @@ from network import GROUP_PORT, Network, ip
 from office import Office
 from peer import Peer
 from record import Json
-from scene import Scene
-from sound import RATE, played_blocks, start_listening
+from scene import Scene, wait
+from sound import RATE, Ear, Mouth, played_blocks, start_listening
 from teams import bring_up, card_holders, form, need, open_channel, people, press, seats
 from world import World
 
@@ -170,6 +170,31 @@ def lone_talker_on_thin_uplink(scene: Scene) -> None:
         press(ana, rest, seconds=4)
         share = round(max(press(ana, rest, seconds=12)) / 6)
         demand(scene, "97% of her frames arrive", share >= 97, f"the best listener got {share}%")
+
+
+def speech_steps_down(scene: Scene) -> None:
+    """Ana's uplink carries three quarters of her full frames at most. Her sound is real."""
+    ana, ben = team = people(scene, "ana ben")
+    with Network(scene, team, [], tapped=False):
+        ear = Ear(ben, "call")
+        need("a ticket", lambda: ben.last("ticket"))
+        Mouth(ana, "join", ben.last("ticket")["ticket"])
+        need("she is heard", lambda: ear.notes)
+        shaper = "tc qdisc add dev eth0 root tbf rate 36kbit burst 1600 latency 100ms"
+        subprocess.run([*ana.prefix, *shaper.split()], check=True)
+        since = time.monotonic() + 1
+
+        def last_seconds() -> list[int]:
+            return [heard["recent"] for heard in ben.heard(ana, since)][-4:]
+
+        def is_whole() -> bool:
+            notes = [note for note in ear.notes if note.played > time.monotonic() - 3]
+            return sum(last_seconds()) >= 194 and min(last_seconds()) >= 44 and len(notes) >= 24
+
+        demand(
+            scene, "97% of her frames arrive, and are played", wait(is_whole, 40), last_seconds()
+        )
+        scene.figure("whole after, s", round(time.monotonic() - since, 1))
 
 
 def mic_pipe_squelch(scene: Scene) -> None:
