@@ -38,9 +38,12 @@ def call(members: int, seconds: int, network: str, talkers: int = 0) -> str:
 USUAL = "jitter_ms = 10, loss_percent = 1"
 LOSSY = "jitter_ms = 10, loss_percent = "
 STAYERS = [peer for peer in range(50) if peer not in (17, 30, 31, 32, 33)]
-CAPPED = USUAL + ", uplink_kbit = "
 HALOW = "kbit = 2600, packet_us = 1500, multicast_kbit = 650, multicast_loss_percent = 5"
 WIFI = "kbit = 24000, packet_us = 200, multicast_kbit = 6000, multicast_loss_percent = 5"
+
+
+def cap(kbit: int) -> str:
+    return f'step = [{{ at_s = 0, do = "network", uplink_kbit = {kbit} }}]'
 
 
 def radio(members: int, rates: str) -> str:
@@ -65,10 +68,10 @@ CASES = [
     ("50 people, rekey storm", STAYERS, STORM),
     ("50 people, rekey storm, no loss", STAYERS, STORM.replace("loss_percent = 1", "")),
     ("Wi-Fi, 30 people, two talk", range(30), call(30, 30, USUAL, 2) + radio(30, WIFI)),
-    ("thin: 2 people on 40 kbit/s", range(2), call(2, 60, CAPPED + "40")),
-    ("thin: 4 people on 100 kbit/s, two talk", range(4), call(4, 60, CAPPED + "100", 2)),
-    ("thin: 12 people on 200 kbit/s, four talk", range(12), call(12, 30, CAPPED + "200", 4)),
-    ("thin: 30 people on 500 kbit/s, two talk", range(30), call(30, 30, CAPPED + "500", 2)),
+    ("thin: 2 people on 40 kbit/s", range(2), call(2, 60, USUAL) + cap(40)),
+    ("thin: 4 people on 100 kbit/s, two talk", range(4), call(4, 60, USUAL, 2) + cap(100)),
+    ("thin: 12 people on 200 kbit/s, four talk", range(12), call(12, 30, USUAL, 4) + cap(200)),
+    ("thin: 30 people on 500 kbit/s, two talk", range(30), call(30, 30, USUAL, 2) + cap(500)),
     ("thin: HaLow, 12 people, five talk", range(12), call(12, 30, USUAL, 5) + radio(12, HALOW)),
     (
         "thin: 4 of 8 behind 250 kbit/s, all talk",

@@ -53,7 +53,10 @@ impl Ladder {
         self.climb(now);
         let since = self.seen.filter(|(_, until)| now - *until < STANDS).map_or(now, |it| it.0);
         self.seen = (queue != Queue::None).then_some((since, now));
-        if queue == Queue::Full || (queue == Queue::Seen && now - since >= STANDS) {
+        // A rung that has only just been tried again gets no benefit of the doubt.
+        let is_on_trial = self.rose_at.is_some_and(|at| now - at < CALM[0]);
+        if queue == Queue::Full || (queue == Queue::Seen && (is_on_trial || now - since >= STANDS))
+        {
             self.descend(now, fitting);
         }
         RUNGS[*self.given.insert(self.pushed.max(fitting))]

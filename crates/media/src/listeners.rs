@@ -87,6 +87,11 @@ impl Listeners {
             .count()
     }
 
+    /// How many cannot follow us.
+    pub fn poor(&self, now: Time) -> usize {
+        self.all.values().filter(|it| it.is_poor(now)).count()
+    }
+
     /// A new talk begins, and all who are in doubt must be asked at once.
     pub fn begin(&mut self, now: Time) {
         for (_, listener) in self.all.iter_mut() {
