@@ -22,7 +22,7 @@ Peer 9 regrouped from view 10. It had not seen view 11, which seated peer 10, or
 peer 10 became its companion there, and got its microphone. A left call must gain no listener, but that was judged by the newest view's seats alone, and peer 10 had none.
 Now somebody who has been dropped since counts too. Peer 10 was also in peer 9's own call, so in this seed it heard nothing new.
 
-The directed test `a_left_call_gains_no_companion` fails without the mend. The seed itself made a poor test: with other luck its scenario breaks `time` or `progress` six times in eight, behind its thin backhaul.
+The directed test `a_left_call_gains_no_companion` fails without the mend. `left_call_gains_a_companion` plays the seed itself. With other luck its scenario breaks `time` or `progress` six times in eight, behind its thin backhaul.
 
 ## Seed 20000010597: read as false, with the checker unchanged
 

@@ -35,3 +35,10 @@ fn nobody_talks_in_a_call_that_seats_anew_whom_its_successor_bars() {
     let report = crate::play(crate::load("retired_call_seats_the_barred", None));
     assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");
 }
+
+/// Its backhaul is too thin to keep time on other seeds, and only this one has the race.
+#[test]
+fn left_call_gains_a_companion() {
+    let report = crate::play(crate::load("left_call_gains_a_companion", None));
+    assert!(report.violations.is_empty(), "{report}");
+}
