@@ -131,6 +131,8 @@ pub(crate) struct Reach {
     /// It is heard again after a break, and has yet to show whether it hears us.
     pub stirring: bool,
     pub loss: f32,
+    /// Where it is, if it has lately moved.
+    moved_to: Option<SocketAddr>,
 }
 
 impl Presence {

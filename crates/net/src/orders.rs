@@ -124,6 +124,8 @@ pub enum Fact<'a> {
     Voice(Incarnation, Voice),
     /// It has knocked, here or at a member. So it is worth sending to, however long it was silent.
     Knocked(Incarnation),
+    /// The hub has seen it move to this address.
+    Moved(Incarnation, SocketAddr),
     /// It lacks our key, and cannot open what we multicast just now.
     Keyless(Incarnation),
     /// It has convened us to a circle with this key, in the place of any other.

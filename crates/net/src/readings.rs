@@ -48,6 +48,8 @@ pub struct Health {
     pub direct: bool,
     /// The proven address, or else the last hint.
     pub address: Option<SocketAddr>,
+    /// When the peer last changed it.
+    pub moved_at: Option<Time>,
     /// Whether the peer takes us for a fellow member, unless it has said otherwise.
     pub counts_us: bool,
     /// Whether the peer says that it is behind a NAT.

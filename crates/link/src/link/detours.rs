@@ -113,6 +113,18 @@ impl Link {
         }
     }
 
+    /// The peer's site is back, so what it has left unanswered says nothing of its route.
+    pub fn forgive(&mut self, now: Time, common: &Common) {
+        let is_awaited = self.search_timeout().is_some() || self.paths.relay().is_some();
+        (self.missed, self.ventured_at) = Default::default();
+        if self.doubt.take().is_some() {
+            self.outbox.resume(self.conditions(common));
+        }
+        if is_awaited {
+            self.probe(now, common);
+        }
+    }
+
     /// The peer says aloud that it has lost us. Both of us may have moved.
     pub fn show_ourselves(&mut self) {
         self.owe_pulse();

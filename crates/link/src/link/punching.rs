@@ -17,7 +17,8 @@ const MAX_MAPPED: usize = 2;
 const MAX_OWN: usize = 3;
 /// A whole turn must take less than the 30 s for which a NAT commonly keeps a hole open.
 const MAX_GAP: Duration = ms(4_000);
-const MIN_GAP: Duration = ms(100);
+/// The second is for where many pairs share a radio.
+const MIN_GAP: [Duration; 2] = [ms(100), ms(400)];
 
 /// Where this peer is.
 #[derive(Default)]
@@ -95,7 +96,8 @@ impl Link {
     /// The time between the pulses of a relayed link. Most holes open at once or never, so it grows.
     pub(super) fn punching_gap(&self, common: &Common) -> Duration {
         let since = self.punching.as_ref().map_or(self.pulsed_at, |punching| punching.since);
-        ((self.pulsed_at - since.max(common.whereabouts.changed_at)) / 4).clamp(MIN_GAP, MAX_GAP)
+        let least = MIN_GAP[usize::from(common.has_many_pairs())];
+        ((self.pulsed_at - since.max(common.whereabouts.changed_at)) / 4).clamp(least, MAX_GAP)
     }
 
     /// Adds to a pulse along the route: the peer's address if it has asked, or one of ours if the

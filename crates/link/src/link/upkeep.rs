@@ -15,7 +15,8 @@ use crate::frame::Pulse;
 const KEEP_ALIVE: Duration = ms(20_000);
 /// How often the direct path is tried while a relay carries our media.
 const IN_USE: Duration = ms(400);
-/// The time between the first probes of different links, when all are tried.
+/// The time between the first probes of different links, when all are tried. Where that would fill a
+/// radio, they are no closer than those that will keep the paths open.
 const STAGGER: Duration = ms(15);
 /// A beat asks for a reply if the peer has sent no pulse for this long, since reports need one.
 const REFRESH: Duration = ms(10_000);
@@ -133,7 +134,8 @@ impl Link {
             Some(at) if common.whereabouts.is_own(at) => None,
             None if self.vitals.in_touch_at < Some(since) && self.pulsed_at <= since => {
                 let turn = common.uplink.links as u32 * (self.seal.tag() % 256) / 256;
-                Some(since + STAGGER * (turn + 1))
+                let slow = KEEP_ALIVE / common.uplink.links as u32;
+                Some(since + if common.has_many_pairs() { slow } else { STAGGER } * (turn + 1))
             }
             None => Some(self.pulsed_at + (self.pulsed_at - since).clamp(ms(1_000), KEEP_ALIVE)),
             Some(_) => Some(self.pulsed_at + KEEP_ALIVE),

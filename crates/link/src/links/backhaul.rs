@@ -17,6 +17,8 @@ use crate::table::Slot;
 const PACE: u64 = 600_000;
 /// So much of that leaves at once.
 const BURST: Duration = ms(70);
+/// A site from which nothing has come for so long may have been cut off as a whole.
+const BLOCKED: Duration = ms(600);
 
 #[derive(Default)]
 pub(super) struct Backhaul {
@@ -128,6 +130,23 @@ impl Links {
         let mut set = sets.into_iter().find(|set| set.contains(&slot)).unwrap_or_default();
         set.pop();
         set
+    }
+
+    /// The peer in `slot` is heard directly, for the first time since `last_at`. If none of its site
+    /// has been meanwhile, all who are lost there are tried afresh, before any bridge is.
+    pub(super) fn find_site(&mut self, now: Time, slot: Slot, last_at: Time) {
+        let site = self.table[slot].reception.site;
+        if now - last_at < BLOCKED || site.is_none() || site == self.site() {
+            return;
+        }
+        let mates = || self.links().filter(|it| it.0 != slot && it.1.reception.site == site);
+        if mates().all(|(_, link)| link.seen_at.is_none() || now - link.seen_directly_at >= BLOCKED)
+        {
+            for mate in Vec::from_iter(mates().filter(|it| it.1.is_lost(now)).map(|it| it.0)) {
+                self.table[mate].forgive(now, &self.common);
+                self.settle(now, mate);
+            }
+        }
     }
 
     fn has_site_mates(&self) -> bool {

@@ -112,6 +112,7 @@ impl Net for Links {
             Fact::Knocked(peer) => {
                 self.table.find(&peer).inspect(|slot| self.table[*slot].handle_knocked(now));
             }
+            Fact::Moved(peer, address) => self.hear_of_move(now, &peer, address),
             Fact::Keyless(peer) => self.spare_multicast(now, &peer),
             Fact::Convener(peer, key) => self.join_circle(now, peer, key),
             Fact::Above(peer) => self.set_above(peer),

@@ -1,13 +1,13 @@
 //! Keeping downloads off the backhaul between camps, which voice needs.
 
-use muster_base::{Incarnation, Time};
+use muster_base::{Incarnation, Time, wire};
 use muster_keys::Holder;
-use muster_net::Net;
+use muster_net::{Delivery, Net};
 
 use super::Membership;
 use crate::message::Message;
 use crate::presence::Reach;
-use crate::tuning::GUEST_LIFE;
+use crate::tuning::{FEW, GUEST_LIFE};
 use crate::{View, ViewNumber};
 
 /// So many members of each camp fetch from another camp at once.
@@ -21,6 +21,26 @@ impl Membership {
         let near = seniors.filter(|it| it.in_touch && net.way(now, &it.voice).near);
         let (elders, tries) = (near.take(ELDERS).collect::<Vec<_>>(), self.catch_up.tries as usize);
         (elders.len() == ELDERS && tries <= ELDERS).then(|| elders[tries % ELDERS].voice)
+    }
+
+    /// Sends each of `to` a short message, on which all will act at once. A camp's copies and their acks
+    /// would stand in the way of that, so it gets two multicasts.
+    pub(super) fn tell_camp(
+        &self,
+        now: Time,
+        net: &mut dyn Net,
+        mut to: Vec<Incarnation>,
+        message: &Message,
+    ) {
+        let bytes = wire::encode(message);
+        let keyed = self.presence.seats().iter().filter(|it| it.status.view == self.number());
+        let hears = |peer: &Incarnation| to.contains(peer) && net.way(now, peer).in_earshot;
+        let camp = Vec::from_iter(keyed.map(|seat| seat.voice).filter(hears));
+        if camp.len() > FEW {
+            (0..2).for_each(|_| net.send(now, &camp, Delivery::Aloud, &bytes));
+            to.retain(|peer| !camp.contains(peer));
+        }
+        net.send(now, &to, Delivery::Reliable, &bytes);
     }
 
     /// Whether enough of our site are senior to us, even if one of them has just died.

@@ -20,7 +20,7 @@ use crate::history::Leg;
 use crate::knocking::Bout;
 use crate::message::{Addresses, Application, Fetch, Flag, Message};
 use crate::tuning::GUEST_LIFE;
-use crate::{View, ViewNumber};
+use crate::{Ticket, View, ViewNumber};
 
 /// Fewer are not worth a multicast.
 const FEWEST: usize = 4;
@@ -30,6 +30,8 @@ const BOARDING: Duration = ms(600);
 const LAN: Duration = ms(15);
 /// What each passenger's knock may add to the wait for an answer.
 const TURN: Duration = ms(8);
+/// Those whose views are fewer apart share the download of the earliest.
+const ALIKE: u32 = 8;
 /// A longer download could not be cut into shards.
 const MAX_BYTES: usize = 48_000;
 
@@ -107,10 +109,23 @@ impl Membership {
             |it: &&Application| it.is_of_a_camp() && view.dropped(&it.request.claim.device);
         let aboard = || self.agenda.applications().filter(returns);
         let came = || aboard().filter_map(|it| self.agenda.applied_at(it.request.claim.device));
-        let dropped = view.absent.iter().filter(|gone| gone.dropped).count();
-        let side = aboard().map(|it| usize::from(it.company)).max()?.min(dropped);
+        let dropped = || view.absent.iter().filter(|gone| gone.dropped);
+        let outside = |it: &Application| {
+            let back = view.seats.iter().filter(|seat| {
+                seat.since > it.lacks.have && self.presence.site_of(&seat.device) == it.site
+            });
+            let left = self.history.as_ref().and_then(|history| history.at(it.lacks.have));
+            let back = back.filter(|seat| {
+                left.is_some_and(|left| left.seat_of((seat.device, seat.incarnation)).is_some())
+            });
+            usize::from(it.company).saturating_sub(back.count())
+        };
+        let side = aboard().map(outside).max()?.min(dropped().count());
         // Those who healed as they were dropped have had no reason to ask until now.
-        let last = came().max()?.max(self.round.began_at);
+        let before = self.history.as_ref()?.at(ViewNumber(view.number.0 - 1));
+        let is_fresh =
+            dropped().any(|gone| before.is_none_or(|it| it.seat(&gone.device).is_some()));
+        let last = came().chain(is_fresh.then_some(self.round.began_at)).max()?;
         let lull = 3 * self.presence.round_trip() + 2 * net.pressure(now).wait.likely;
         // On a LAN it is their processors that make them late. Whoever missed this view would lose the
         // voices of its own side until the next.
@@ -136,11 +151,15 @@ impl Membership {
                 convoys.entry(lacks.have).or_default().push((*who, lacks));
             }
         }
-        for (have, convoy) in convoys {
+        while let Some((have, mut convoy)) = convoys.pop_first() {
+            let later = convoys.split_off(&ViewNumber(have.0.saturating_add(ALIKE)));
+            convoy.extend(std::mem::replace(&mut convoys, later).into_values().flatten());
             let leaves = convoy.iter().map(|(_, lacks)| lacks.leaves.clone());
             let leaves = leaves.reduce(|all, more| all.shared_with(&more)).unwrap_or_default();
             let welcome = self.key.welcome(next, step, &leaves);
-            let download = welcome.filter(|_| is_private && convoy.len() >= FEWEST);
+            let is_abroad = convoy.iter().any(|(who, _)| net.way(now, &who.1).abroad);
+            let fewest = if is_abroad { 2 } else { FEWEST };
+            let download = welcome.filter(|_| is_private && convoy.len() >= fewest);
             let download = download.and_then(|it| self.download(net, have, (next, step), it));
             match download.filter(|bytes| bytes.len() <= MAX_BYTES) {
                 Some(download) => {
@@ -195,7 +214,9 @@ impl Membership {
     pub(super) fn knock_once(&self, now: Time, bout: &mut Bout, turn: &mut Vec<SocketAddr>) {
         let leader = self.view().and_then(|view| self.notes.addresses.get(&view.leader));
         // The last is where a sign points.
-        let door = leader.filter(|it| turn.contains(it)).or(turn.last()).copied();
+        let likely = self.seeker.ticket().into_iter().flat_map(Ticket::addresses);
+        let likely = likely.chain(leader.copied()).find(|it| turn.contains(it));
+        let door = likely.or(turn.last().copied());
         *turn = Vec::from_iter(door);
         let company = self.seeker.application().map_or(0, |it| it.company);
         bout.hold(now + 2 * self.presence.round_trip() + TURN * company.into());

@@ -19,6 +19,8 @@ use crate::{Lead, MAX_MEMBERS, Output, Ticket, View, ViewNumber};
 
 /// A branch that still has its quorum so long after its vote has not merged after all.
 const MERGE_LASTS: Duration = ms(15_000);
+/// How long each member of a camp leaves it to the one before it to ask for the move.
+const GUIDE_TURN: Duration = ms(40);
 /// How often those who have moved show the way to those who have not.
 const SHOW_EVERY: Duration = ms(1_000);
 
@@ -70,7 +72,13 @@ impl Membership {
         let Some(view) = winner.view() else { return };
         let is_ours =
             |it: &SignedAct| matches!(&it.act, Act::Head(_, Some(it)) if it.to == winner.call);
-        if !self.notices.iter().any(is_ours) {
+        // A camp gets its seats together, and one guide is enough.
+        let rank = self.view().and_then(|view| view.index(&self.me.0)).unwrap_or_default();
+        let seated_at = winner.presence.seats().iter().filter_map(|seat| seat.seated_at).min();
+        let turn = seated_at.unwrap_or_default() + GUIDE_TURN * u32::from(rank);
+        if now < turn && self.fellows(now, net) > 0 {
+            self.wake_by(turn);
+        } else if !self.notices.iter().any(is_ours) {
             let (guide, incarnation) = winner.me;
             let anchor = (view.number, view.print());
             self.sign_heading(Some(Heading { to: winner.call, guide, incarnation, anchor }));
@@ -181,6 +189,7 @@ impl Membership {
             return;
         }
         let Some(voucher) = voucher.filter(|it| it.is_for(&self.me.0)) else {
+            self.scout.rallied_at = Some(now);
             // Whoever answers there is judged like anybody else.
             return way.addresses().take(1).for_each(|at| self.knock_soon(now, at));
         };

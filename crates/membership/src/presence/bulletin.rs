@@ -3,16 +3,17 @@
 mod runs;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, ms, wire};
-use muster_net::{Delivery, Net};
+use muster_net::{Delivery, Fact, MAX_POST, Net};
 use serde::{Deserialize, Serialize};
 
 use self::runs::Runs;
 use super::survey::tell_net;
 use super::{Presence, Reach};
-use crate::message::{Flag, Message, Status};
+use crate::message::{Addresses, Flag, Message, Status};
 use crate::tuning::{BEAT, NEWS_EVERY, PROBE_EVERY};
 use crate::{SeatIndex, Standing, View, ViewNumber};
 
@@ -37,6 +38,8 @@ pub(crate) struct Bulletin {
     seats: Runs,
     /// The seats that have missed a beat and a probe, and their silence.
     late: Vec<(SeatIndex, u8)>,
+    /// Where those are who have lately moved.
+    moved: Addresses,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +77,8 @@ pub(super) struct Publisher {
     /// When those who asked for a bulletin of their own were last sent one.
     served_at: Time,
     claimed_at: Option<Time>,
+    /// The new addresses that all have been sent.
+    moves: Vec<SocketAddr>,
 }
 
 impl Presence {
@@ -119,6 +124,9 @@ impl Presence {
         let Some(me) = self.hub.me().and_then(|me| view.index(&me)).map(usize::from) else {
             return;
         };
+        for &(seat, address) in &bulletin.moved {
+            view.at(seat).inspect(|seat| net.note(now, Fact::Moved(seat.incarnation, address)));
+        }
         // A hub that does not hear us is of no use to us, and knows less than the last.
         self.hub.handle_bulletin(at, touched_at(me), ms(bulletin.trip_ms.into()));
         for (index, seat) in view.seats.iter().enumerate().filter(|(index, _)| *index != me) {
@@ -154,7 +162,7 @@ impl Presence {
         self.set_status(view.index(&me)?, status);
         let claims = heir.is_some() || self.hub.is_claiming(now, self.round_trip);
         let told: Vec<_> = self.seats.iter().map(|it| (it.voice, self.entry(it, me))).collect();
-        let Publisher { sent_at, said, served_at, claimed_at } = &self.publisher;
+        let Publisher { sent_at, said, served_at, claimed_at, moves } = &self.publisher;
         let gap = NEWS_EVERY
             .max(4 * net.pressure(now).wait.likely)
             .min(BEAT)
@@ -179,7 +187,9 @@ impl Presence {
                     || (*late && old.status.is(Flag::Talking))
                     || begins(Flag::Hidden)
             };
-        let news = self.seats.iter().zip(&told).any(is_news);
+        let moved = Vec::from_iter(self.seats.iter().filter_map(|seat| seat.moved_to));
+        let news = self.seats.iter().zip(&told).any(is_news)
+            || moved.iter().any(|address| !moves.contains(address));
         let first = claims && *claimed_at < Some(self.hub.since()) || heir.is_some();
         let due = sent_at
             .filter(|_| !first)
@@ -218,7 +228,7 @@ impl Presence {
             return Some(due);
         }
         (publisher.sent_at, publisher.said) = (Some(now), told.into_iter().collect());
-        publisher.claimed_at = Some(now);
+        (publisher.claimed_at, publisher.moves) = (Some(now), moved);
         Some(net.next_beat(now, self.beat()))
     }
 
@@ -262,7 +272,15 @@ impl Presence {
             late.extend(is_late.then_some((index, ticks.try_into().unwrap_or(u8::MAX))));
         }
         let trip_ms = self.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
-        Bulletin { view: view.number, hub, claims, trip_ms, entries, seats: Runs(seats), late }
+        let moved = self.seats.iter().zip(0..).filter_map(|(it, at)| Some((at, it.moved_to?)));
+        let (mut moved, seats) = (Vec::from_iter(moved), Runs(seats));
+        moved.sort_by_key(|(_, address)| self.publisher.moves.contains(address));
+        let mut bulletin =
+            Bulletin { view: view.number, hub, claims, trip_ms, entries, seats, late, moved };
+        while !bulletin.moved.is_empty() && wire::encode(&bulletin).len() >= MAX_POST {
+            bulletin.moved.pop();
+        }
+        bulletin
     }
 }
 

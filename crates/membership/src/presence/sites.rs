@@ -13,6 +13,7 @@ use muster_net::Site;
 use super::{Presence, Reach};
 use crate::View;
 use crate::message::Status;
+use crate::tuning::FEW;
 
 /// Fewer members may well fall silent together by chance.
 const LEAST: usize = 3;
@@ -23,6 +24,8 @@ pub(super) struct Sites {
     homes: BTreeMap<DeviceId, Site>,
     /// When each site was last silent as a whole.
     lost_at: BTreeMap<Site, Time>,
+    /// Those of more than a few seats.
+    large: Vec<Site>,
 }
 
 impl Presence {
@@ -31,10 +34,16 @@ impl Presence {
         self.sites.homes.get(device).copied()
     }
 
+    /// Whether `device` is one of a site's several, and we are not.
+    pub(super) fn is_abroad(&self, device: &DeviceId) -> bool {
+        let own = self.hub.me().and_then(|me| self.site_of(&me));
+        self.site_of(device).is_some_and(|it| Some(it) != own && self.sites.large.contains(&it))
+    }
+
     /// Notes where each seat is, and counts the absence of a site's members from its last word.
     pub(super) fn survey_sites(&mut self, now: Time, view: &View) {
         let mut sites = BTreeMap::<Site, (usize, Duration)>::new();
-        let Sites { homes, lost_at } = &mut self.sites;
+        let Sites { homes, lost_at, large } = &mut self.sites;
         for seat in &self.seats {
             match seat.status.site {
                 Some(site) => _ = homes.insert(seat.device, site),
@@ -51,9 +60,10 @@ impl Presence {
                 .retain(|device, _| view.seat(device).is_some() || view.absentee(device).is_some());
         }
         sites.retain(|_, (members, _)| *members >= LEAST);
+        *large = sites.iter().filter(|it| it.1.0 > FEW).map(|it| *it.0).collect();
         lost_at.retain(|site, _| sites.contains_key(site));
         let lately = self.lately();
-        let Sites { homes, lost_at } = &mut self.sites;
+        let Sites { homes, lost_at, .. } = &mut self.sites;
         lost_at.extend(sites.iter().filter(|it| it.1.1 > lately).map(|it| (*it.0, now)));
         for seat in &mut self.seats {
             let Some(site) = homes.get(&seat.device) else { continue };
@@ -63,6 +73,14 @@ impl Presence {
                 None => seat.silence,
             };
         }
+    }
+
+    /// The site of `me`, if that is a large one, and could have no quorum without the others. The call
+    /// is then to be found only abroad.
+    pub fn blocked_site(&self, me: &DeviceId) -> Option<Site> {
+        let site = self.site_of(me)?;
+        let there = self.seats.iter().filter(|it| self.site_of(&it.device) == Some(site)).count();
+        (there > FEW && 2 * there <= self.seats.len()).then_some(site)
     }
 
     /// The hub's site, if the call would keep its quorum without all who are there.

@@ -78,6 +78,13 @@ impl Reassembly {
         self.partial.iter().any(|partial| partial.asks < 2 && !partial.spoiled)
     }
 
+    /// Asks no more for what has been asked for in vain.
+    pub fn lose_hope(&mut self) {
+        for partial in self.partial.iter_mut().filter(|partial| partial.asks > 0) {
+            (partial.asks, partial.due_at) = (MAX_ASKS, partial.began_at + LIFETIME);
+        }
+    }
+
     /// Keeps a message for those who may ask, and takes no more shards of it.
     pub fn keep(&mut self, now: Time, cut: Cut, from: Option<Incarnation>, message: Arc<[u8]>) {
         self.held.retain(|held| held.cut.broadcast() != cut.broadcast());
@@ -229,13 +236,19 @@ impl Links {
             let again =
                 self.spreading.gathering.partial.iter().any(|it| it.cut == cut && it.asks > 1);
             let lull = if again { patience / 2 } else { patience };
+            // What has not crossed a backhaul, nobody on this side has.
+            let senders = self.spreading.gathering.shards(cut, None);
+            let origin =
+                senders.filter_map(|it| self.table.find(&it.from)).find(|it| self.crosses(*it));
+            let is_sound = held == self.spreading.gathering.indexes(cut, None);
+            let origin = origin.filter(|_| is_sound);
             let silent = sender.as_ref().and_then(heard_at).is_some_and(|at| now - at > lull);
             let others = (0..self.table.bound()).filter(|it| {
                 silent
                     && Some(*it) != sender
                     && self.table.get(*it).is_some_and(|it| it.can_relay(now))
             });
-            if let Some(slot) = others.max_by_key(heard_at).or(sender) {
+            if let Some(slot) = origin.or(others.max_by_key(heard_at)).or(sender) {
                 let copies = 1 + u32::from(held.count_ones() + 1 == cut.count.into());
                 (0..copies)
                     .for_each(|_| self.send_frame(now, slot, LinkFrame::WantShards { cut, held }));

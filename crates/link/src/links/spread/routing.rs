@@ -19,11 +19,19 @@ use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
 use crate::Links;
 use crate::coding::{RISK_ON_RADIO, Shape};
 use crate::frame::Cut;
+use crate::link::Link;
 use crate::table::Slot;
 
 const MIN_CARRIERS: usize = 3;
 /// So many bytes of copies may cross a shared link, to save a hop. That is half of a thin one's queue.
 const MAX_COPIES: usize = 6_000;
+/// A lone shard is sent up to so many times, where many are lost.
+const LONE_COPIES: usize = 5;
+/// More loss beyond a shared link is most likely its queue's, which more parity would only fill.
+const QUEUE_LOSS: f32 = 0.05;
+/// The best carriers there have had their links for the first, and have been heard within the second.
+const SETTLED: Duration = ms(1_200);
+const ALIVE: Duration = ms(100);
 /// The share of shards that dead and slow carriers are assumed to cost.
 const CARRIER_LOSS: f32 = 0.03;
 /// A tree's shards may come late and in any order, so whoever lacks one waits long to ask, and a
@@ -125,12 +133,14 @@ impl Links {
         rest.retain(|&slot| few || self.table[slot].present_since.is_some());
         let mut is_dear = false;
         for set in self.crossings(&rest) {
-            let copies = set.len() * if plain.count == 1 { 2 } else { 1 };
+            let copies = set.len() * if plain.count == 1 { LONE_COPIES } else { 1 };
             let is_camp = set.len() > MIN_LISTENERS && self.is_one_site(&set);
             let is_much = (message.len() + 100) * copies > MAX_COPIES;
             let cut = cut(MAX_SHARD, set.len()).expect("it fits with all the names");
             let reminds = is_much && (1..3).contains(&repeats);
-            if (is_camp || is_much) && self.cross_once(now, cut, message, &set, reminds) {
+            if (is_camp || is_much && repeats < 3)
+                && self.cross_once(now, cut, message, &set, reminds)
+            {
                 rest.retain(|slot| !set.contains(slot));
             }
             is_dear |= reminds;
@@ -244,7 +254,15 @@ impl Links {
         set: &[Slot],
         reminds: bool,
     ) -> bool {
-        let carriers = self.carriers(now, set);
+        let mut carriers = self.carriers(now, set);
+        // One who has only just come may have no links to the rest, and one who is silent may be dead.
+        let is_settled = |link: &Link| now - link.opened_at > SETTLED;
+        let is_alive = |link: &Link| link.heard_at().is_some_and(|at| now - at < ALIVE);
+        for is_better in [&is_settled as &dyn Fn(&Link) -> bool, &is_alive] {
+            if carriers.iter().filter(|&&slot| is_better(&self.table[slot])).count() > 1 {
+                carriers.retain(|&slot| is_better(&self.table[slot]));
+            }
+        }
         let Some(body) = cut.body(message).filter(|_| carriers.len() > 1 && set.len() > 2) else {
             return false;
         };
@@ -252,7 +270,10 @@ impl Links {
         let shards = match self.is_one_site(set) {
             _ if reminds => 2,
             true => enough(body.shape, LEAST_LOSS[1], set.len(), set.len()) + 1,
-            false => enough(body.shape, 2.0 * self.usual_loss(set), set.len(), set.len()) + 1,
+            false => {
+                enough(body.shape, 2.0 * self.usual_loss(set).min(QUEUE_LOSS), set.len(), set.len())
+                    + 1
+            }
         };
         let shards = shards.min(body.shape.total);
         for (index, &carrier) in (0..shards).zip(carriers.iter().cycle()) {

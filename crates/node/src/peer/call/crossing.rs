@@ -112,6 +112,7 @@ impl Call {
         }
         // It must be in the first write: a restart may leave us only the new branch.
         trial.membership.take_over(&own.membership);
+        trial.membership.come_with(own.membership.fellows(now, &own.links));
         trial.lend(|it, net| {
             it.take_over_post(now, net, own.membership.post());
             it.spare_gate_of(now, net, &own.membership);
@@ -338,7 +339,8 @@ impl Crossing {
             }
             // It may have merged into a third. But one that we go back to seems frozen until it seats us.
             (Some(Refusal::NoCall | Refusal::CutOff), Cause::Merge(_)) => {
-                Some(has_waited || !own.is_headed_for(self.to))
+                let is_resumed = matches!(trial.role, Role::Left { .. });
+                Some(has_waited || !(is_resumed || own.is_headed_for(self.to)))
             }
             // Anybody can answer for an ancestor, and a real one is merged with afterwards.
             (Some(Refusal::Stalled), Cause::Regroup) => Some(
