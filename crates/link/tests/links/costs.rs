@@ -88,5 +88,5 @@ fn a_round_for_everybody_draws_no_reply_from_those_who_are_no_bridge() {
     net.run(ms(3_000));
     assert!((2..30).all(|other| net.sent_by(1).any(|packet| packet.to == address(other))));
     let replied = (2..30).filter(|&other| net.sent_by(other).any(|it| it.to == address(1)));
-    assert!(replied.count() <= 3, "only a neighbour by name, and two witnesses of the burst");
+    assert!(replied.count() <= 2, "only the two witnesses of the burst");
 }
