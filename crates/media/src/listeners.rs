@@ -109,6 +109,10 @@ impl Listener {
         self.unconfirmed_at.is_some_and(|at| (round_trip + PASSING..SHUN).contains(&(now - at)))
     }
 
+    pub fn is_late(&self, now: Time, round_trip: Duration) -> bool {
+        self.unconfirmed_at.is_some_and(|at| (round_trip + PASSING / 2..SHUN).contains(&(now - at)))
+    }
+
     /// Notes that it is asked to forward.
     pub fn ask_to_pass(&mut self, now: Time) {
         self.unconfirmed_at = self.unconfirmed_at.filter(|at| now - *at < SHUN).or(Some(now));

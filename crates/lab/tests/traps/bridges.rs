@@ -89,17 +89,43 @@ fn a_bridge_stops_repeating_once_the_cut_has_healed_though_multicast_is_lossy() 
     assert!(!repeats(call.heal().advance(6_000)));
 }
 
-#[test]
-fn a_talk_reaches_a_site_through_the_one_member_of_another_who_still_reaches_it() {
+/// Sites of eight, six and four, with one talker at each of the last two.
+fn three_sites(seed: u64) -> Incident {
     let radio = |name, members| {
         format!("{{ name = '{name}', members = '{members}', {WIFI}, backhaul_kbit = 2000 }}")
     };
     let radios = [radio("a", "0-7"), radio("b", "8-13"), radio("c", "14-17")].join(",");
+    let settings = format!("seed = {seed}\nnetwork.delay_ms = 35\n{SILENT}\nradio = [{radios}]");
+    let mut call = call_with(18, &settings);
+    call.talk("9,15", true).advance(3_000);
+    call
+}
+
+#[test]
+fn a_hidden_site_keeps_hearing_when_either_of_its_bridges_dies_and_then_any_listener() {
+    for (bridge, listener) in [("1", "14"), ("2", "16"), ("1", "17")] {
+        let mut call = three_sites(1);
+        call.split(&["0,3-13", "14-17"]).advance(2_000).make(bridge, "kill").advance(3_000);
+        call.make(listener, "kill").advance(3_000);
+        assert!(call.members(0).len() == 16 && call.hears(15, 9) && call.hears(12, 15));
+        call.finish();
+    }
+}
+
+#[test]
+fn a_talk_that_begins_across_a_one_way_cut_on_a_radio_is_relayed_though_it_goes_by_unicast() {
+    let radio = format!("radio = [{{ name = 'r', members = '0-2', {WIDE} }}]");
+    let mut call = call_with(3, &format!("network.delay_ms = 5\n{SILENT}\n{radio}"));
+    call.talk("2", true).advance(3_000).drop_datagrams(|from, to, _| (from, to) == (1, 2));
+    let gap = call.talk("1", true).within(5_000, |call| call.hears(2, 1)).as_millis();
+    assert!(gap <= PROMISED_GAP, "{gap} ms");
+}
+
+#[test]
+fn a_talk_reaches_a_site_through_the_one_member_of_another_who_still_reaches_it() {
     for seed in 1..=4 {
-        let settings =
-            format!("seed = {seed}\nnetwork.delay_ms = 35\n{SILENT}\nradio = [{radios}]");
-        let mut call = call_with(18, &settings);
-        call.talk("9,15", true).advance(3_000).split(&["0,1,3-13", "14-17"]).advance(5_000);
+        let mut call = three_sites(seed);
+        call.split(&["0,1,3-13", "14-17"]).advance(5_000);
         assert!(call.members(0).len() == 18 && call.hears(17, 9) && call.hears(12, 15));
         call.finish();
     }

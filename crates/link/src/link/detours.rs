@@ -6,7 +6,7 @@
 use muster_base::Time;
 use muster_net::{Jam, Pressure};
 
-use super::{Common, Link, Path, STALL};
+use super::{Common, FEW, Link, Path, STALL};
 use crate::table::Slot;
 
 impl Link {
@@ -52,9 +52,21 @@ impl Link {
     /// Sends our audio through `relay` as well, until it is clear which way works.
     pub(super) fn copy_through(&mut self, now: Time, relay: Slot, common: &mut Common) {
         let Pressure { jam, thin, .. } = common.uplink.pressure(now);
-        if !common.is_poor() && jam == Jam::Clear && !thin && self.paths.add_spare(now, relay) {
+        // Round trips seem erratic for long after a slow spell, and a small call's copies are few.
+        let is_poor = common.is_lossy() || (common.is_poor() && common.uplink.links > FEW);
+        if !is_poor && jam == Jam::Clear && !thin && self.paths.add_spare(now, relay) {
             common.note_detour(now, self.peer);
         }
+    }
+
+    /// Has `relay` become the route, unless the route answers first. Audio takes both until then.
+    pub fn race(&mut self, now: Time, relay: Slot, common: &Common) {
+        self.raced_at = now;
+        self.paths.spare = None;
+        self.paths.add_spare(now, relay);
+        self.add_errand(Path::Relay(relay), None);
+        self.ask();
+        self.expect_reply(now, common);
     }
 
     /// The member in `bridge` says that the peer has lost us, and that it reaches both.
@@ -65,7 +77,9 @@ impl Link {
         let is_new = self.paths.relay().is_some()
             && now - self.paths.relayed_since < 2 * trip
             && common.parted_at.is_none_or(|at| now - at > STALL);
-        if self.is_streaming(now) && !is_new && self.paths.relay() != Some(bridge) {
+        // An envoy gets only some of our bundles.
+        let is_due = self.streamed_at.is_some_and(|at| now - at < 4 * STALL);
+        if is_due && !is_new && self.paths.relay() != Some(bridge) {
             self.copy_through(now, bridge, common);
             match self.paths.spare {
                 Some(_) => self.ask(),
@@ -94,8 +108,10 @@ impl Link {
     pub fn follow_relay(&mut self, now: Time, relay: Slot, common: &mut Common) {
         let trip = 2 * self.round_trip(common).timeout();
         let has_just_left = self.paths.left_relay_at.is_some_and(|at| now - at < trip);
+        // We still hear a listener who is behind a one-way cut.
+        let is_urgent = self.is_streaming(now) && !common.is_queued(now);
         let follows = match self.paths.relay() {
-            None => self.is_cut(now) && !common.is_poor() && !has_just_left,
+            None => (self.is_cut(now) || is_urgent) && !common.is_poor() && !has_just_left,
             Some(ours) => ours != relay && common.repeater(now) == Some(relay),
         };
         if follows && self.is_member() {

@@ -77,6 +77,11 @@ impl Link {
             || self.is_failing(now)
     }
 
+    /// Whether it is sought as a way into its site.
+    pub fn seeks_site(&self, now: Time) -> bool {
+        self.missed.is_some_and(|search| search.need == Need::Site && now < search.until)
+    }
+
     /// Whether it has only just been lost.
     pub fn is_newly_lost(&self) -> bool {
         let mut searches = self.missed.iter().chain(self.doubt.as_ref().map(|doubt| &doubt.search));

@@ -22,7 +22,8 @@ impl Links {
     /// unless another link is known to be cut.
     pub fn ask(&mut self, now: Time, peer: &Incarnation) {
         let is_cut = self.common.bridge(now).is_some() && self.common.has_room(now);
-        if is_cut || self.is_bridged(now) {
+        let is_beyond = self.table.find(peer).is_some_and(|slot| self.may_be_beyond(now, slot));
+        if is_cut || is_beyond || self.is_bridged(now) {
             return self.seek(now, peer);
         }
         self.with_link(now, peer, |link| link.ask_everywhere(now));

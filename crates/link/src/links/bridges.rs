@@ -5,6 +5,7 @@
 //! on a sign that many paths are cut, since otherwise nearly anybody is a bridge.
 
 mod offers;
+mod sites;
 
 use std::time::Duration;
 
@@ -52,6 +53,10 @@ pub(super) struct Searching {
     answers: Bucket<4, 1>,
     /// For rounds that ask every member of a large call.
     sweeps: Bucket<4, 1>,
+    /// For those of them that seek a site, on which many wait.
+    for_sites: Bucket<3, 1>,
+    /// The way that another site has lately taken to us.
+    ways: Vec<sites::Way>,
     /// For checking every stream where the air has been short.
     partings: Bucket<8, 1>,
     /// For members whom nobody is known to reach. Most of those are gone.
@@ -72,7 +77,9 @@ impl Links {
             let ranks = self.table.len() + 1;
             let rank = 1 + self.common.random.below(ranks);
             STAGGER.mul_f32((rank as f32).log(ranks as f32))
-        } else if self.common.round_trip().mean > SLOW && self.common.has_room(now) && is_likely {
+        } else if (link.paths.relay().is_some() && self.crosses(slot))
+            || (self.common.round_trip().mean > SLOW && self.common.has_room(now) && is_likely)
+        {
             // There is no time to see first whether a complaint helps.
             Duration::ZERO
         } else {
@@ -85,9 +92,22 @@ impl Links {
         }
     }
 
+    /// Another member has passed on a bundle of the peer's, so its talk goes on.
+    pub fn hear_talk(&mut self, now: Time, peer: &Incarnation) {
+        let Some(slot) = self.table.find(peer) else { return };
+        let link = &mut self.table[slot];
+        link.passed_at = Some(now);
+        link.missed.take_if(|search| search.need == Need::Talk);
+    }
+
     /// Our talk's envoys to the site of `peer` have all fallen silent.
     pub fn miss_site(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer) else { return };
+        // One search stands for the whole site.
+        let mates = self.beside(slot);
+        if mates.iter().filter(|it| self.table[**it].seeks_site(now)).count() > 1 {
+            return;
+        }
         self.table[slot].miss(Need::Site, now);
         self.settle(now, slot);
     }
@@ -132,7 +152,9 @@ impl Links {
     /// out of our own reach, so that is looked for too, once for each question at most.
     pub(crate) fn seek(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer) else { return };
-        let is_worth_a_try = self.common.has_room(now) || self.is_bridged(now);
+        let is_worth_a_try =
+            self.common.has_room(now) || self.is_bridged(now) || self.may_be_beyond(now, slot);
+        self.try_way(now, slot);
         let link = &mut self.table[slot];
         // The hub is asked only once it is late.
         if is_worth_a_try && (link.is_in_doubt() || link.beats()) {
@@ -159,10 +181,12 @@ impl Links {
         });
         // In a camp, those who live come by themselves to whom they miss, the hub above all.
         if self.pressure(now).shared && self.size(now) > FEW {
-            let Self { table, search, .. } = self;
-            lost.retain(|&(slot, _)| {
-                let link = &table[slot];
-                link.holds_up_audio(now) || link.beats() || search.long_shots.take(now, 2)
+            lost.retain(|&(slot, it)| {
+                let link = &self.table[slot];
+                link.holds_up_audio(now)
+                    || link.beats()
+                    || self.is_site_lost(now, slot, it.need)
+                    || self.search.long_shots.take(now, 2)
             });
         }
         if lost.is_empty() {
@@ -178,7 +202,10 @@ impl Links {
                 u16::try_from((now - link.last_heard()).as_millis()).unwrap_or(u16::MAX);
             let blind = match search.need {
                 Need::Multicast => false,
-                Need::Talk => is_few && self.common.has_room(now),
+                Need::Talk => {
+                    (is_few && self.common.has_room(now))
+                        || (everybody && self.is_site_lost(now, slot, Need::Talk))
+                }
                 Need::Receipt | Need::Site | Need::Reply => true,
             };
             wire::encode(&LinkFrame::Lost(Lost {
@@ -209,7 +236,8 @@ impl Links {
             helpers.retain(|&slot| !self.in_earshot(now, &self.table[slot].peer));
         }
         let is_urgent = lost.iter().any(|(slot, _)| self.table[*slot].holds_up_audio(now));
-        let is_for_site = lost.iter().any(|&(slot, search)| self.is_site_lost(slot, search.need));
+        let is_for_site =
+            lost.iter().any(|&(slot, search)| self.is_site_lost(now, slot, search.need));
         let count = match everybody {
             true if is_for_site => helpers.len(),
             // All who share a large site miss a talk at once, and its radio is the likely cause.
@@ -283,7 +311,7 @@ impl Links {
                 (self.table[slot].holds_up_audio(now), self.common.uplink.is_hub);
             match need {
                 Need::Multicast => round > 0,
-                _ if self.is_site_lost(slot, need) => round == 0,
+                _ if self.is_site_lost(now, slot, need) => round == 0,
                 _ if !self.table[slot].is_sought() || round > 3 => false,
                 _ if is_few && has_room => round > 0 || is_slow || are_many,
                 Need::Talk => are_many || (round > 0 && (is_parted || is_few)),
@@ -293,16 +321,22 @@ impl Links {
             }
         };
         let is_free = is_few || lost.iter().all(|(_, it)| it.need == Need::Multicast);
+        let is_for_site = lost.iter().any(|&(slot, it)| self.is_site_lost(now, slot, it.need));
         let cost = if has_room || are_many { 1 } else { 3 };
-        lost.iter().any(calls_for_all) && (is_free || self.search.sweeps.take(now, cost))
+        lost.iter().any(calls_for_all)
+            && (is_free
+                || (is_for_site && self.search.for_sites.take(now, 1))
+                || self.search.sweeps.take(now, cost))
     }
 
     /// Whether we seek a way to another site, which few may have. Few seek it: a talker, the envoy
-    /// whose turn it was, and those whose relay to the hub has failed.
-    fn is_site_lost(&self, slot: Slot, need: Need) -> bool {
+    /// whose turn it was, and either end of a relay to the hub.
+    fn is_site_lost(&self, now: Time, slot: Slot, need: Need) -> bool {
         let link = &self.table[slot];
-        let was_bridged = link.paths.relay().is_some() && (need == Need::Talk || link.beats());
-        need == Need::Site || (was_bridged && self.crosses(slot))
+        let was_bridged = link.paths.relay().is_some()
+            && (need == Need::Talk || link.beats() || self.common.uplink.is_hub);
+        let is_envoy = need == Need::Talk && link.passed_at.is_some_and(|at| now - at < RECENT);
+        need == Need::Site || ((was_bridged || is_envoy) && self.crosses(slot))
     }
 
     /// Those who might be bridges, in the order of their names from ours on. One who is itself behind

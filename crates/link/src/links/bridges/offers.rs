@@ -180,6 +180,9 @@ impl Links {
         if self.common.note_cut(now, relay) {
             self.try_for_all(now, relay);
         }
+        if let Some(old) = self.table[slot].paths.replaced.take() {
+            self.replace_relay(now, old, relay);
+        }
     }
 
     fn try_for_all(&mut self, now: Time, bridge: Slot) {

@@ -255,6 +255,10 @@ impl Links {
         reminds: bool,
     ) -> bool {
         let mut carriers = self.carriers(now, set);
+        // A copy for each would cost a bridge more than any other link.
+        if carriers.len() < 2 {
+            carriers.extend(set.iter().filter(|it| self.table[**it].can_carry_by_relay(now)));
+        }
         // One who has only just come may have no links to the rest, and one who is silent may be dead.
         let is_settled = |link: &Link| now - link.opened_at > SETTLED;
         let is_alive = |link: &Link| link.heard_at().is_some_and(|at| now - at < ALIVE);
