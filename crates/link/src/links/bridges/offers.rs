@@ -170,6 +170,7 @@ impl Links {
             if is_cut && self.common.note_cut(now, bridge) {
                 self.try_for_all(now, bridge);
             }
+            self.note_way(now, slot, bridge);
         }
         self.settle(now, slot);
     }

@@ -23,7 +23,7 @@ pub(super) struct Way {
 }
 
 impl Links {
-    /// The member in `slot` has written through `relay`.
+    /// The member in `slot` has written through `relay`, or sought us there.
     pub(in crate::links) fn note_way(&mut self, now: Time, slot: Slot, relay: Slot) {
         let link = &self.table[slot];
         let site = link.reception.site.filter(|_| link.is_cut(now) && link.is_member());
