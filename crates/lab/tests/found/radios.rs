@@ -17,6 +17,7 @@ found! {
     radio_unseen_queue_restart;
     forged_camp;
     sites_without_routers;
+    site_moves;
     late_view_locks_out: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
     relay_starves_own_voice: may_show("Thin links have gaps", [Gap], 0.9..=4.2);
     leader_cut_no_multicast;

@@ -149,7 +149,7 @@ impl Links {
         }
     }
 
-    fn has_site_mates(&self) -> bool {
+    pub(super) fn has_site_mates(&self) -> bool {
         self.site().is_some_and(|own| self.member_sites().any(|it| it.1 == Some(own)))
     }
 
