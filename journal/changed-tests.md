@@ -772,3 +772,22 @@ and the moves between crates change no assertion.
 | The reviewer | `uneven_split` loses a figure that counted only unicast | **As strict:** nothing was claimed of it |
 
 A mark sees only the first ten violations of each promise in a call, as it always has. So beside a marked issue that has ten, an eleventh of another kind or time passes.
+
+### From `3bc08f2a` on
+
+The reviewer was a model that wrote none of the product. It read each commit's changes to tests, scenarios, marks, the lab and CI. Commits that only add tests have no row.
+
+| Commit | What it did | Verdict |
+| --- | --- | --- |
+| `788bf65d` | CI builds the release once, as it is packaged, and moves checks between lanes | **Stricter:** the checks had run a program with sabotage compiled in. None is dropped |
+| `def48dbe` | A signer of a closing may go back to the closed call on a ticket for it, and not only if it had entered that call | **Looser, and justified.** `exceptions.md` already let a signer go back. In seed 20000010597 the person had asked for that very call, and its majority gave the seat. One who did not sign, or has hung up since, still raises the alarm, and both are tested |
+| `9715c83a` | After a restart, the checker takes the record that is shown for the device's own. One that was hung up earlier ends no other | **Stricter.** Such a leftover had made the checker forget every call that the device held. Seed 500144's alarm was false: its person had hung up and asked again |
+| `728f938f` | Readers must pass a text on, however many have had bad disks | **Stricter.** It ends the unjustified excuse of `cdca1191` |
+| `1d311036`, `b7c15ef2` | A directed test replaced `left_call_gains_a_companion`, which had begun to break `time`, with 780 ms | **Looser, and restored.** The new test is stricter on secrecy, and stays, but demands nothing of time. Of seeds 1 to 24 of that scenario, 17 failed before and 20 after |
+| `bbae1308`, `3290eff7` | Two tests of stuck calls lose their marks | **Stricter** |
+| `2dc236cc` | Deletes a test of `a82f21db`, with the shortcut that it tested | **As strict as `3bc08f2a`,** which had neither |
+| `6fd7efc7` | With `steps_down`, a frame is intact at the length of any rung | **As strict** for every older scenario, since that is off. Where it is on, the length is not compared with the speaker's. It came in a commit of the product |
+| `3476e64e` | A steady stream must wait 10 ms and be stretched once, where it waited 20 ms untouched | **As strict: that is the new rule,** and the match is still exact |
+| `0f6a5203` | A round may draw two replies, where it could three | **Stricter** |
+| `081bc8a4` | `hidden_site` may show its bug, where every seed had to | **It excuses no more.** But it was the only directed test of that known issue |
+| The reviewer | In the story of a handset, only the rules for twins apply, since that peer's events are not on record. The story of an upgrade compares more | **Stricter:** the first is a new story |
