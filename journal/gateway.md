@@ -17,7 +17,17 @@ Each of these was worked through on paper against two sites, where a handheld re
 | Never air a gateway's talk | Right, but `--mic` marks announcements and piped microphones as gateways too |
 | **Never air a radio's talk** | Chosen. It took a fourth kind of seat, which also lets members be warned of the one kind that gives their words away |
 
-It costs the patch between two radio nets, so that is a switch, `--patch`. The pair of pipes is unchanged, and can still loop: it is also how a script takes part in full duplex.
+It costs the patch between two radio nets, so that is a switch, `--patch`.
+
+A pair of pipes is also how a script takes part in full duplex, with other scripts, so neither that rule nor half duplex will do for it.
+
+| For pipes | Verdict |
+| --- | --- |
+| Withhold sound that repeats itself | Not built: a steady tone or a beacon repeats too, and a false match is a gap |
+| Lower the microphone while the call talks | Not built: it misses the handheld that only North hears, where North plays nothing |
+| **Play other gateways 3 dB lower** | Chosen. Every loop has that step, and nothing is ever cut. The message of 2 s ends after 4.2, 4.3 and 4.4 s, where it lasted all 30 |
+
+A radio path with a gain of over 3 dB still loops. More loss would cover more, at the cost of every pair of scripts, and was not measured.
 
 ## Letting go of the key
 

@@ -31,6 +31,8 @@ All of it had passed its tests with real processes before it was first played am
 | With its author's disk gone, a text stopped at a reader who had also lost it | 1 of those | A reader looks up to three places along the ring |
 | An author had no address for a newcomer, whose voice came through others. It gave the alert for 16 s, and no packet left | 1 of 3,700 more | An unanswered note seeks a relay. The same seed then held |
 | A sender who came back to a camp of 60 knew of few who were in touch. The rest overheard its multicast, and ignored it | The last had it after 366, 877 and 901 ms, on three seeds | A spread is taken by all who may read it: 122, 290 and 514 ms |
+| Three in a row who had lost a text broke the ring, and the checker excused that | By reading | A reader looks past any number, and waits 200 ms more for each, up to 2 s. With the excuse gone, 1,743 seeds of up to 12 peers from 31,000,000,000 lost no note |
+| A reader who caught up over five views kept only the newest key, and dropped an alert that was sealed under the one before. The next repeat came 860 ms later | A returner had it after 1,057 ms, on 1 seed of 24 of `radio/alerts` | Keys of the views between open envelopes too, and an alert's repeats slow down half as fast. The slowest of 16 other seeds took 412 ms. An earlier build's alert of 633 ms was not traced |
 
 Seeds count from 10,000,000,000, and each number holds only for the build of its day. Four other alarms were the checker's, and `exceptions.md` now has their excuses.
 The search of 3,700 seeds, of up to 30 peers and half with notes, raised no alarm of safety. One more alert came late, behind a jammed backhaul.

@@ -38,7 +38,31 @@ Two camps of ten share 256 kbit/s, and three people flood with texts of 1,000 le
 | That, and slower still after a queue | 97.8 to 99.7 | 40 to 260 | Every call is slow: five texts of 600 letters took over a second to cross an idle call of seven, and two tests failed |
 | **Apart, and slow only for a minute after a queue** | 95.1, 96.5, 97.0 | 300, 340, **640** | The first burst is not held back |
 
-The last is chosen, since idle calls are common and three floods on so thin a link are not. At 512 kbit/s the fourth option had no gap. [The fifth](notes-always-slow.patch) is kept as a patch, in a slightly later form than the one whose gaps were measured.
+The last was chosen at first, since idle calls are common and three floods on so thin a link are not. At 512 kbit/s the fourth option had no gap. [The fifth](notes-always-slow.patch) is kept as a patch, in a slightly later form than the one whose gaps were measured.
+
+## The same backhaul, again
+
+Three of one camp each wrote all the texts of 1,000 letters that they could, while one person talked. Gaps were now of up to 16 s, and 60 KB of text became about 1.6 MB of unicast with two talking.
+So the pace was not the fault. Reading the code showed three ways in which copies multiplied:
+
+- A spread held the oldest text that anybody was owed. One late receipt left too few for a spread, so the next text went to each reader apart.
+- A repeat was a whole reliable copy, though mostly the receipt had been lost. So was each step of the ring.
+- Thrift began only after a queue had been seen, and an author does not see one on its own way out.
+
+| Seeds 1 to 4; 40 s, with the flood from 5 s | % played | Longest gap, ms |
+| --- | --- | --- |
+| No flood | 97.3 to 97.7 | 280, 220, 220, 300 |
+| Before | 83.7 to 93.3 | 12,780, 600, 15,740, 12,780 |
+| Laggards first; a long text is offered before it is repeated; thrift whenever a reader is beyond a shared link | 94.9 to 97.8 | 220, 320, 140, 320 |
+| **That, and authors take turns round a dial, the first too** | 96.9 to 97.5 | 260, 180, 220, 200 |
+
+The three changes of the third row were not measured apart. With the flood at 65 s of 100, that row still had a gap of 820 ms, and the last has the same longest gaps as no flood, and the same 98.5%.
+Two talkers do not fit this link even with no flood (93 to 97% played, gaps to 1.6 s). A flood takes that to 90 to 94% and 3.9 s, where it was 66 to 85% and 22 s.
+
+The price is time, also on a wide backhaul, since the rule knows no rate: a long text crosses every 2.5 s, and waits up to 1 s for its turn. One short text leaves at once.
+Texts could then be written faster than they leave, so those that nobody has yet count against the allowance.
+
+**A wrong turn:** at first every unicast copy called for thrift. On the busy Wi-Fi, texts that a join had overtaken then took 17 s on 2 seeds of 24. Now only copies that cross do, and the slowest of 16 other seeds took 8.8 s.
 
 ## Returners
 
@@ -52,5 +76,5 @@ Each returner is owed every standing alert and each text that it missed, by as m
 
 **A wrong guess:** the first such runs filled the radio, and so did one of five with no notes at all. That was taken to clear the notes. Once the links were mended, only the runs with notes filled it.
 
-**Still open.** Notes cost that radio a sixth of its air, and can tip it over. About half of the copies go round the ring, likely to readers who have the note already: a reader is not told that a
-latecomer has it. Having the returner say what it lacks, once and aloud, was not tried.
+**Still open.** Notes cost that radio a sixth of its air, and can tip it over. About half of the copies went round the ring, likely to readers who had the note already. Readers in earshot are now told of each
+latecomer. With three returners a second that showed no change in air (32 to 40%, from 34 to 37), and seven were not measured again. Having the returner say what it lacks, once and aloud, was not tried.
