@@ -10,6 +10,8 @@ import { hint } from "./hint.js";
 
 /** How long before it lands a tap may have been aimed. */
 const AIM_MS = 700;
+/** How long after it has landed a slow page may get to it. */
+const LATE_MS = 10_000;
 
 /** Where each button could last be seen. @type {Map<HTMLElement, Place>} */
 let places = new Map();
@@ -59,7 +61,7 @@ function markUnready() {
   const since = performance.now() - AIM_MS;
   // A finger that is still down is judged by all that has moved since it set out.
   const kept = document.querySelector(":active") ? downAt - AIM_MS : since;
-  moves = moves.filter(({ until }) => until > kept - AIM_MS);
+  moves = moves.filter(({ until }) => until > kept - LATE_MS);
   for (const button of document.querySelectorAll("button")) {
     const at = places.get(button);
     const isNew = at && !wasAt(button, (at.left + at.right) / 2, (at.top + at.bottom) / 2, since);

@@ -20,33 +20,29 @@ export function wireUrgent(send) {
   let urgent = false;
   let call = "";
   let tappedAt = -Infinity;
-  let armed = false;
-  let timer = 0;
+  /** Judged by the taps' own times, since a slow page may get to the second late. */
+  let armedAt = -Infinity;
 
   function draw() {
+    const armed = performance.now() < armedAt + ARMED_MS;
     control.ariaPressed = String(urgent);
     control.classList.toggle("armed", armed);
     write(control, urgent ? "Urgent is on" : armed ? "Tap again" : "Urgent");
   }
 
-  /** @param {boolean} now */
-  function arm(now) {
-    armed = now;
-    clearTimeout(timer);
-    if (armed) timer = window.setTimeout(arm, ARMED_MS, false);
-    draw();
-  }
-
   control.onclick = ({ timeStamp }) => {
     if (urgent || timeStamp - tappedAt < BOUNCE_MS) return;
     tappedAt = timeStamp;
-    if (armed) send({ order: [call, "urgent"] });
-    arm(!armed);
+    const isSecond = timeStamp < armedAt + ARMED_MS;
+    if (isSecond) send({ order: [call, "urgent"] });
+    armedAt = isSecond ? -Infinity : timeStamp;
+    setTimeout(draw, ARMED_MS + 1);
+    draw();
   };
 
   /** @param {TalkButton} button @param {Call | undefined} own */
   return (button, own) => {
-    if (button.urgent || call !== (own?.id ?? "")) arm(false);
+    if (button.urgent || call !== (own?.id ?? "")) armedAt = -Infinity;
     call = own?.id ?? "";
     urgent = button.urgent;
     control.disabled = !own || ["unattended", "useless"].includes(button.state);
