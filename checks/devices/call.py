@@ -68,6 +68,8 @@ def sound_devices(site: Rig, linux: Device, other: Device, within: Sequence[str]
     with open(site.folder / "ear.raw", "wb") as ear:
         pcm = [f"--rate={RATE}", "--channels=1", "--latency-msec=20"]
         site.spawn(*within, "parec", "--device=ear.monitor", *pcm, out=ear)
+    # An idle sink works two seconds ahead, and plays nothing until those are over.
+    need("the loudspeaker is recorded", lambda: site.samples("ear.raw"))
     other.start("join", ticket)
     need("both are on the air", lambda: linux.is_with(2))
     need("its loudspeaker sounds the tone for that", lambda: any(site.samples("ear.raw")))
