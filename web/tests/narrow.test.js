@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { button, enrol, PHONE, sees, shoot } from "./rig.js";
+import { button, enrol, PHONE, pressUrgent, sees, shoot } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -42,9 +42,7 @@ test("the button, the speaker and the urgent bar are whole on a phone", async (t
   await sees(marias, "Heard by 1 of 1");
   await isWhole(marias, "#talk");
 
-  await button(marias, "Urgent").tap();
-  await marias.waitForTimeout(400);
-  await button(marias, "Tap again").tap();
+  await pressUrgent(marias);
   await sees(bens, `URGENT: ${name} (MEDIC-12) on ${channel}`);
   await sees(bens, `Speaking: ${name} (MEDIC-12) on ${channel}`);
   await isWhole(bens, "#alarm", "#speakers", "#talk");

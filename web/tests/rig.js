@@ -214,6 +214,30 @@ export async function aim(target) {
   return { x: box.x + box.width / 2, y: box.y + box.height / 2 };
 }
 
+/**
+ * Taps that landed at these times, however long a busy machine takes to deliver them.
+ * @param {Page} page @param {{x: number, y: number}} point @param {number[]} times
+ */
+export async function tapAt(page, point, ...times) {
+  const screen = await page.context().newCDPSession(page);
+  for (const timestamp of times.map((time) => time / 1000)) {
+    const [down, up] = [
+      { touchPoints: [point], timestamp },
+      { touchPoints: [], timestamp },
+    ];
+    await Promise.all([
+      screen.send("Input.dispatchTouchEvent", { type: "touchStart", ...down }),
+      screen.send("Input.dispatchTouchEvent", { type: "touchEnd", ...up }),
+    ]);
+  }
+}
+
+/** Taps Urgent twice. @param {Page} page */
+export async function pressUrgent(page) {
+  await tapAt(page, await aim(button(page, /^Urgent$/)), Date.now() - 400, Date.now());
+  await sees(page, "End urgent");
+}
+
 /** Puts a finger on the talk button, and leaves it there. @param {Page} page */
 export async function hold(page) {
   await button(page, /Hold to talk/).hover();

@@ -3,7 +3,18 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { button, confirm, eventually, hold, Peer, SPEECH, sees, shoot, vote } from "./rig.js";
+import {
+  button,
+  confirm,
+  eventually,
+  hold,
+  Peer,
+  pressUrgent,
+  SPEECH,
+  sees,
+  shoot,
+  vote,
+} from "./rig.js";
 import { likeness, listen } from "./speech.js";
 
 /** @import { Page } from "playwright-core" */
@@ -163,9 +174,7 @@ for (const [microphone, words] of /** @type {const} */ ([
     assert(await button(bens, /No microphone/).isDisabled());
     await sees(bens, "Listening only");
     await shoot(bens, microphone);
-    await button(bens, /^Urgent$/).tap();
-    await bens.waitForTimeout(400);
-    await button(bens, "Tap again").tap();
+    await pressUrgent(bens);
     await sees(anas, "URGENT: Ben");
     await button(bens, /^End urgent$/).tap();
     await sees(bens, "Keep microphone open");

@@ -4,7 +4,34 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { aim, button, enrol, LAPTOP, MUSTER, Peer, sees, shoot, vote } from "./rig.js";
+import { aim, button, enrol, LAPTOP, MUSTER, Peer, sees, shoot, tapAt, vote } from "./rig.js";
+
+/** @import { Page } from "playwright-core" */
+
+/**
+ * Taps 100 ms after `change` has left so many of `selector`, and sees that tap refused.
+ * @param {Page} page @param {{x: number, y: number}} point @param {() => unknown} change
+ * @param {{selector: string, count: number}} left
+ */
+async function tapTooLate(page, point, change, left) {
+  const watch = await page.evaluateHandle(
+    ({ selector, count }) => ({
+      changedAt: new Promise((resolve) => {
+        const look = () =>
+          document.querySelectorAll(selector).length === count && resolve(Date.now());
+        new MutationObserver(look).observe(document.body, { subtree: true, childList: true });
+      }),
+    }),
+    left,
+  );
+  change();
+  const changedAt = Number(await watch.evaluate((it) => it.changedAt));
+  await sleep(100);
+  await Promise.all([
+    sees(page, "The page changed as you tapped."),
+    tapAt(page, point, changedAt + 100),
+  ]);
+}
 
 test("a Yes is not moved by a notice, nor taken by the card that slides into its place", async (t) => {
   const ana = await new Peer(t, "Ana").start("call", "--ask");
@@ -24,10 +51,10 @@ test("a Yes is not moved by a notice, nor taken by the card that slides into its
   await page.getByText("has failed").waitFor({ state: "hidden" });
   assert.deepEqual(await aim(yes("Ben")), bens);
 
-  ana.ask("vote", "no", "Ben");
-  await page.waitForFunction(() => document.querySelectorAll("fieldset").length === 1);
-  await page.touchscreen.tap(bens.x, bens.y);
-  await sees(page, "The page changed as you tapped.");
+  await tapTooLate(page, bens, () => ana.ask("vote", "no", "Ben"), {
+    selector: "fieldset",
+    count: 1,
+  });
   await shoot(page, "tap-refused");
   assert.deepEqual(await aim(yes("Eve")), bens);
   assert.equal(ana.ask("vote").polls[0].mine, null);
@@ -55,12 +82,12 @@ test("a tap that was meant for one person does not pick the next", async (t) => 
   await ana.admit("Cy", "--audio=none");
   const page = await ana.page();
   await sees(page, "Hold to talk");
-  const { x, y } = await aim(button(page, "Ben"));
-  ben.child?.kill("SIGINT");
-  await page.waitForFunction(() => document.querySelectorAll(".people li").length === 2);
-  await page.touchscreen.tap(x, y);
+  const bens = await aim(button(page, "Ben"));
+  await tapTooLate(page, bens, () => ben.child?.kill("SIGINT"), {
+    selector: ".people li",
+    count: 2,
+  });
   assert.equal(await page.getByRole("dialog").count(), 0);
-  await sees(page, "The page changed as you tapped.");
 });
 
 test("neither a long line of speakers nor an alarm moves a tile", async (t) => {

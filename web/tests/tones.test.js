@@ -1,7 +1,7 @@
 // What somebody who cannot look is told, at the browser's loudspeaker.
 
 import { test } from "node:test";
-import { button, enrol, hold, Peer, sees } from "./rig.js";
+import { button, enrol, hold, Peer, pressUrgent, sees } from "./rig.js";
 import { forget, hearsTone } from "./tones.js";
 
 test("tones tell of being cut off, back, unheard, asked, and of an urgent press", async (t) => {
@@ -25,9 +25,7 @@ test("tones tell of being cut off, back, unheard, asked, and of an urgent press"
 
   const bens = await ben.page();
   await sees(bens, "Hold to talk");
-  await button(bens, "Urgent").tap();
-  await bens.waitForTimeout(400);
-  await button(bens, "Tap again").tap();
+  await pressUrgent(bens);
   await Promise.all([hearsTone(page, "urgent"), hearsTone(bens, "urgent")]);
 });
 

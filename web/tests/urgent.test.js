@@ -13,19 +13,11 @@ import {
   isUsable,
   MUSTER,
   Peer,
+  pressUrgent,
   sees,
   shoot,
+  tapAt,
 } from "./rig.js";
-
-/** @import { Page } from "playwright-core" */
-
-/** @param {Page} page */
-async function pressUrgent(page) {
-  await button(page, "Urgent").tap();
-  await sleep(400);
-  await button(page, "Tap again").tap();
-  await sees(page, "End urgent");
-}
 
 test("an urgent press takes two taps, marks its speaker, and does not stay on", async (t) => {
   const ana = await new Peer(t, "Ana").start("call");
@@ -70,11 +62,7 @@ test("a quick double tap makes an urgent press, which no more taps end, nor the 
   const page = await ana.page();
   await sees(page, "Hold to talk");
   const [urgent, talk] = [await aim(page.locator("#urgent")), await aim(page.locator("#talk"))];
-  const doubleTap = async () => {
-    await page.touchscreen.tap(urgent.x, urgent.y);
-    await sleep(120);
-    await page.touchscreen.tap(urgent.x, urgent.y);
-  };
+  const doubleTap = () => tapAt(page, urgent, Date.now() - 120, Date.now());
   for (const act of [
     doubleTap,
     doubleTap,
