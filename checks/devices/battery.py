@@ -52,8 +52,6 @@ def team(site: Rig, muster: str, count: int, peers: int) -> list[Device]:
     channels = [f"CH-{chr(65 + at) * 3}" for at in range(count)]
     rows = "".join(f"P{at},C{at},{';'.join(channels)}\n" for at in range(peers))
     (site.folder / "roster.csv").write_text("name,callsign,channels\n" + rows)
-    (site.folder / "card").write_text(CARD)
-    site.env["ALSA_CONFIG_PATH"] = str(site.folder / "card")
     office = Device(site, [muster], "Office")
     office.ask("org", "create", "Relief")
     office.ask("org", "enrol", "--roster=roster.csv", "--out=cards")
@@ -89,9 +87,15 @@ def main() -> None:
     parser.add_argument("--peers", type=int, default=4)
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--threads", action="store_true", help="show each thread too")
+    parser.add_argument("--pulse", action="store_true", help="play to a private PulseAudio")
     args = parser.parse_args()
     for case in args.cases:
         with rig() as site:
+            if args.pulse:
+                site.serve_sound([])
+            else:
+                (site.folder / "card").write_text(CARD)
+                site.env["ALSA_CONFIG_PATH"] = str(site.folder / "card")
             if case == "talking":
                 devices = talkers(site, args.muster, args.peers)
             else:
