@@ -67,6 +67,14 @@ Terminals send no key-up. A toggle is the usual answer, but somebody who holds S
 would flip it thirty times a second and leave it in either state. Talk instead lasts while the key
 repeats, which fails toward silence.
 
+## Taps on a slow machine
+
+A vote's answers stood at the middle of its card. The width of a random id decided how the question wrapped, so Yes moved by 10.5 px, and a test failed in about one run of three.
+The cards stand on the page's foot, so the answers now stand at the card's foot. A short and a long name differed by 40 px before, and by none after.
+
+Three files of tests on two crowded cores then failed once: a second tap on Urgent counted as a first, most likely since it came over 4 s late. The page now judges a tap by the event's own
+time, and the tests give their timed taps one. "Names are text", which had once failed when starved, passed 24 runs of 24 at up to three to a core, so that cause is not known.
+
 ## Wrong guesses
 
 - The dialogs were modal. A screenshot showed the safety code covering the talk button, which is
