@@ -17,6 +17,7 @@ mod lookout;
 mod membership;
 mod message;
 mod neighbours;
+mod offers;
 mod output;
 mod papers;
 mod polls;
@@ -28,6 +29,7 @@ mod telling;
 mod tests;
 mod ticket;
 mod ticket_book;
+mod trail;
 mod tuning;
 
 pub use archive::Pages;

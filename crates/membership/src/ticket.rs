@@ -207,6 +207,11 @@ impl Ticket {
         let (body, check) = bytes.split_last_chunk()?;
         (*check == checksum(body)).then(|| wire::decode(body))?
     }
+
+    /// Leads to the same call, and opens nothing.
+    pub(crate) fn without_secret(&self) -> Self {
+        Self { secret: Default::default(), ..self.clone() }
+    }
 }
 
 /// The gate of the ticket with this `public` half.

@@ -119,7 +119,7 @@ impl Membership {
         let is_cut_off = |seat: &Reach| !self.is_voiced(seat) && seat.status.view <= self.number();
         self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
             || self.is_said_to_keep_out()
-            || self.offer.is_some() && !self.has_voice()
+            || self.offers.any() && !self.has_voice()
             || self.others_in_touch().any(|seat| !self.has_voice() || is_cut_off(seat))
     }
 
@@ -226,7 +226,7 @@ impl Membership {
         let is_told =
             self.telling.shown_for(now, Refusal::CutOff).is_some_and(|it| it <= unhelped_for);
         let may_close = now < self.may_close_by(now, net);
-        if may_close && !(is_told && (self.left_out.whole.is_none() || self.offer.is_some())) {
+        if may_close && !(is_told && (self.left_out.whole.is_none() || self.offers.any())) {
             return false;
         }
         let is_in_vain = self.is_stranded(now) && unhelped_for > TELL_AFTER;

@@ -101,7 +101,7 @@ impl Membership {
             self.void_heading();
         }
         self.notices.retain(|it| !matches!(it.act, Act::Head(_, Some(_))));
-        self.offer = None;
+        self.offers.clear();
     }
 
     /// The peer has come back from where the heading leads, and must not go to and fro.

@@ -5,21 +5,13 @@
 
 use std::net::SocketAddr;
 
-use muster_base::{CallId, Retry, Time, wire};
+use muster_base::{CallId, Time, wire};
 use muster_consensus::{MAX_ANCESTORS, Request};
 use muster_net::{Door, Net};
 
 use crate::membership::Membership;
 use crate::message::Answer;
-use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{Kind, Lead, Output, ViewNumber};
-
-/// When a device with no person may next ask at a call on offer, and next set out for it.
-#[derive(Default)]
-pub(in crate::membership) struct Unattended {
-    asking: Retry,
-    following: Retry,
-}
 
 impl Membership {
     /// Notes that the person has come here by regrouping from `old`.
@@ -52,15 +44,11 @@ impl Membership {
 
     /// Knocks where the offer leads. On a large side our turn at that door would be long in coming.
     pub(super) fn ask_at_offer(&mut self, now: Time, net: &mut dyn Net) {
-        let offer = self.offer.as_ref().filter(|it| it.shown && !self.who.kind.is_person());
-        if let Some(offer) = offer
-            && self.seeker.unattended.asking.poll(now, REPEAT_EVERY, GUEST_LIFE, &mut self.random)
+        if !self.who.kind.is_person()
+            && let Some(way) = self.offers.poll_asking(now, &mut self.random)
         {
             let payload = wire::encode(&self.seeker.application());
-            offer
-                .ticket
-                .addresses()
-                .for_each(|to| net.knock(now, self.call, Door::Known(to), &payload));
+            way.addresses().for_each(|to| net.knock(now, self.call, Door::Known(to), &payload));
         }
     }
 
@@ -85,12 +73,7 @@ impl Membership {
         if self.record.is_some()
             && self.is_stranded(now)
             && !self.shuts_out(&answer.device)
-            && self.seeker.unattended.following.poll(
-                now,
-                REPEAT_EVERY,
-                GUEST_LIFE,
-                &mut self.random,
-            )
+            && self.offers.poll_following(now, &mut self.random)
         {
             self.outputs.push_back(Output::Lead(Lead::Follow {
                 ticket: self.ticket_to(from, answer),

@@ -14,18 +14,15 @@ use crate::{Charter, View, ViewNumber};
 /// The most bytes of steps that a record keeps of one closed call. The archive has the earlier ones.
 const STRETCH_BYTES: usize = 56 * 1024;
 
-/// The branches whose closings, or whose vote to merge, have led to this one, oldest first.
-pub(crate) type Trail = Vec<Stretch>;
-
 /// The end of one branch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stretch {
-    pub charter: Arc<Charter>,
+    charter: Arc<Charter>,
     /// The view that the first step applies to.
-    pub after: ViewNumber,
+    after: ViewNumber,
     steps: Vec<Arc<Certified>>,
     /// Without one, the last view has voted where to go.
-    pub deed: Option<SignedClosing>,
+    deed: Option<SignedClosing>,
 }
 
 impl Stretch {
@@ -52,6 +49,18 @@ impl Stretch {
         steps.drain(..excess.map_or(0, |at| at + 1));
         let after = ViewNumber(last.number.0 - steps.len() as u32);
         Self { charter: last.charter.clone(), after, steps, deed }
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    pub fn after(&self) -> ViewNumber {
+        self.after
+    }
+
+    pub fn deed(&self) -> Option<&SignedClosing> {
+        self.deed.as_ref()
     }
 
     /// The part that a peer with view `have` needs, unless it needs earlier steps too.

@@ -1,0 +1,96 @@
+//! The chain across branches: the ends of those that have led to this one.
+//!
+//! Whoever still knocks at one of them checks its end from their own view on, a message at a time, and
+//! then follows unasked, as they would have returned.
+
+mod stretch;
+mod tracker;
+
+use std::cmp::Reverse;
+
+use muster_base::{CallId, DeviceId, wire};
+use muster_consensus::MAX_ANCESTORS;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::stretch::Stretch;
+pub(crate) use self::tracker::{Progress, Tracker};
+use crate::View;
+use crate::limits::BATCH_BYTES;
+
+/// A trail keeps more stretches than a view has ancestors, up to so many and so many bytes in all.
+/// In a call of two each restart is a closing.
+const MAX_STRETCHES: usize = 32;
+const TRAIL_BYTES: usize = 56 * 1024;
+
+/// Closings, oldest first, and one merge at most.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Trail(Vec<Stretch>);
+
+impl Trail {
+    pub fn closings(&self) -> impl Iterator<Item = &Stretch> {
+        self.0.iter().filter(|it| it.deed().is_some())
+    }
+
+    /// The branches for which knocks are answered, newest first.
+    pub fn gates(&self) -> impl Iterator<Item = CallId> {
+        self.0.iter().rev().map(|it| it.charter().call)
+    }
+
+    /// The trail of the successor that one more `closing` makes. No vote to merge has named that.
+    pub fn followed_by(&self, closing: Stretch) -> Self {
+        let mut trail = Self(self.closings().cloned().chain([closing]).collect());
+        trail.trim();
+        trail
+    }
+
+    pub fn set_merge(&mut self, merged: Stretch) {
+        self.0.retain(|it| it.deed().is_some());
+        self.0.push(merged);
+    }
+
+    /// Takes a `closing` from before `view` that another member hands on. False if it is no news.
+    pub fn keep(&mut self, view: &View, closing: Stretch) -> bool {
+        if closing.deed().is_none() || self.0.iter().any(|it| it.charter() == closing.charter()) {
+            return false;
+        }
+        self.0.push(closing);
+        self.0.sort_by_key(|it| {
+            let mut ancestors = view.charter.ancestors.iter();
+            let age = ancestors.position(|(call, _)| *call == it.charter().call);
+            Reverse(age.unwrap_or(MAX_ANCESTORS))
+        });
+        self.trim();
+        true
+    }
+
+    /// The end of `branch`, if `asker` may see it. One who has no place in our `view` sees only a
+    /// closing that it signed.
+    pub fn end_of(&self, branch: CallId, asker: &DeviceId, view: &View) -> Option<&Stretch> {
+        let stretch = self.0.iter().find(|it| it.charter().call == branch)?;
+        let mut roll = stretch.deed().into_iter().flat_map(|deed| &deed.closing.roll);
+        let belongs = view.seat(asker).is_some() || view.dropped(asker);
+        (belongs || roll.any(|entry| entry.seat.device == *asker)).then_some(stretch)
+    }
+
+    /// `first`, and the closings after it that `asker` may see and that fit in one message.
+    pub fn onward(&self, first: Stretch, asker: &DeviceId, view: &View) -> Vec<Stretch> {
+        let later = self.0.iter().skip_while(|it| it.charter() != first.charter()).skip(1);
+        let mut bytes = wire::encode(&first).len();
+        let later = later.take_while(|it| {
+            bytes += wire::encode(it).len();
+            it.deed().is_some()
+                && bytes < 2 * BATCH_BYTES
+                && self.end_of(it.charter().call, asker, view).is_some()
+        });
+        let later = Vec::from_iter(later.cloned());
+        [vec![first], later].concat()
+    }
+
+    fn trim(&mut self) {
+        while self.0.len() > MAX_STRETCHES
+            || self.0.len() > MAX_ANCESTORS && wire::encode(self).len() > TRAIL_BYTES
+        {
+            self.0.remove(0);
+        }
+    }
+}
