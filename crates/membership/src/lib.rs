@@ -3,11 +3,14 @@
 //! The members of view N decide view N+1 by single-decree Paxos, and each view is one MLS epoch.
 //! [`Membership`] is the state machine; `docs/protocol.md` tells the story.
 
+mod acts;
 mod agenda;
 mod archive;
 mod audit;
 mod campaign;
 mod changes;
+mod disk;
+mod finder;
 mod group_key;
 mod history;
 mod keepsake;
@@ -15,6 +18,7 @@ mod knocking;
 mod limits;
 mod lookout;
 mod membership;
+mod merger;
 mod message;
 mod neighbours;
 mod offers;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
-use muster_consensus::{Act, Cause, Change, MAX_BARRED, Mandate, Question, SignedAct, ViewNumber};
+use muster_consensus::{Act, Cause, MAX_BARRED, Mandate, Question, ViewNumber};
 use muster_keys::Holder;
 use muster_net::{Delivery, Net};
 
@@ -17,15 +17,6 @@ use crate::{CommandError, Event, Motion, Name, PollId, Ticket, View};
 
 /// How many members tell an entrant of the cancelled tickets.
 const BRIEFERS: usize = 2;
-
-/// How far our person's last cancel has got.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cancel {
-    Unasked,
-    /// Our view may be stale, so another member's cancel does not stand for it.
-    Asked,
-    DoneIn(ViewNumber),
-}
 
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
@@ -54,13 +45,13 @@ impl Membership {
     /// Asks, until a step holds our own act, for a view that cancels every open ticket.
     pub fn cancel_tickets(&mut self) -> Result<(), CommandError> {
         self.cancel_known_tickets()?;
-        self.cancel = Cancel::Asked;
+        self.acts.insist_on_cancel();
         Ok(())
     }
 
     /// The view that did what [`Self::cancel_tickets`] last asked for.
     pub fn cancelled_in(&self) -> Option<ViewNumber> {
-        if let Cancel::DoneIn(number) = self.cancel { Some(number) } else { None }
+        self.acts.cancelled_in()
     }
 
     /// Asks for a view without the tickets that are open in ours. Anybody's cancel will do.
@@ -74,18 +65,8 @@ impl Membership {
     pub(super) fn sign_cancel(&mut self, view: &View) -> Option<()> {
         view.seat(&self.me.0)?;
         let act = Act::CancelTickets(*view.tickets.last()?);
-        if self.notices.iter().all(|notice| notice.act != act) {
-            self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
-        }
+        self.acts.sign(self.call, act, &self.who.identity);
         Some(())
-    }
-
-    /// Looks for our cancel among the `changes` that made view `number`.
-    pub(super) fn follow_cancel(&mut self, changes: &[Change], number: ViewNumber) {
-        let is_ours = |change: &Change| matches!(change, Change::Notice(it) if change.cancels_tickets() && it.device == self.me.0);
-        if self.cancel == Cancel::Asked && changes.iter().any(is_ours) {
-            self.cancel = Cancel::DoneIn(number);
-        }
     }
 
     /// Asks the people to expel `subject`, and says yes.

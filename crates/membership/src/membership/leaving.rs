@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Time, ms};
-use muster_consensus::{Act, Objection, SignedAct};
+use muster_consensus::{Act, Objection};
 use muster_net::{Net, Past};
 
 use super::Membership;
@@ -92,7 +92,7 @@ impl Membership {
 
     /// Whether a view has listed this device, so that it has a record here.
     pub fn is_member(&self) -> bool {
-        self.record.is_some()
+        self.disk.has_record()
     }
 
     pub(super) fn set_intent(&mut self, intent: Intent) {
@@ -115,7 +115,7 @@ impl Membership {
 
     /// We may keep the seat that our leave names, and must then pass that leave to nobody.
     pub(super) fn take_back_leave(&mut self) {
-        self.notices.clear();
+        self.acts.withdraw(|_| true);
         self.agenda.withdraw_leave(self.me.0);
         self.set_intent(Intent::In);
         self.post.iter_mut().for_each(|post| post.is_asked_back = true);
@@ -139,7 +139,7 @@ impl Membership {
                 let gone = view.is_some_and(|view| {
                     view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
                 });
-                self.scout.asks_anew &= gone;
+                self.asks_anew &= gone;
                 let asked = self.seeker.ticket().is_some()
                     || self.awaits_channel()
                     || self.post.as_ref().is_some_and(|post| post.is_asked_back);
@@ -173,7 +173,7 @@ impl Membership {
                 if self.leave_dropped_at.is_some()
                     || self.telling.is_overdue(now) && net.pressure(now).past == Past::Short =>
             {
-                self.notices.clear();
+                self.acts.withdraw(|_| true);
                 self.agenda.withdraw_leave(self.me.0);
                 self.leave_dropped_at.get_or_insert(now);
                 if self.has_leave_lapsed(now) {
@@ -181,13 +181,10 @@ impl Membership {
                 }
             }
             (_, Some(seat)) => {
-                let act = Act::Leave(seat.since);
-                if !self.notices.iter().any(|notice| notice.act == act) {
-                    self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
-                }
+                self.acts.sign(self.call, Act::Leave(seat.since), &self.who.identity)
             }
             (Intent::Rejoining, None) => {
-                self.scout.asks_anew = true;
+                self.asks_anew = true;
                 self.take_back_leave()
             }
             (Intent::Leaving { since } | Intent::Withdrawing { since }, None) => {

@@ -182,7 +182,7 @@ impl Membership {
         }
         // A call that has just seated its second member has no quorum until it hears from them, and
         // whoever waits on its channel must not be advised to open another.
-        let may_settle = self.post.is_some() && self.record.is_none();
+        let may_settle = self.post.is_some() && !self.disk.has_record();
         match verdict {
             Some(Refusal::CutOff) if may_settle || is_quorate => {}
             Some(verdict) => return Some(verdict),

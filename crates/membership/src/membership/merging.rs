@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Time, ms, wire};
-use muster_consensus::{Act, Heading, MAX_BARRED, SignedAct, Voucher};
+use muster_consensus::{Act, Heading, MAX_BARRED, Voucher};
 use muster_keys::Holder;
 use muster_net::{Delivery, Net};
 
@@ -15,14 +15,10 @@ use crate::campaign::Campaign;
 use crate::membership::Membership;
 use crate::message::Message;
 use crate::tuning::REPEAT_EVERY;
-use crate::{Lead, MAX_MEMBERS, Output, Ticket, View, ViewNumber};
+use crate::{Lead, MAX_MEMBERS, Output, Ticket, View};
 
-/// A branch that still has its quorum so long after its vote has not merged after all.
-const MERGE_LASTS: Duration = ms(15_000);
 /// How long each member of a camp leaves it to the one before it to ask for the move.
 const GUIDE_TURN: Duration = ms(40);
-/// How often those who have moved show the way to those who have not.
-const SHOW_EVERY: Duration = ms(1_000);
 
 /// Whether a branch bars all whom a relative bars.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,29 +33,15 @@ pub enum Bars {
     TooMany,
 }
 
-/// What we have made of our branch's heading.
-#[derive(Default)]
-pub(super) struct Merger {
-    /// The view that set the last heading that we have seen, and when we first saw it.
-    seen: (ViewNumber, Time),
-    /// The same view, if we have gone that way and come back.
-    void: ViewNumber,
-    /// Where the guide has gone on to from there, by further votes.
-    onward: Option<CallId>,
-    shows_at: Time,
-}
-
 impl Membership {
     /// Where this branch has voted to go.
     pub fn heading(&self) -> Option<&Heading> {
-        let course = &self.view()?.course;
-        course.heading.as_ref().filter(|_| course.since != self.scout.merger.void)
+        self.merger.heading(&self.view()?.course)
     }
 
     /// Whether that vote leads to `relative`.
     pub fn is_headed_for(&self, relative: CallId) -> bool {
-        self.heading()
-            .is_some_and(|it| it.to == relative || self.scout.merger.onward == Some(relative))
+        self.view().is_some_and(|view| self.merger.leads_to(&view.course, relative))
     }
 
     /// Whether others would come along, if this branch merged into another.
@@ -70,15 +52,14 @@ impl Membership {
     /// Asks for the view by which all go to `winner`, in which this peer has a seat and `ticket`.
     pub fn head_for(&mut self, now: Time, net: &mut dyn Net, winner: &Self, ticket: &Ticket) {
         let Some(view) = winner.view() else { return };
-        let is_ours =
-            |it: &SignedAct| matches!(&it.act, Act::Head(_, Some(it)) if it.to == winner.call);
+        let is_ours = |act: &Act| matches!(act, Act::Head(_, Some(it)) if it.to == winner.call);
         // A camp gets its seats together, and one guide is enough.
         let rank = self.view().and_then(|view| view.index(&self.me.0)).unwrap_or_default();
         let seated_at = winner.presence.seats().iter().filter_map(|seat| seat.seated_at).min();
         let turn = seated_at.unwrap_or_default() + GUIDE_TURN * u32::from(rank);
         if now < turn && self.fellows(now, net) > 0 {
             self.wake_by(turn);
-        } else if !self.notices.iter().any(is_ours) {
+        } else if !self.acts.any(is_ours) {
             let (guide, incarnation) = winner.me;
             let anchor = (view.number, view.print());
             self.sign_heading(Some(Heading { to: winner.call, guide, incarnation, anchor }));
@@ -88,9 +69,9 @@ impl Membership {
     }
 
     fn sign_heading(&mut self, heading: Option<Heading>) {
-        self.notices.retain(|it| !matches!(it.act, Act::Head(..)));
+        self.acts.withdraw(|act| matches!(act, Act::Head(..)));
         let act = Act::Head(self.number(), heading);
-        self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
+        self.acts.sign(self.call, act, &self.who.identity);
         self.stirred = true;
     }
 
@@ -100,32 +81,30 @@ impl Membership {
         if self.heading().is_some_and(|it| (it.to, it.guide) == (relative, self.me.0)) {
             self.void_heading();
         }
-        self.notices.retain(|it| !matches!(it.act, Act::Head(_, Some(_))));
+        self.acts.withdraw(|act| matches!(act, Act::Head(_, Some(_))));
         self.offers.clear();
     }
 
     /// The peer has come back from where the heading leads, and must not go to and fro.
     pub(super) fn void_heading(&mut self) {
-        self.scout.merger.void = self.view().map(|view| view.course.since).unwrap_or_default();
+        self.history.iter().for_each(|history| self.merger.give_up(&history.view().course));
     }
 
     /// Sets out once a view says where, and withdraws a heading that has come to nothing.
     pub(super) fn pursue_heading(&mut self, now: Time, view: &View) {
         let Some(heading) = &view.course.heading else { return };
-        if self.scout.merger.seen.0 != view.course.since {
-            (self.scout.merger.seen, self.scout.merger.onward) = ((view.course.since, now), None);
+        if self.merger.handle_course(now, &view.course) {
             // Those who go first can take no further key here, and a takeover would make them deaf to us.
             if let Campaign::Idle { until } = &mut self.round.campaign {
                 *until = (*until).max(now + 2 * REPEAT_EVERY);
             }
             if heading.guide != self.me.0 {
-                self.scout.merger.shows_at = now + SHOW_EVERY;
+                self.merger.handle_way_shown(now);
             }
             self.follow_heading(None, Lead::Headed);
         }
-        let has_lapsed =
-            (now - self.scout.merger.seen.1).min(self.presence.quorate_for(now)) > MERGE_LASTS;
-        let is_asked = self.notices.iter().any(|it| matches!(it.act, Act::Head(..)));
+        let has_lapsed = self.merger.has_lapsed(now, self.presence.quorate_for(now));
+        let is_asked = self.acts.any(|act| matches!(act, Act::Head(..)));
         if (self.heading().is_none() || has_lapsed && view.leader == self.me.0) && !is_asked {
             self.sign_heading(None);
         }
@@ -142,20 +121,20 @@ impl Membership {
         let doors = address.into_iter().chain(self.notes.addresses.get(&guide).copied());
         let mut way = Ticket::new(to, Default::default(), (guide, incarnation), anchor, doors);
         way.asks = view.charter.ask;
-        if self.record.is_some() && !self.shuts_out(&guide) {
+        if self.disk.has_record() && !self.shuts_out(&guide) {
             self.outputs.push_back(Output::Lead(lead(way, guide)));
         }
     }
 
     /// Whether it is time to [show the way](Self::show_way) again.
     pub fn owes_the_way(&self, now: Time) -> bool {
-        now >= self.scout.merger.shows_at && self.others_in_touch().next().is_some()
+        self.merger.owes_the_way(now) && self.others_in_touch().next().is_some()
     }
 
     /// Gives each member who has no seat in `winner` a voucher of its own. The secret of the `ticket`
     /// stays here: one of them may be a lost device that only the winner knows of.
     pub fn show_way(&mut self, now: Time, net: &mut dyn Net, winner: &Self, ticket: &Ticket) {
-        self.scout.merger.shows_at = now + SHOW_EVERY;
+        self.merger.handle_way_shown(now);
         let (key, way) = (ticket.secret.key(), ticket.without_secret());
         let is_there =
             |device| winner.presence.seats().iter().any(|it| it.device == device && it.in_touch);
@@ -189,7 +168,7 @@ impl Membership {
             return;
         }
         let Some(voucher) = voucher.filter(|it| it.is_for(&self.me.0)) else {
-            self.scout.rallied_at = Some(now);
+            self.finder.handle_rally(now);
             // Whoever answers there is judged like anybody else.
             return way.addresses().take(1).for_each(|at| self.knock_soon(now, at));
         };
@@ -203,9 +182,9 @@ impl Membership {
                 self.follow_heading(way.addresses().next(), lead)
             }
             Some(heading)
-                if heading.guide == sender.0 && now - self.scout.merger.seen.1 < MERGE_LASTS =>
+                if heading.guide == sender.0
+                    && let Some(is_news) = self.merger.handle_onward(now, way.call()) =>
             {
-                let is_news = self.scout.merger.onward.replace(way.call()) != Some(way.call());
                 let lead = if is_news { Lead::Headed } else { lead };
                 self.outputs.push_back(Output::Lead(lead(way, sender.0)));
             }

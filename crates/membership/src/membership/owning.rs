@@ -4,7 +4,7 @@
 //! with the device's key is a *stranger*. Each life is saved before it asks for a seat or signs for
 //! one, so that no crash makes a stranger of an owner.
 
-use muster_base::{Incarnation, Time};
+use muster_base::Incarnation;
 
 use super::Membership;
 use crate::record::{AfterWrite, RecordItem};
@@ -20,11 +20,6 @@ impl Membership {
     pub(super) fn save_lives(&mut self) {
         self.save(RecordItem::Notes(self.notes.clone().into()), Some(AfterWrite::Lives));
         self.stirred = true;
-    }
-
-    /// Whether that write is worth waiting for. A bad disk must not keep anybody off the air.
-    pub(super) fn is_saving_lives(&self, now: Time) -> bool {
-        self.record.as_ref().is_some_and(|record| record.holds_lives() && !record.is_troubled(now))
     }
 
     /// Notes another call that the peer holds as it enters this one.

@@ -16,12 +16,12 @@ impl Membership {
 
     /// Whether any view of this call is on disk.
     pub fn has_saved(&self) -> bool {
-        self.saved.is_some()
+        self.disk.saved().is_some()
     }
 
     /// Writes `item`, and lets `held` happen only once it is on disk.
     pub(super) fn save(&mut self, item: RecordItem, held: impl IntoIterator<Item = AfterWrite>) {
-        if let Some(record) = &mut self.record {
+        if let Some(record) = self.disk.record() {
             record.push(item);
             held.into_iter().for_each(|held| record.hold(held));
         }
@@ -52,11 +52,11 @@ impl Membership {
             self.save_notes();
         }
         self.save_expulsions();
-        if self.record.as_mut().is_some_and(|record| record.watch(now)) {
+        if self.disk.record().is_some_and(|record| record.watch(now)) {
             self.emit(Event::Writable(false));
             self.stirred = true;
         }
-        let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
+        let (Some(record), Some(history)) = (self.disk.record(), &self.history) else { return };
         let write = record.poll_write(now, || {
             Restored::items(history, self.voter.acceptor(), &self.notes, &self.trail)
         });
@@ -76,7 +76,7 @@ impl Membership {
 
     /// Takes the result of an [`Output::Write`].
     pub fn handle_saved(&mut self, now: Time, net: &mut dyn Net, saved: bool) {
-        let Some(record) = &mut self.record else { return };
+        let Some(record) = self.disk.record() else { return };
         let changed = record.is_writable() != saved;
         let released = record.handle_saved(now, saved);
         if changed {
@@ -96,7 +96,7 @@ impl Membership {
                     if view.seat_of(self.me).is_some() {
                         self.emit(Event::View(view.clone()));
                     }
-                    self.saved = Some(view);
+                    self.disk.handle_saved(view);
                 }
             }
         }

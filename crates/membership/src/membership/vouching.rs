@@ -65,7 +65,7 @@ impl Membership {
                 && !view.barred.contains(&answer.device)
                 && view.tickets.contains(&voucher.ticket)
         };
-        let counts = |voucher: &Voucher| match self.view().filter(|_| self.record.is_some()) {
+        let counts = |voucher: &Voucher| match self.view().filter(|_| self.disk.has_record()) {
             Some(view) => admits(view, voucher),
             // A newcomer cannot tell who has been barred since, so its ticket's issuer goes first.
             None => {

@@ -38,7 +38,7 @@ impl Membership {
     /// not be left so.
     pub(in crate::membership) fn open_for(&mut self, now: Time) -> Duration {
         // An answer is awaited only from when it has left our disk.
-        if self.record.as_ref().is_some_and(|record| record.holds_answer(|_| true)) {
+        if self.disk.holds_answer(|_| true) {
             self.round.answered_at = Some(now);
         }
         if self.may_stay_open() {

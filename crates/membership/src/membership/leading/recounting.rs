@@ -29,7 +29,7 @@ impl Membership {
 
     fn saved_vote(&self, view: &View) -> Option<Message> {
         let is_vote = |held: &Message| matches!(held, Message::Paxos(_, Paxos::Vote(..)));
-        let saved = self.record.as_ref().is_some_and(|record| !record.holds_answer(is_vote));
+        let saved = !self.disk.holds_answer(is_vote);
         let accepted = self.voter.acceptor().accepted().filter(|_| saved)?;
         Some(Message::Paxos(view.number, Paxos::Vote(accepted.ballot, accepted.vote)))
     }

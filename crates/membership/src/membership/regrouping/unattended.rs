@@ -70,7 +70,7 @@ impl Membership {
             Kind::Gateway | Kind::Radio if heard >= seat.since => false,
             Kind::Gateway | Kind::Radio | Kind::Person | Kind::Handset(_) => return,
         };
-        if self.record.is_some()
+        if self.disk.has_record()
             && self.is_stranded(now)
             && !self.shuts_out(&answer.device)
             && self.offers.poll_following(now, &mut self.random)

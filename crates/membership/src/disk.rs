@@ -1,0 +1,75 @@
+//! What one call has on the disk, and how the disk serves it.
+
+use std::sync::Arc;
+
+use muster_base::Time;
+
+use crate::View;
+use crate::message::Message;
+use crate::record::Record;
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    /// `None` until a view lists this device: a newcomer who never gets in leaves nothing there.
+    record: Option<Record>,
+    saved: Option<Arc<View>>,
+    /// A relative has found so.
+    has_failed: bool,
+}
+
+impl Disk {
+    pub fn begin_record(&mut self) {
+        self.record.get_or_insert_default();
+    }
+
+    pub fn has_record(&self) -> bool {
+        self.record.is_some()
+    }
+
+    pub fn record(&mut self) -> Option<&mut Record> {
+        self.record.as_mut()
+    }
+
+    /// The newest view that is on it.
+    pub fn saved(&self) -> Option<&Arc<View>> {
+        self.saved.as_ref()
+    }
+
+    pub fn handle_saved(&mut self, view: Arc<View>) {
+        debug_assert!(self.has_record(), "a view is saved with no record");
+        debug_assert!(self.saved().is_none_or(|it| it.number <= view.number), "the disk goes back");
+        self.saved = Some(view);
+    }
+
+    /// Whether none of this call's writes has just failed.
+    pub fn is_writable(&self) -> bool {
+        self.record.as_ref().is_none_or(Record::is_writable)
+    }
+
+    /// The opposite, but until we write it goes by what a relative has found.
+    pub fn seems_full(&self) -> bool {
+        !self.is_writable() || self.has_failed && !self.has_record()
+    }
+
+    pub fn learn_from(&mut self, relative: &Self) {
+        self.has_failed = relative.seems_full();
+    }
+
+    pub fn is_troubled(&self, now: Time) -> bool {
+        self.record.as_ref().is_some_and(|record| record.is_troubled(now))
+    }
+
+    pub fn is_hanging(&self) -> bool {
+        self.record.as_ref().is_some_and(Record::is_hanging)
+    }
+
+    /// Whether an answer to a ballot waits for a write, and passes `test`.
+    pub fn holds_answer(&self, test: impl Fn(&Message) -> bool) -> bool {
+        self.record.as_ref().is_some_and(|record| record.holds_answer(test))
+    }
+
+    /// Whether a new life is worth waiting for. A bad disk must not keep anybody off the air.
+    pub fn is_saving_lives(&self, now: Time) -> bool {
+        self.record.as_ref().is_some_and(Record::holds_lives) && !self.is_troubled(now)
+    }
+}

@@ -1,0 +1,91 @@
+//! The branches that this device has come through, and for which of them it answers knocks.
+
+use muster_base::{CallId, Time};
+use muster_consensus::{MAX_ANCESTORS, Parting};
+use muster_net::{Fact, Net};
+
+use super::Membership;
+use crate::View;
+use crate::ticket::ticket_gate;
+
+/// How many relatives a record names, and for how many of those a member answers knocks.
+const MAX_RELATIVES: usize = 64;
+const MERGED_GATES: usize = 4;
+
+impl Membership {
+    pub(super) fn ancestors(&self) -> impl Iterator<Item = &(CallId, Parting)> {
+        let listed = self.view().into_iter().flat_map(|view| &view.charter.ancestors);
+        listed.chain(&self.notes.remote_ancestors)
+    }
+
+    /// Whether `ancestor` is among those that the charter lists.
+    pub fn descends_from(&self, ancestor: CallId) -> bool {
+        self.view().is_some_and(|view| descends_from(view, &ancestor))
+    }
+
+    /// Notes that this device has, or has had, a record of `relative`.
+    pub fn note_relative(&mut self, relative: CallId) {
+        let relatives = &mut self.notes.relatives;
+        if !relatives.contains(&relative) {
+            relatives.push(relative);
+            relatives.drain(..relatives.len().saturating_sub(MAX_RELATIVES));
+            self.save_notes();
+            self.stirred = true;
+        }
+    }
+
+    /// Leaves to `own`, in which the person stays for now, all who knock with its tickets.
+    pub fn spare_gate_of(&mut self, now: Time, net: &mut dyn Net, own: &Self) {
+        self.tried_from = Some(own.call);
+        self.view().cloned().inspect(|view| self.open_gates(now, net, view));
+    }
+
+    /// Leads to this call all the tickets that led to `old`, from which the person has come.
+    pub fn take_over_gates(&mut self, now: Time, net: &mut dyn Net, old: &Self) {
+        self.tried_from = None;
+        let Some((ours, theirs)) = self.view().cloned().zip(old.view()) else { return };
+        // Whichever call this device has come through must prove itself, though it is no ancestor here.
+        let left = (old.call, Parting::at(theirs));
+        let mut remote = Vec::from_iter([left].into_iter().chain(old.ancestors().copied()));
+        remote.retain(|(call, _)| *call != self.call && !descends_from(&ours, call));
+        remote.truncate(MAX_RELATIVES);
+        if !remote.is_empty() {
+            self.notes.remote_ancestors = remote;
+            self.save_notes();
+        }
+        let ancestors = theirs.charter.ancestors.iter().map(|(call, _)| *call);
+        let gates = [old.call].into_iter().chain(old.merged_gates(theirs)).chain(ancestors);
+        for gate in Vec::from_iter(gates).into_iter().rev() {
+            if gate != self.call && !descends_from(&ours, &gate) {
+                self.notes.relatives.retain(|it| *it != gate);
+                self.note_relative(gate);
+            }
+        }
+        self.open_gates(now, net, &ours);
+    }
+
+    /// The last few relatives that we have been in, and that `view` does not descend from.
+    fn merged_gates(&self, view: &View) -> Vec<CallId> {
+        let relatives = self.notes.relatives.iter().rev().copied();
+        let is_merged = |it: &CallId| !descends_from(view, it) && Some(*it) != self.tried_from;
+        relatives.filter(is_merged).take(MERGED_GATES).collect()
+    }
+
+    pub(super) fn open_gates(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        self.take_post(now, view);
+        let ancestors = view.charter.ancestors.iter().map(|(call, _)| *call);
+        let gates = [self.call].into_iter().chain(ancestors).chain(self.merged_gates(view));
+        let mut gates = Vec::from_iter(gates);
+        for closed in self.trail.gates() {
+            gates.extend((!gates.contains(&closed)).then_some(closed));
+        }
+        let may_have_forgotten = view.charter.ancestors.len() == MAX_ANCESTORS;
+        let of_tickets = view.tickets.iter().filter(|_| may_have_forgotten).map(ticket_gate);
+        gates.extend(of_tickets);
+        net.note(now, Fact::Gates(&gates));
+    }
+}
+
+fn descends_from(view: &View, call: &CallId) -> bool {
+    view.charter.ancestors.iter().any(|(ancestor, _)| ancestor == call)
+}
