@@ -41,7 +41,7 @@ pub(crate) struct Answers<T> {
 pub(crate) struct Quorum<T>(pub Joint<T>);
 
 impl Ballot {
-    /// Round 0, in the hands of the leader or its heir.
+    /// Round 0, in the hands of the leader or its nominee.
     pub fn zero(proposer: SeatIndex) -> Self {
         Self { round: 0, proposer }
     }

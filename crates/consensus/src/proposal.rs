@@ -102,18 +102,18 @@ impl Warrant {
 }
 
 impl Handover {
-    pub(crate) fn new(secret: &SeatSecret, view: &View, heir: SeatIndex) -> Self {
-        Self(secret.sign((Self::topic(view), &heir)))
+    pub(crate) fn new(secret: &SeatSecret, view: &View, nominee: SeatIndex) -> Self {
+        Self(secret.sign((Self::topic(view), &nominee)))
     }
 
     fn topic(view: &View) -> Digest {
         Digest::of("muster handover", &view.hash())
     }
 
-    /// Whether the leader of `view` gave round 0 to `heir`.
-    pub fn names(&self, view: &View, heir: SeatIndex) -> bool {
+    /// Whether the leader of `view` gave round 0 to `nominee`.
+    pub fn names(&self, view: &View, nominee: SeatIndex) -> bool {
         let leader = view.seat(&view.leader);
-        leader.is_some_and(|it| it.key.single.signed((Self::topic(view), &heir), &self.0))
+        leader.is_some_and(|it| it.key.single.signed((Self::topic(view), &nominee), &self.0))
     }
 }
 

@@ -31,7 +31,7 @@ pub enum Change {
     /// The mandate is for a newcomer to a call that asks its people.
     Seat(Arc<Request>, Option<Mandate>),
     /// A leave, the end of the open tickets, or a merge.
-    Notice(SignedAct),
+    Act(SignedAct),
     /// The silent lose their seats.
     Drop(Silence),
     /// A device is barred.
@@ -77,7 +77,7 @@ impl Step {
                 request.is_signed(&view.charter)
                     && mandate.as_ref().is_none_or(|yes| yes.is_signed(view))
             }
-            Change::Notice(notice) => notice.is_signed(view.call()),
+            Change::Act(signed) => signed.is_signed(view.call()),
             Change::Drop(silence) => silence.is_signed(view),
             Change::Expel(mandate) => mandate.is_signed(view),
         })
@@ -105,8 +105,8 @@ impl Change {
     pub fn subjects(&self, view: &View) -> Vec<DeviceId> {
         match self {
             Change::Seat(request, _) => vec![request.claim.device],
-            Change::Notice(SignedAct { device, act: Act::Leave(_), .. }) => vec![*device],
-            Change::Notice(_) => vec![],
+            Change::Act(SignedAct { device, act: Act::Leave(_), .. }) => vec![*device],
+            Change::Act(_) => vec![],
             Change::Drop(silence) => silence.dropped(view),
             Change::Expel(mandate) => vec![mandate.question.subject],
         }
@@ -114,10 +114,7 @@ impl Change {
 
     /// Whether it closes every open ticket.
     pub fn cancels_tickets(&self) -> bool {
-        matches!(
-            self,
-            Change::Expel(_) | Change::Notice(SignedAct { act: Act::CancelTickets(_), .. })
-        )
+        matches!(self, Change::Expel(_) | Change::Act(SignedAct { act: Act::CancelTickets(_), .. }))
     }
 
     fn apply(&self, view: &View, next: &mut Content) -> Option<()> {
@@ -144,9 +141,9 @@ impl Change {
                     None => next.seats.push(seat),
                 }
             }
-            Change::Notice(notice) if notice.applies(view) => {
+            Change::Act(signed) if signed.applies(view) => {
                 self.subjects(view).iter().for_each(|leaver| unseat(next, leaver, false));
-                if let Act::Head(_, heading) = notice.act {
+                if let Act::Head(_, heading) = signed.act {
                     next.course = Course { since: next.number, heading };
                 }
             }
@@ -161,7 +158,7 @@ impl Change {
                 next.absent.retain(|gone| gone.device != *subject);
                 Arc::make_mut(&mut next.barred).push(*subject);
             }
-            Change::Notice(_) | Change::Expel(_) => return None,
+            Change::Act(_) | Change::Expel(_) => return None,
         }
         if self.cancels_tickets() {
             next.tickets.clear();

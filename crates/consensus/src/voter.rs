@@ -134,11 +134,11 @@ impl Voter {
         Some(Proposal::new(&self.secret, (ballot, warrant), step, &next))
     }
 
-    /// Gives round 0 to `heir`, if we lead and have not used it.
-    pub fn hand_over(&mut self, heir: SeatIndex) -> Option<Handover> {
+    /// Gives round 0 to `nominee`, if we lead and have not used it.
+    pub fn hand_over(&mut self, nominee: SeatIndex) -> Option<Handover> {
         let leader = self.view.as_ref().and_then(|view| view.index(&view.leader))?;
         let view = self.spend(Ballot::zero(leader))?;
-        Some(Handover::new(&self.secret, &view, heir))
+        Some(Handover::new(&self.secret, &view, nominee))
     }
 
     /// Answers a query, if we hold a seat. Bit `i` of `silent` is set if suspect `i` is.

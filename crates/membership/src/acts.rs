@@ -61,7 +61,7 @@ impl Acts {
 
     /// Looks for a cancel by `me` among the `changes` that made view `number`.
     pub fn handle_step(&mut self, me: DeviceId, changes: &[Change], number: ViewNumber) {
-        let is_ours = |change: &&Change| matches!(change, Change::Notice(it) if it.device == me);
+        let is_ours = |change: &&Change| matches!(change, Change::Act(it) if it.device == me);
         if self.insists_on_cancel() && changes.iter().filter(is_ours).any(Change::cancels_tickets) {
             self.cancel = Cancel::DoneIn(number);
         }

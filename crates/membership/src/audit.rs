@@ -135,8 +135,8 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
     let (fate, mandate) = match change {
         Change::Seat(request, _) if known(&request.claim.device) => (Fate::Returned, None),
         Change::Seat(_, mandate) => (Fate::Joined, mandate.as_ref()),
-        Change::Notice(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
-        Change::Notice(_) => return Vec::new(),
+        Change::Act(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
+        Change::Act(_) => return Vec::new(),
         Change::Drop(_) => (Fate::Dropped, None),
         Change::Expel(mandate) => (Fate::Expelled(mandate.question.cause), Some(mandate)),
     };

@@ -19,7 +19,7 @@ pub(crate) enum Campaign {
     /// We may propose whatever we like, once.
     Ready(Ballot, Warrant),
     Proposing(Effort, Arc<Proposed>, Tally),
-    /// We gave round 0 to this heir, and start no ballot before this time.
+    /// We gave round 0 to this nominee, and start no ballot before this time.
     HandedOver(Incarnation, Time),
 }
 

@@ -94,7 +94,7 @@ pub const MIN_WELCOMERS: usize = 4;
 pub const MANY_ANSWERS: usize = 16;
 /// The time in which every member finds a cap that they all have.
 pub const CAPS_KNOWN: Duration = ms(3_000);
-/// A thin leader with less [`slack`] stays: a handover would cost more, and an heir that seems wide
+/// A thin leader with less [`slack`] stays: a handover would cost more, and a nominee that seems wide
 /// may only not have met the same cap yet.
 pub const WORTH_RELIEF: Duration = ms(80);
 /// The most seats that a leader on a thin uplink gives in one view.

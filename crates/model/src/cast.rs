@@ -24,7 +24,7 @@ pub(crate) const THIEF: u8 = u8::MAX;
 pub(crate) struct Cast {
     view: Arc<View>,
     rule: Rule,
-    /// What each round wishes for, then what an heir does, and last what the hostile do.
+    /// What each round wishes for, then what a nominee does, and last what the hostile do.
     wishes: Vec<Arc<Step>>,
     /// With its seat and life.
     voters: Shelf<(u8, u8, Voter)>,
@@ -188,8 +188,8 @@ impl Cast {
                 let vote = voter.vote(&cast.proposals.get(proposal).2)?;
                 Some(cast.votes.put(wire::encode(&vote), vote))
             }),
-            Call::HandOver(id, heir) => {
-                self.act(id, |_, voter| voter.hand_over(heir.into()).map(|_| 0))
+            Call::HandOver(id, nominee) => {
+                self.act(id, |_, voter| voter.hand_over(nominee.into()).map(|_| 0))
             }
             Call::Propose(id, ballot, ref promises, leader) => {
                 let own =

@@ -24,7 +24,7 @@ pub struct Model {
     /// How many seats the view has. Seat 0 leads.
     pub members: u8,
     /// The seat to which the leader may give round 0.
-    pub heir: Option<u8>,
+    pub nominee: Option<u8>,
     /// Who may hold each round, from 0 on, and what it proposes if it is free to.
     pub rounds: Vec<(u8, Wish)>,
     /// How many restarts there may be in all. Each finds an intact, an old or an empty disk.
@@ -58,13 +58,13 @@ pub enum Rule {
 }
 
 impl Model {
-    /// The shipped rule, with no heir, in which each of `proposers` wants a view of its own.
+    /// The shipped rule, with no nominee, in which each of `proposers` wants a view of its own.
     pub fn new(members: u8, proposers: &[u8], restarts: u8) -> Self {
         let rounds = proposers.iter().map(|seat| (*seat, Wish::Rekey)).collect();
-        Self { members, heir: None, rounds, restarts, twins: false, rule: Rule::Shipped }
+        Self { members, nominee: None, rounds, restarts, twins: false, rule: Rule::Shipped }
     }
 
-    /// Every way to share `rounds` rounds among `members`, with and without an heir, in which at
+    /// Every way to share `rounds` rounds among `members`, with and without a nominee, in which at
     /// most one round would expel somebody. Those that only rename seats count once.
     pub fn all(members: u8, rounds: usize, restarts: u8) -> Vec<Self> {
         // A seat comes into play only after all lower ones.
@@ -73,9 +73,9 @@ impl Model {
                 Wish::Rekey => *seat,
                 Wish::Expel(other) => *seat.max(other),
             });
-            0..members.min(expelled.chain(model.heir).max().unwrap_or(0) + 2)
+            0..members.min(expelled.chain(model.nominee).max().unwrap_or(0) + 2)
         };
-        let first = |heir| Self { heir, ..Self::new(members, &[0], restarts) };
+        let first = |nominee| Self { nominee, ..Self::new(members, &[0], restarts) };
         let mut models = vec![first(None), first(Some(1))];
         for _ in 1..rounds {
             let longer = |model: &Self, seat| {

@@ -17,7 +17,7 @@ pub enum Act {
     Promise(u32),
     /// Propose in this round.
     Propose(u32),
-    /// Give round 0 to the heir.
+    /// Give round 0 to the nominee.
     HandOver,
     /// Vote in this round.
     Vote(u32),
@@ -122,16 +122,22 @@ impl State {
             }
             self.propose(cast, ballot, promises, None, &mut steps);
         }
-        if let Some(heir) = model.heir {
-            self.hand_over(model, cast, heir, &mut steps);
+        if let Some(nominee) = model.nominee {
+            self.hand_over(model, cast, nominee, &mut steps);
             let real = self.handed_over.then(|| cast.start(0, 0, None));
             let forged = hostile.iter().filter(|(seat, _)| *seat == 0).map(|it| it.1);
             for leader in forged.chain(real) {
-                self.propose(cast, Ballot::zero(heir.into()), Vec::new(), Some(leader), &mut steps);
-                for &(_, forger) in hostile.iter().filter(|(seat, _)| *seat == heir) {
+                self.propose(
+                    cast,
+                    Ballot::zero(nominee.into()),
+                    Vec::new(),
+                    Some(leader),
+                    &mut steps,
+                );
+                for &(_, forger) in hostile.iter().filter(|(seat, _)| *seat == nominee) {
                     let call = Call::ForgeProposals(
                         forger,
-                        Ballot::zero(heir.into()),
+                        Ballot::zero(nominee.into()),
                         vec![],
                         Some(leader),
                     );
@@ -180,8 +186,8 @@ impl State {
         }
     }
 
-    fn hand_over(&self, model: &Model, cast: &mut Cast, heir: u8, steps: &mut Steps) {
-        for &(leader, _) in cast.call(Call::HandOver(self.voters[0], heir)).iter() {
+    fn hand_over(&self, model: &Model, cast: &mut Cast, nominee: u8, steps: &mut Steps) {
+        for &(leader, _) in cast.call(Call::HandOver(self.voters[0], nominee)).iter() {
             let leader = if model.rule == Rule::ZeroTwice { self.voters[0] } else { leader };
             steps.push(((0, Act::HandOver), Self { handed_over: true, ..self.after(0, leader) }));
         }

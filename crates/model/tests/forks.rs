@@ -24,7 +24,7 @@ fn twins_never_fork() {
 
 #[test]
 fn three_members_hold_through_a_handover_or_a_restart() {
-    assert!(!forks(&Model { heir: Some(1), ..Model::new(3, &[0, 2], 0) }));
+    assert!(!forks(&Model { nominee: Some(1), ..Model::new(3, &[0, 2], 0) }));
     assert!(!forks(&Model::new(3, &[0, 1], 1)));
 }
 
@@ -42,7 +42,7 @@ fn each_safeguard_is_needed() {
     for (rule, model) in [
         (Rule::SeatKeyOnDisk, Model::new(3, &[0, 1], 1)),
         (Rule::SeatKeyOnDisk, Model { twins: true, ..Model::new(3, &[0, 1], 1) }),
-        (Rule::ZeroTwice, Model { heir: Some(1), ..Model::new(3, &[0, 2], 0) }),
+        (Rule::ZeroTwice, Model { nominee: Some(1), ..Model::new(3, &[0, 2], 0) }),
         (Rule::SeatKeyCopied, Model::new(3, &[0, 2], 0)),
     ] {
         assert!(forks(&Model { rule, ..model }), "{rule:?}");

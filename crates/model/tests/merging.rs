@@ -131,7 +131,7 @@ impl Model {
                 let (guide, incarnation, anchor) =
                     (signer.device(), Incarnation([0; 32]), Default::default());
                 let heading = to.map(|to| Heading { to: id(to), guide, incarnation, anchor });
-                Change::Notice(SignedAct::new(
+                Change::Act(SignedAct::new(
                     view.call(),
                     Act::Head(ViewNumber(basis), heading),
                     signer,

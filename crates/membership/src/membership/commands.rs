@@ -182,7 +182,7 @@ impl Membership {
         if view.seats.len() <= FEW {
             self.send_to_members(now, net, &message);
         } else if !self.has_quorum() {
-            // No leader will act on it, so each must keep the verdict for itself.
+            // No leader will act on it, so each must keep the condemnation for itself.
             let present = self.presence.seats().iter().filter(|it| it.in_touch);
             let mut to = Vec::from_iter(present.map(|it| it.voice));
             self.random.shuffle(&mut to);
@@ -200,7 +200,8 @@ impl Membership {
         let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
         let is_newest = level.count() >= view.majority();
         if is_newest || self.is_stranded(now) {
-            self.polls.note_verdicts(view, !is_newest, |it| !has_quorum(seats, &[it], |_| true));
+            self.polls
+                .note_condemnations(view, !is_newest, |it| !has_quorum(seats, &[it], |_| true));
         }
         let (changed, repeats) = self.polls.update(now, view, &self.me.0);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));

@@ -172,7 +172,7 @@ impl Membership {
         }
     }
 
-    /// Serves those whom we have taken on. An heir has had its requests before it knew that it is one.
+    /// Serves those whom we have taken on. A nominee has had its requests before it knew that it is one.
     pub(super) fn usher_all(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         self.catch_up.wards.decided.retain(|_, (at, _)| now - *at < GUEST_LIFE);
         if self.round.campaign.is_ours() && self.presence.is_quorate() {

@@ -140,7 +140,7 @@ impl Membership {
         !self.has_voice() && self.others_in_touch().any(is_live) && !self.is_said_to_be_frozen()
     }
 
-    /// Whether the members gainsay any promise of a seat. On a full radio quorums come and go.
+    /// Whether the members gainsay any assurance of a seat. On a full radio quorums come and go.
     pub(super) fn is_gainsaid(&self, now: Time, net: &dyn Net) -> bool {
         self.telling.is_overdue(now) && self.is_said_to_be_frozen() && !net.pressure(now).filled
     }

@@ -169,7 +169,7 @@ impl Membership {
         let recalled =
             self.recall.decided.iter().filter(|_| self.recall.basis == Some(view.hash()));
         let mandates = self.polls.mandates(view).into_iter();
-        let standing = mandates.filter(|it| self.polls.has_verdict(it.question.id));
+        let standing = mandates.filter(|it| self.polls.has_condemnation(it.question.id));
         recalled.cloned().chain(standing).filter(|it| is_listed(view, &it.question))
     }
 }

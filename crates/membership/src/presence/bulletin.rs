@@ -154,13 +154,13 @@ impl Presence {
         view: &View,
         (me, status): (DeviceId, Status),
     ) -> Option<Time> {
-        let heir = self.hub.take_heir();
-        let seat = view.index(&heir.or(self.is_hub().then_some(me))?)?;
+        let nominee = self.hub.take_nominee();
+        let seat = view.index(&nominee.or(self.is_hub().then_some(me))?)?;
         if self.seats.len() != view.seats.len() {
             return None;
         }
         self.set_status(view.index(&me)?, status);
-        let claims = heir.is_some() || self.hub.is_claiming(now, self.round_trip);
+        let claims = nominee.is_some() || self.hub.is_claiming(now, self.round_trip);
         let told: Vec<_> = self.seats.iter().map(|it| (it.voice, self.entry(it, me))).collect();
         let Publisher { sent_at, said, served_at, claimed_at, moves } = &self.publisher;
         let gap = NEWS_EVERY
@@ -190,7 +190,7 @@ impl Presence {
         let moved = Vec::from_iter(self.seats.iter().filter_map(|seat| seat.moved_to));
         let news = self.seats.iter().zip(&told).any(is_news)
             || moved.iter().any(|address| !moves.contains(address));
-        let first = claims && *claimed_at < Some(self.hub.since()) || heir.is_some();
+        let first = claims && *claimed_at < Some(self.hub.since()) || nominee.is_some();
         let due = sent_at
             .filter(|_| !first)
             .map_or(now, |at| if news { at + gap } else { net.next_beat(at, self.beat()) });

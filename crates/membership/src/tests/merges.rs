@@ -83,7 +83,7 @@ fn a_laggard_that_missed_an_expulsion_does_not_follow_the_expelled() {
         SignedAct::new(before.call(), Act::Head(before.number, Some(heading)), &identity(GUIDE));
     for _ in 0..6 {
         room.tell(expelled, 4, &word);
-        room.tell(expelled, 4, &Message::Wish(Wish::Notice(act.clone())));
+        room.tell(expelled, 4, &Message::Wish(Wish::Act(act.clone())));
         room.advance(1_000);
     }
     assert_eq!(room.merges, []);

@@ -113,7 +113,7 @@ impl Papers {
             .map(|who| (who as u16, question.answer(CALL, true, &self.devices[who])));
         changes.extend(match self.change {
             Change::Release => {
-                Some(Real::Notice(SignedAct::new(CALL, Act::Leave(ViewNumber(1)), last)))
+                Some(Real::Act(SignedAct::new(CALL, Act::Leave(ViewNumber(1)), last)))
             }
             Change::Expel => Some(Real::Expel(Mandate { yeses: yeses.collect(), question })),
             Change::Reseat | Change::Admit => None,

@@ -53,17 +53,17 @@ impl Peer {
         for branch in self.calls.branches_mut() {
             let (id, membership) = (branch.id(), &mut branch.membership);
             news.extend(branch.new_bars.take().map(|barred| (id, barred.to_vec(), None)));
-            let verdicts = std::iter::from_fn(|| membership.poll_verdict());
-            news.extend(verdicts.map(|(subject, stands)| (id, vec![subject], Some(stands))));
+            let condemnations = std::iter::from_fn(|| membership.poll_condemnation());
+            news.extend(condemnations.map(|(subject, stands)| (id, vec![subject], Some(stands))));
             // The people have said yes, and whoever goes may never learn how the vote ended.
             if !(branch.is_shown() && branch.membership.is_off_hook()) {
                 news.push((id, branch.membership.doubted(), Some(true)));
             }
         }
-        for (id, devices, verdict) in news {
-            self.keep_bars(id, &devices, verdict == Some(false));
+        for (id, devices, condemnation) in news {
+            self.keep_bars(id, &devices, condemnation == Some(false));
             let is_certified =
-                |it: &&mut Branch| verdict.is_none() && it.id().origin() == id.origin();
+                |it: &&mut Branch| condemnation.is_none() && it.id().origin() == id.origin();
             let relatives = self.calls.branches_mut().filter(is_certified);
             relatives.for_each(|it| it.membership.confirm_bars(&devices));
         }

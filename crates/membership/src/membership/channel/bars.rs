@@ -75,9 +75,9 @@ impl Membership {
     /// Somebody whom the people have voted out, where the call cannot yet act on that. The device is to
     /// keep it as a bar, since neither the yeses nor this call need last until it can. With `false`, it
     /// is to lift such a bar.
-    pub fn poll_verdict(&mut self) -> Option<(DeviceId, bool)> {
+    pub fn poll_condemnation(&mut self) -> Option<(DeviceId, bool)> {
         loop {
-            let (device, stands) = self.polls.poll_verdict()?;
+            let (device, stands) = self.polls.poll_condemnation()?;
             let is_ours = match stands {
                 true => !self.lasting_bars().contains(&device),
                 false => self.barring.voted_here.remove(&device),
@@ -89,7 +89,7 @@ impl Membership {
         }
     }
 
-    /// Notes that a view of this call's family bars `devices`, so that no void verdict lifts those bars.
+    /// Notes that a view of this call's family bars `devices`, so that no void condemnation lifts those bars.
     pub fn confirm_bars(&mut self, devices: &[DeviceId]) {
         self.barring.voted_here.retain(|device| !devices.contains(device));
     }

@@ -45,16 +45,16 @@ impl Membership {
         // The votes are best counted by the time that a late leader is suspected.
         let passed_over = usize::from(election.overdue && !election.contested);
         let Some(&seat) = election.candidates.get(passed_over) else { return };
-        let heir = self.presence.reach(seat).voice;
+        let nominee = self.presence.reach(seat).voice;
         let proposer = self.voter.acceptor().accepted().map(|accepted| accepted.ballot.proposer);
-        let has_it = proposer == Some(seat) && view.seats[usize::from(seat)].incarnation == heir;
+        let has_it = proposer == Some(seat) && view.seats[usize::from(seat)].incarnation == nominee;
         if !(election.contested || election.overdue) {
             self.round.shown_to = None;
         } else if !has_it
-            && self.round.shown_to != Some(heir)
-            && self.show_vote(now, net, view, heir)
+            && self.round.shown_to != Some(nominee)
+            && self.show_vote(now, net, view, nominee)
         {
-            self.round.shown_to = Some(heir);
+            self.round.shown_to = Some(nominee);
         }
     }
 
