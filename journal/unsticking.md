@@ -39,3 +39,24 @@ The other needs 2.2 s to be sure of that, and a second to act. One such event is
 ## Why there are more Regroups than in 0.3.0
 
 They are the price of [owners and strangers](owners.md). An old or empty disk in a call of two cannot be told from a spare tablet across a split. Nothing was tried.
+
+## What is left
+
+At `2dc236cc`, 6,103 fresh seeds of up to 7 peers, from 600000000, had 47 failures. Nine broke `progress`. Seven of those were also played at `3bc08f2a`, and six failed there too.
+
+| Seeds, less 600000000 | By their timelines |
+| --- | --- |
+| 2253, 3875, 11167 | Those who must meet have all changed address |
+| 159, 7269, 10261 | Newcomers hold tickets for branches that have gone or are frozen. In two, each old ticket leads them away from the branch that they had found |
+| 4634 | No closing comes, probably because an old disk has lost a life that an unfinished vote would seat |
+| 4621 | A bare quorum of four drops nobody for 14 s. The guess is that a thief with a seated member's old disk keeps restarting the witnesses' clocks |
+| 4160 | A merge comes 6 s late, probably because the first to try it is barred there |
+
+Seed 600011567 raised `minority`, which reads as false. A peer restarted with three records, and followed the closing of the one that it was shown. The checker took another for the one that it held.
+
+## Parts with private fields
+
+`Trail`, `Tracker`, `Offers`, `Finder`, `Merger`, `Acts` and `Disk` now live outside `Membership`, and take what they need as arguments. After each step `Membership` asserts seven things that its parts take for granted.
+Every packet was the same before and after, on 152 seeds of the search and in three scenarios.
+
+The seeker, catching up, the round and the closings are still open to all of `Membership`. The code for finding and moving has not shrunk, and a seeker still has its own rota beside the lookout.
