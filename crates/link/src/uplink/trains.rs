@@ -130,6 +130,12 @@ impl Trains {
         trains.for_each(|train| train.handover = took.as_secs_f32() * 1e3);
     }
 
+    /// A burst that only `left_at` a later time is foreseen to come that much later.
+    pub fn note_lag(&mut self, since: Time, left_at: Time) {
+        let trains = self.all.iter_mut().rev().take_while(|train| train.at >= since);
+        trains.for_each(|train| train.foreseen += (left_at - train.at).as_secs_f32() * 1e3);
+    }
+
     pub fn sent_at(&self, id: MarkId) -> Option<Time> {
         self.all.iter().rev().find_map(|train| train.place_of(id).map(|_| train.at))
     }

@@ -48,10 +48,12 @@ impl Watch {
         self.watched.push_back(place);
     }
 
-    /// Forgets those sent `at` some time, if their `lag` in leaving would pass for a queue.
-    pub fn note_handover(&mut self, at: Time, lag: Duration) {
-        let is_late = lag.as_secs_f32() * 1e3 > RISE;
-        while self.watched.pop_back_if(|place| is_late && place.at >= at).is_some() {}
+    /// Forgets those sent `since` some time, if they `left_at` one so late that it would pass for a queue.
+    pub fn note_handover(&mut self, since: Time, left_at: Time) {
+        let is_late = |at: Time| (left_at - at).as_secs_f32() * 1e3 > RISE;
+        if is_late(since) {
+            self.watched.retain(|place| place.at < since || !is_late(place.at));
+        }
     }
 
     /// Gives each once.
@@ -105,5 +107,22 @@ impl Watch {
 
     fn since(&self, since: Time) -> impl Iterator<Item = &(Place, f32)> {
         self.late.iter().filter(move |(place, _)| place.at >= since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_base::ms;
+
+    use super::*;
+
+    #[test]
+    fn only_what_a_long_wake_has_held_up_goes_unwatched() {
+        let (mut watch, peer) = (Watch::default(), Incarnation([1; 32]));
+        let [earlier, woke_at, late_in_it] = [0, 20, 118].map(|it| Time::default() + ms(it));
+        let all = [earlier, woke_at, late_in_it];
+        all.into_iter().for_each(|at| watch.add(Place { peer, at, total: 0, doubtful: false }));
+        watch.note_handover(woke_at, woke_at + ms(100));
+        assert_eq!(all.map(|at| watch.take(peer, Stamp::of(at)).is_some()), [true, false, true]);
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use muster_base::Bucket;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
 use crate::host::groups::Groups;
@@ -43,6 +44,7 @@ impl Multicast {
                     self.epoll.insert(epoll)
                 }
             };
+            setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
             watch(epoll, socket.as_fd())?;
             Ok(socket)
         });

@@ -48,7 +48,8 @@ struct SocketReader {
 
 impl Udp {
     /// The kernel dates arrivals by the wall clock, which can jump. A longer wait is not believed.
-    pub const LONGEST_WAIT: Duration = Duration::from_millis(100);
+    /// A busy machine can keep a peer from its socket for nearly as long.
+    pub const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
     /// Takes a port from [`bind`].
     pub fn new(port: Port) -> Self {
@@ -99,16 +100,14 @@ impl Udp {
 }
 
 impl SocketReader {
-    /// Passes on what waits in `socket`. `unhurried` datagrams are dated by when they arrived.
-    fn read(&mut self, now: Time, socket: BorrowedFd, unhurried: bool, each: &mut Inlet) {
+    /// Passes on what waits in `socket`. Given what the `wall` clock read at `now`, datagrams are
+    /// dated by when they arrived, so that our own lateness does not pass for a queue on their way.
+    fn read(&mut self, now: Time, socket: BorrowedFd, wall: Option<Duration>, each: &mut Inlet) {
         for _ in 0..MAX_BATCHES {
             let room = (self.found * 3 / 2 + 3).min(BATCH);
-            let mut wall = None;
             self.found = self.batch.receive(socket, room, |Received { from, to, stamp, bytes }| {
-                let wait = stamp.filter(|_| unhurried).and_then(|stamp| {
-                    let wall = wall.get_or_insert_with(|| SystemTime::UNIX_EPOCH.elapsed().ok());
-                    wall.as_ref()?.checked_sub(stamp).filter(|&wait| wait < Udp::LONGEST_WAIT)
-                });
+                let wait = stamp.and_then(|stamp| wall?.checked_sub(stamp));
+                let wait = wait.filter(|&wait| wait < Udp::LONGEST_WAIT);
                 let arrived =
                     now.as_micros().saturating_sub(wait.unwrap_or_default().as_micros() as u64);
                 to.inspect(|to| self.sources.note(now, from, *to));
@@ -131,17 +130,18 @@ impl Socket for Udp {
 
     fn receive(&mut self, now: Time, readable: Urgencies<bool>, each: &mut Inlet) {
         let Self { port, reader, multicast, .. } = self;
+        let wall = SystemTime::UNIX_EPOCH.elapsed().ok();
         if readable.unhurried {
-            reader.read(now, port.lanes.unhurried.as_fd(), true, each);
+            reader.read(now, port.lanes.unhurried.as_fd(), wall, each);
         }
         if readable.prompt {
-            reader.read(now, port.lanes.prompt.as_fd(), false, each);
+            reader.read(now, port.lanes.prompt.as_fd(), None, each);
         }
         if readable.prompt || (readable.unhurried && multicast.is_unhurried()) {
-            let mut datagrams = 0;
+            let (mut datagrams, wall) = (0, wall.filter(|_| multicast.is_unhurried()));
             for group in multicast.readable() {
                 // The kernel gives a copy to all on this host, since others may be in the group.
-                reader.read(now, group, false, &mut |now, from, datagram| {
+                reader.read(now, group, wall, &mut |now, from, datagram| {
                     datagrams += 1;
                     if from.port() != port.address.port() || !multicast.groups.is_own(from.ip()) {
                         each(now, from, datagram);
