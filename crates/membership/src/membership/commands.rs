@@ -10,6 +10,7 @@ use muster_net::{Delivery, Net};
 
 use super::Membership;
 use crate::message::{Flag, Message};
+use crate::polls::Sending;
 use crate::presence::{Reach, has_quorum};
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
@@ -205,7 +206,8 @@ impl Membership {
         }
         let (changed, repeats) = self.polls.update(now, view, &self.me.0);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
-        for (question, answer, first) in repeats {
+        for (question, answer, sending) in repeats {
+            let first = sending == Sending::Opens;
             if !first {
                 self.show_mandate(now, net, view, &question);
             }
@@ -226,7 +228,9 @@ impl Membership {
                 Delivery::Reliable,
                 &message,
             );
-            if first || self.random.below(seats * seats) < 4 * FEW * FEW {
+            // A crowd's answers come together, and their view just behind. With no multicast, the two fill a radio.
+            let waits = sending == Sending::Answers && seats > 4 * FEW && !net.own().in_camp;
+            if first || (!waits && self.random.below(seats * seats) < 4 * FEW * FEW) {
                 net.send(
                     now,
                     &rest.iter().map(|it| it.voice).collect::<Vec<_>>(),
