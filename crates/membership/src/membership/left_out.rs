@@ -258,6 +258,9 @@ impl Membership {
         }
         if let Some(whole) = self.left_out.whole.filter(|_| self.may_close(net)) {
             (whole.since + 2 * gathering + CLOSING_TAKES).min(whole.last_at + lapse)
+        } else if all > FEW && voiced + 1 < here && net.pressure(now).filled {
+            // Word of who has restarted, and of who is back, waits behind their knocks.
+            grew_at + gathering + CLOSING_TAKES
         } else if all > FEW && 2 * voiced < here {
             grew_at + gathering
         } else {
