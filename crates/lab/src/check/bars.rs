@@ -155,7 +155,7 @@ fn is_withheld(
             _ => None,
         })
     };
-    let seat = view.view.index(&case.cast[listener].device).and_then(|it| u8::try_from(it).ok());
+    let seat = view.view.index(&case.cast[listener].device);
     // The listener may have a key that was drawn before the speaker knew. With no frame to try, any counts.
     let opens = |secret: [u8; 32]| match lane.samples.first() {
         Some((_, sframe)) => {

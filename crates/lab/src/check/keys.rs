@@ -62,7 +62,7 @@ impl<'a> KeyTimes<'a> {
                 break;
             }
             let Some(old) = self.chain.get(call, lane.view) else { continue };
-            let counted = |&seat: &u8| {
+            let counted = |&seat: &u16| {
                 old.view.seats.get(usize::from(seat)).is_none_or(|seat| counts(&seat.device))
             };
             let audiences = lane.audiences.iter().filter(|(seats, _)| seats.iter().any(counted));

@@ -87,7 +87,7 @@ pub struct SealedLane<'a> {
     pub view: u32,
     pub key_id: u64,
     /// Each set of seats that it was for in turn, from their first frame to their last.
-    pub audiences: Vec<(&'a [u8], Range<Micros>)>,
+    pub audiences: Vec<(Vec<u16>, Range<Micros>)>,
     pub counters: Vec<u64>,
     /// Each frame's sequence number, and when it was encrypted.
     pub frames: Vec<(u32, Micros)>,

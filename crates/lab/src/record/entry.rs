@@ -34,7 +34,7 @@ pub(crate) enum RecordEntry<'a> {
     /// Opens the next lane: what this peer encrypts under one key.
     Lane { slot: CallSlot, view: u32, key_id: u64 },
     /// From now on the lane's frames are for these seats of its view.
-    Audience { lane: usize, seats: &'a [u8] },
+    Audience { lane: usize, seats: Vec<u16> },
     /// A frame was encrypted. Its sequence number and counter are given as steps from the last.
     Sealed { lane: usize, sequence: i32, counter: i64, delay: i32 },
     /// The lane's last frame, as sent.

@@ -311,9 +311,7 @@ impl<S: Sink> Recorder<S> {
         let lane = &mut lanes[at];
         if lane.audience != sealed.to {
             lane.audience.clone_from(&sealed.to);
-            let byte = |seat: &u16| u8::try_from(*seat).expect("no scenario has a larger call");
-            let seats: Vec<_> = sealed.to.iter().map(byte).collect();
-            self.out.put(&RecordEntry::Audience { lane: lane.id, seats: &seats });
+            self.out.put(&RecordEntry::Audience { lane: lane.id, seats: sealed.to.clone() });
         }
         self.out.put(&RecordEntry::Sealed {
             lane: lane.id,

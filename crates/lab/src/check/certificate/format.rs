@@ -5,17 +5,22 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use blst::min_pk::{PublicKey, Signature};
 use blst::{BLST_ERROR, MultiPoint};
 use muster_node::{Ballot, Digest, View};
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const SUITE: &[u8] = b"MUSTER_BLS12381G2_XMD:SHA-256_SSWU_RO_";
 
 #[derive(Serialize, Deserialize)]
 pub struct Certificate {
     pub ballot: Ballot,
-    /// One set of seats, as bits.
-    pub sure: Vec<u128>,
+    /// One set of seats.
+    pub sure: Vec<Voters>,
     pub proof: Proof,
 }
+
+/// Seats in rising order. They are the bits of one varint, of any length.
+pub struct Voters(pub Vec<usize>);
 
 #[derive(Serialize, Deserialize)]
 pub enum Proof {
@@ -46,10 +51,9 @@ fn seat_key(view: &View, seat: usize) -> ([u8; 32], Vec<u8>) {
     postcard::from_bytes(&encoded).expect("two keys")
 }
 
-fn is_sum(view: &View, seats: &[usize], topic: &[u8], sum: &[u8]) -> Option<bool> {
+fn is_sum(view: &View, all @ Voters(seats): &Voters, topic: &[u8], sum: &[u8]) -> Option<bool> {
     let keys = seats.iter().map(|seat| PublicKey::uncompress(&seat_key(view, *seat).1).ok());
-    let all: u128 = seats.iter().map(|seat| 1 << seat).sum();
-    let weight = |at: &usize| hash("muster weight", &(view.hash(), all, *at as u8))[..16].to_vec();
+    let weight = |at: &usize| hash("muster weight", &(view.hash(), all, *at))[..16].to_vec();
     let weights: Vec<_> = seats.iter().flat_map(weight).collect();
     let key = keys.collect::<Option<Vec<_>>>()?.mult(&weights, 128).to_public_key();
     let verdict = Signature::uncompress(sum).ok()?.verify(true, topic, SUITE, &[], &key, true);
@@ -59,8 +63,10 @@ fn is_sum(view: &View, seats: &[usize], topic: &[u8], sum: &[u8]) -> Option<bool
 impl Certificate {
     /// The seats of `view` that have signed for `next`, or what is wrong with it.
     pub fn signers(&self, view: &View, next: Digest) -> Result<Vec<usize>, String> {
-        let [sure @ (1..)] = self.sure[..] else { return Err("without one set of voters".into()) };
-        let seats: Vec<usize> = (0..128).filter(|seat| sure >> seat & 1 == 1).collect();
+        let (sure, seats) = match &self.sure[..] {
+            [sure @ Voters(seats)] if !seats.is_empty() => (sure, seats.clone()),
+            _ => return Err("without one set of voters".into()),
+        };
         if let Some(seat) = seats.iter().find(|seat| **seat >= view.seats.len()) {
             return Err(format!("with a vote too many from seat {seat}"));
         }
@@ -73,9 +79,45 @@ impl Certificate {
                     }
                 }
             }
-            Proof::Sum(sum) if is_sum(view, &seats, &topic, sum) == Some(true) => {}
+            Proof::Sum(sum) if is_sum(view, sure, &topic, sum) == Some(true) => {}
             _ => return Err("with bad signatures".into()),
         }
         Ok(seats)
+    }
+}
+
+impl Serialize for Voters {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = vec![0x80_u8; self.0.last().map_or(0, |highest| highest / 7)];
+        bytes.push(0);
+        self.0.iter().for_each(|seat| bytes[seat / 7] |= 1 << (seat % 7));
+        let mut varint = serializer.serialize_tuple(bytes.len())?;
+        bytes.iter().try_for_each(|byte| varint.serialize_element(byte))?;
+        varint.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Voters {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(usize::MAX, Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Voters {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a varint")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut bytes: A) -> Result<Self, A::Error> {
+        for first in (0..).step_by(7) {
+            let byte: u8 = bytes.next_element()?.ok_or_else(|| Error::custom("it has no end"))?;
+            self.0.extend((0..7).filter(|bit| byte >> bit & 1 == 1).map(|bit| first + bit));
+            if byte < 0x80 {
+                break;
+            }
+        }
+        Ok(self)
     }
 }

@@ -285,7 +285,11 @@ impl Story {
             false => vote(&seat_secret(before.seats[usize::from(*seat)].incarnation)),
         });
         let proof = Proof::Each(votes.collect());
-        format::Certificate { ballot, sure: vec![sure.iter().map(|seat| 1 << seat).sum()], proof }
+        format::Certificate {
+            ballot,
+            sure: vec![format::Voters(sure.into_iter().map(usize::from).collect())],
+            proof,
+        }
     }
 
     pub fn secret(&self, view: &View) -> [u8; 32] {

@@ -13,7 +13,7 @@ use crate::check::{Micros, NEVER};
 use crate::record::entry::Note;
 use crate::record::{Deed, DiskState};
 
-const MOST_SEATS: usize = 128;
+const MOST_SEATS: usize = 512;
 
 /// The epochs of a call, and its faults.
 pub fn replay(script: &Script, cast: &Cast, chain: &Commits) -> (Vec<Period>, Vec<Fault>) {
