@@ -9,10 +9,8 @@ use reed_solomon_erasure::galois_8::ReedSolomon;
 const MAX_FRAGMENT: usize = 1_100;
 /// Parity fragments that a message has, though few are usually sent.
 const PARITY: usize = 6;
-/// Messages of more fragments have no parity: decoding is cubic, and nobody is waiting for audio.
-const MAX_CODED: usize = 32;
-// That leaves one fragment for what wraps it.
-const _: () = assert!(muster_net::MAX_CODED_MESSAGE == (MAX_CODED - 1) * MAX_FRAGMENT);
+/// Messages of more fragments have no parity, since decoding is cubic. A crowd's list has about 80.
+const MAX_CODED: usize = 100;
 /// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
 /// this makes about one view in a hundred wait.
 pub(crate) const ACCEPTED_RISK: f32 = 2e-4;

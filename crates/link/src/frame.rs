@@ -97,6 +97,13 @@ pub(crate) enum LinkFrame<'a> {
     Repeats(bool),
     /// By multicast: the sender has left its address for the one that this comes from.
     Moved,
+    /// Like [`Self::Abroad`], in a crowd. The receiver is to bring it to those on the map.
+    Onward {
+        #[serde(with = "serde_bytes")]
+        map: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        datagram: &'a [u8],
+    },
 }
 
 /// A member to whom the sender seeks a bridge.
@@ -221,7 +228,7 @@ pub(crate) struct Shard<'a> {
     pub index: u8,
     /// How many may come after it.
     pub left: u8,
-    /// The names of those to whom the receiver should pass it on.
+    /// Those to whom the receiver should pass it on: their names, or in a crowd their map.
     #[serde(with = "serde_bytes")]
     pub share: &'a [u8],
     #[serde(with = "serde_bytes")]

@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use litemap::LiteMap;
 use muster_base::Incarnation;
+use muster_net::Site;
 
 use crate::frame::Prefix;
 use crate::link::Link;
@@ -22,6 +23,9 @@ pub(crate) struct Table {
     by_peer: LiteMap<Incarnation, Slot>,
     /// Sorted. Tags are short, so two links may share one.
     by_tag: Vec<(Tag, Slot)>,
+    /// How many members are at each site, or at none.
+    census: LiteMap<Option<Site>, usize>,
+    members: usize,
     /// Above every counter and message id that a closed link used.
     high_water: u64,
     closed: VecDeque<(Incarnation, u64)>,
@@ -40,9 +44,10 @@ impl Table {
             self.slots.len() - 1
         });
         self.by_peer.insert(link.peer, slot);
-        self.by_tag.push((link.seal.tag(), slot));
-        self.by_tag.sort();
+        let entry = (link.seal.tag(), slot);
+        self.by_tag.insert(self.by_tag.partition_point(|other| *other < entry), entry);
         self.slots[slot] = Some(Box::new(link));
+        self.count(slot, 1);
         slot
     }
 
@@ -55,8 +60,39 @@ impl Table {
         }
         self.closed.push_back((*peer, received));
         self.by_tag.retain(|entry| entry.1 != slot);
+        self.count(slot, -1);
         self.slots[slot] = None;
         self.forget_relay(slot);
+    }
+
+    /// The only way to `change` a link's role or site, since those are counted.
+    pub fn recount(&mut self, slot: Slot, change: impl FnOnce(&mut Link)) {
+        self.count(slot, -1);
+        change(&mut self[slot]);
+        self.count(slot, 1);
+    }
+
+    pub fn set_site(&mut self, slot: Slot, site: Option<Site>) {
+        if self[slot].reception.site != site {
+            self.recount(slot, |link| link.reception.site = site);
+        }
+    }
+
+    /// How many members are at `site`, and how many are not.
+    pub fn members_at(&self, site: Option<Site>) -> (usize, usize) {
+        let there = self.census.get(&site).copied().unwrap_or(0);
+        (there, self.members - there)
+    }
+
+    fn count(&mut self, slot: Slot, change: isize) {
+        if self[slot].is_member() {
+            let site = self[slot].reception.site;
+            match self.members_at(site).0.strict_add_signed(change) {
+                0 => self.census.remove(&site),
+                there => self.census.insert(site, there),
+            };
+            self.members = self.members.strict_add_signed(change);
+        }
     }
 
     /// Takes every link off the relay in `slot`.

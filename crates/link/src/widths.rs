@@ -25,7 +25,7 @@ const WIDE_PAUSE: Duration = ms(2_000);
 const CONVINCING: u8 = 2;
 /// Jitter lets the reply to a short hail come this much before the reply to a long one.
 const OVERTAKEN: Duration = ms(20);
-const MAX_PATHS: usize = 512;
+const MAX_PATHS: usize = 2_048;
 /// A test for media's sake takes so many long datagrams of media to earn, and so many tests may be saved up.
 const PRICE: usize = 8;
 const MAX_SAVED: usize = 2;

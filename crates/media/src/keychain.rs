@@ -104,7 +104,10 @@ impl Keychain {
                 None => key.outdated_at = Some(now),
             }
         }
-        self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.device)).collect();
+        let mut members =
+            Vec::from_iter(view.seats.iter().map(|seat| (seat.incarnation, seat.device)));
+        members.sort_unstable();
+        self.members = LiteMap::from_sorted_store_unchecked(members);
         self.seated_since = view.seat_of(self.me).map(|seat| seat.since).unwrap_or_default();
         if let Some(last) = self.certified.replace(view.clone()) {
             self.companions.handle_view(now, links, self.me, (last, &view));

@@ -117,6 +117,12 @@ impl Load {
         }
     }
 
+    /// A mesh to a crowd would take up to 25 Mbit/s, so that gets a tree even with no cap in sight.
+    pub fn crowd(&self, listeners: usize) -> Shape {
+        let frames = (self.frames_in_packet() / 2).clamp(1, MAX_FRAMES - 1);
+        Shape { frames, width: Some(listeners.isqrt()), repeats: self.frames_in_packet() > 1 }
+    }
+
     /// A whole tree whose bundles all go twice, if that fits, and how long its last listener waits.
     /// The forwarders' uplinks are taken to be like ours, which carries a stream for each talker.
     fn ample_tree(

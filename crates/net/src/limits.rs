@@ -10,7 +10,11 @@ pub const MAX_MESSAGE: usize = 256 * 1024;
 pub const MAX_STATUS: usize = 24;
 /// The longest message that is sent [`crate::Delivery::Once`] or [`crate::Delivery::Aloud`].
 pub const MAX_POST: usize = 1_100;
-/// A longer reliable message has no parity, so each loss costs a round trip.
+/// Nobody can pass on a longer one of those, since it would not fit inside two multicasts.
+pub const MAX_RETOLD: usize = 897;
+/// A longer reliable message takes long to mend from its parity, so it had better go as several.
 pub const MAX_CODED_MESSAGE: usize = 34_100;
 /// How many each peer of a circle passes its messages on to.
 pub const BRANCHES: usize = 2;
+/// A call of more members is a *crowd*, in which nobody sends to all the others itself.
+pub const CROWD: usize = 128;

@@ -19,6 +19,8 @@ const LIFETIME: Duration = ms(3_000);
 pub(crate) const SMALL: usize = 400;
 /// With less loss than this, a long fragment costs more to send twice than to send again.
 const LOSSY: f32 = 0.03;
+/// A message of more fragments is long. A thin link gets a spare for each so many.
+const LONG: usize = 32;
 const MAX_MESSAGES: usize = 128;
 const MAX_BYTES: usize = 2 * MAX_MESSAGE;
 
@@ -33,6 +35,8 @@ pub(crate) struct Conditions {
     pub risk: f32,
     /// Whether the uplink is too thin, or the radio too full, to spend on parity.
     pub thin: bool,
+    /// Only in a crowd does anybody wait for audio behind a long message.
+    pub is_crowd: bool,
     /// When the peer was last known to hear us.
     pub in_touch_at: Option<Time>,
 }
@@ -209,7 +213,8 @@ impl Outgoing {
         let needed = shape.count.saturating_sub(self.held.len()).max(1);
         let worth =
             shape.length <= SMALL || needed > 1 + usize::from(link.thin) || link.loss > LOSSY;
-        let most = if link.thin { 1 } else { usize::MAX };
+        let worth = worth && (shape.count <= LONG || link.is_crowd);
+        let most = if link.thin { needed.div_ceil(LONG) } else { usize::MAX };
         let spares = shape.spares(needed, link.loss, link.risk).min(most) * usize::from(worth);
         self.schedule(0, needed + spares);
     }

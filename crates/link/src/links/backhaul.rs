@@ -65,7 +65,7 @@ impl Links {
 
     /// Takes what `peer`, or a bulletin, says of its site.
     pub fn set_site(&mut self, peer: &Incarnation, site: Option<Site>) {
-        self.table.find(peer).into_iter().for_each(|slot| self.table[slot].reception.site = site);
+        self.table.find(peer).into_iter().for_each(|slot| self.table.set_site(slot, site));
     }
 
     /// The same of whether it hears multicast there.
@@ -99,23 +99,26 @@ impl Links {
     pub(super) fn crosses(&self, slot: Slot) -> bool {
         let Some(link) = self.table.get(slot) else { return false };
         let (own, theirs) = (self.site(), link.reception.site);
-        let others = || self.member_sites().filter(|it| it.0 != slot).map(|it| it.1);
         match theirs {
             _ if theirs == own => false,
-            Some(_) if others().any(|site| site == theirs) => true,
+            Some(_) if self.shares_its_site(slot) => true,
             None if !link.is_member() => false,
-            _ => self.has_site_mates() && others().any(|site| site != own),
+            _ => self.has_site_mates() && self.table.members_at(own).1 > link.is_member().into(),
         }
+    }
+
+    fn shares_its_site(&self, slot: Slot) -> bool {
+        let (link, site) = (&self.table[slot], self.table[slot].reception.site);
+        site.is_some() && self.table.members_at(site).0 > link.is_member().into()
     }
 
     /// Those of `slots` for whom one copy could cross, in sets: each other site's, and then the *loose*,
     /// who share no site. Those count as one set if we have mates, since it is our own link that they fill.
     pub(super) fn crossings(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
         let (mut sites, own) = (BTreeMap::<_, Vec<_>>::new(), self.site());
-        let members = Vec::from_iter(self.member_sites());
         for &slot in slots {
             let site = self.table[slot].reception.site;
-            let is_shared = site.is_some() && members.iter().any(|it| it.0 != slot && it.1 == site);
+            let is_shared = self.shares_its_site(slot);
             if site != own && (is_shared || self.has_site_mates()) {
                 sites.entry(site.filter(|_| is_shared)).or_default().push(slot);
             }
@@ -150,7 +153,7 @@ impl Links {
     }
 
     pub(super) fn has_site_mates(&self) -> bool {
-        self.site().is_some_and(|own| self.member_sites().any(|it| it.1 == Some(own)))
+        self.site().is_some_and(|own| self.table.members_at(Some(own)).0 > 0)
     }
 
     fn member_sites(&self) -> impl Iterator<Item = (Slot, Option<Site>)> {

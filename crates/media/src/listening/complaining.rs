@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
 use muster_membership::{SeatIndex, Seats, View};
-use muster_net::Past;
+use muster_net::{CROWD, Past};
 
 use super::Listening;
 use crate::frame::{KeyId, PERIOD};
@@ -173,7 +173,8 @@ pub(super) fn patience(cx: &MediaContext, id: KeyId) -> Duration {
         place => {
             let hurries = view.seats.len() <= HURRIED.0
                 || link().is_some_and(|link| link.round_trip > HURRIED.1);
-            LEAVE_TO_SENTINELS / (1 + u32::from(hurries)) + LEAVE_TO_SENTINELS * place as u32 / 128
+            let turn = LEAVE_TO_SENTINELS * place as u32 / view.seats.len().max(CROWD) as u32;
+            LEAVE_TO_SENTINELS / (1 + u32::from(hurries)) + turn
         }
     }
 }
@@ -191,6 +192,6 @@ fn is_sentinel(cx: &MediaContext, speaker: &Incarnation) -> bool {
 
 /// How many seats after the `speaker`'s ours is.
 fn place(cx: &MediaContext, view: &View, speaker: SeatIndex) -> Option<usize> {
-    let me = usize::from(Seats::index_of(view, &cx.keys.me.1)?);
+    let me = usize::from(view.seat_of(cx.keys.me).and(view.index(&cx.keys.me.0))?);
     Some((me + view.seats.len() - usize::from(speaker) % view.seats.len()) % view.seats.len())
 }

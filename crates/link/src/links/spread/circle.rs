@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms, wire};
-use muster_net::BRANCHES;
+use muster_net::{BRANCHES, CROWD};
 use zeroize::Zeroizing;
 
 use super::routing::enough;
@@ -19,8 +19,10 @@ use crate::{Aead, Links, Transmit};
 
 /// In the place of a shard's names: it is for all who are below its receiver.
 const ONWARD: &[u8] = &[0];
-/// The share of shards that are lost on the way to the furthest.
+/// The share of shards that are lost on the way to the furthest. A crowd's tree is deeper.
 const TREE_LOSS: f32 = 0.04;
+/// So many of our own messages are known to be the circle's. A long one comes in several.
+const REMEMBERED: usize = 12;
 /// The least time between two multicasts that only show who hears them.
 const BEACON_GAP: Duration = ms(40);
 
@@ -99,7 +101,7 @@ impl Links {
     pub(super) fn keep_for_circle(&mut self, id: [u8; 8]) {
         if let Some(circle) = self.spreading.circle.as_mut().filter(|it| it.convener.is_none()) {
             circle.ids.insert(0, id);
-            circle.ids.truncate(4);
+            circle.ids.truncate(REMEMBERED);
         }
     }
 
@@ -117,7 +119,8 @@ impl Links {
     ) -> bool {
         let has_tree = !self.spreading.below.is_empty();
         let Some(body) = cut.body(message).filter(|_| has_tree) else { return false };
-        let shards = enough(body.shape, TREE_LOSS, receivers, receivers / 4);
+        let loss = if receivers > CROWD { 2.5 * TREE_LOSS } else { TREE_LOSS };
+        let shards = enough(body.shape, loss, receivers, receivers / 4);
         (0..shards)
             .for_each(|index| self.pass_down(now, cut.shard(&body, index, shards - 1 - index)));
         true
@@ -144,7 +147,7 @@ impl Links {
     fn pass_down(&mut self, now: Time, shard: Shard) {
         self.spreading.cascaded = Some(shard.cut.id);
         for peer in self.spreading.below.clone() {
-            if !self.outgoing.shards.is_full() {
+            if !self.outgoing.shards.is_full(self.table.len()) {
                 self.queue_onward(now, peer, shard);
             }
         }

@@ -219,6 +219,12 @@ impl Links {
             self.carry(now, from, shard);
             let pace =
                 PACE.max(self.common.round_trip().mean / 4) + self.pressure(now).wait.likely / 4;
+            // A crowd's shards come in any order. To ask too soon for the last two costs little.
+            let nearly = |held: u128| held.count_ones() + 3 >= shard.cut.count.max(6).into();
+            let is_near =
+                self.is_crowd() && nearly(self.spreading.gathering.indexes(shard.cut, None));
+            let shard =
+                Shard { left: if is_near { shard.left.min(2) } else { shard.left }, ..shard };
             let peer = self.table[from].peer;
             let message = self.spreading.gathering.add(now, peer, &shard, pace);
             self.common.events.extend(message.map(|message| LinkEvent::Spread(peer, message)));
@@ -293,7 +299,7 @@ impl Links {
         let mut whole = gathering.whole.iter_mut();
         let Some(whole) = whole.find(|it| it.cut.broadcast() == cut.broadcast()) else { return };
         let served = || whole.served.iter().filter(|(asker, _)| askers.contains(asker));
-        if waiting.is_full()
+        if waiting.is_full(self.table.len())
             || served().count() >= MAX_ASKS
             || served().any(|it| now - it.1 < if camp.is_empty() { trip / 2 } else { trip })
         {

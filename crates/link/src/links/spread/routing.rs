@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | in earshot | Multicast |
 //! | beyond one shared link | Each shard crosses to one of them, who multicasts it or passes it on |
-//! | too many for our uplink | Each shard goes down a tree of its own, so every uplink carries about one copy |
+//! | a crowd, or too many for our uplink | Each shard goes down a tree of its own, so every uplink carries about one copy |
 //! | a handful in all | A reliable message |
 //! | the rest | Shards, straight to each |
 
@@ -14,7 +14,8 @@ use std::time::Duration;
 use muster_base::{Incarnation, Time, ms};
 use muster_net::{Jam, Past};
 
-use super::carrying::FEW;
+use super::carrying::{FEW, MAX_SHARE};
+use super::crowd::MAP_NAMES;
 use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
 use crate::Links;
 use crate::coding::{RISK_ON_RADIO, Shape};
@@ -32,6 +33,8 @@ const QUEUE_LOSS: f32 = 0.05;
 /// The best carriers there have had their links for the first, and have been heard within the second.
 const SETTLED: Duration = ms(1_200);
 const ALIVE: Duration = ms(100);
+/// To spare a crowd one hop, we send so many bytes at most: on a link of our own, and on a shared one.
+const MAX_BURST: [usize; 2] = [250_000, 15_000];
 /// The share of shards that dead and slow carriers are assumed to cost.
 const CARRIER_LOSS: f32 = 0.03;
 /// A tree's shards may come late and in any order, so whoever lacks one waits long to ask, and a
@@ -107,7 +110,16 @@ impl Links {
 
     fn route(&mut self, now: Time, broadcast: &Broadcast) -> Reliance {
         let Broadcast { id, round, repeats, ref message, .. } = *broadcast;
-        let cut = |size, names| Cut::new(id, round, message.len(), size, names);
+        let is_crowd = self.is_crowd();
+        let cut = |size, names| {
+            Cut::new(
+                id,
+                round,
+                message.len(),
+                size,
+                if is_crowd { MAP_NAMES } else { MAX_SHARE.min(names) },
+            )
+        };
         let (mut rest, mut reliance) = (self.slots(&broadcast.to), Reliance::default());
         let few = rest.len() <= FEW;
         let Some(plain) = cut(MAX_SHARD, 0).filter(|_| cut(MAX_SHARD, rest.len()).is_some()) else {
@@ -131,6 +143,10 @@ impl Links {
         }
         // The radio tries four times over to reach the dead.
         rest.retain(|&slot| few || self.table[slot].present_since.is_some());
+        let crowd = self.take_crowd(now, &mut rest);
+        if !self.hand_to_crowd(now, plain, message, &crowd, repeats > 0) {
+            rest.extend(crowd);
+        }
         let mut is_dear = false;
         for set in self.crossings(&rest) {
             let copies = set.len() * if plain.count == 1 { LONE_COPIES } else { 1 };
@@ -146,8 +162,9 @@ impl Links {
             is_dear |= reminds;
         }
         let bytes = (message.len() + 100) * rest.len() * if plain.count == 1 { 2 } else { 1 };
-        let short =
-            cut(CARRIED_SHARD, rest.len()).filter(|_| self.needs_trees(now, bytes, rest.len()));
+        let have_names = !is_crowd && rest.len() <= MAX_SHARE;
+        let short = cut(CARRIED_SHARD, rest.len())
+            .filter(|_| have_names && self.needs_trees(now, bytes, rest.len()));
         if short.is_some_and(|cut| {
             self.hand_out(now, cut, message, &rest, 1 + (rest.len() - 1).isqrt())
         }) {
@@ -201,8 +218,9 @@ impl Links {
             rest
         };
         let bytes = message.len() * rest.len();
-        let is_too_much =
-            repeats < 2 && rest.len() > MIN_LISTENERS && self.needs_trees(now, bytes, rest.len());
+        let is_too_much = repeats < 2
+            && rest.len() > MIN_LISTENERS
+            && (rest.len() > muster_net::CROWD || self.needs_trees(now, bytes, rest.len()));
         if is_too_much && self.cascade(now, cut, message, rest.len()) {
             return Reliance::default();
         }
@@ -311,6 +329,41 @@ impl Links {
             match is_short {
                 true => self.fan_out(now, shard, [&share[..], &crew[..1]].concat()),
                 false => self.queue_shard(now, crew[0], shard, &share),
+            }
+        }
+        true
+    }
+
+    /// The same for a crowd, where each root picks its own crew. If it only `reminds`, the first copy
+    /// may be behind a queue, and two shards let those who lack it ask.
+    fn hand_to_crowd(
+        &mut self,
+        now: Time,
+        cut: Cut,
+        message: &[u8],
+        to: &[Slot],
+        reminds: bool,
+    ) -> bool {
+        let roots = self.roots(now, to);
+        let body = (roots.len() >= MIN_CARRIERS).then(|| cut.body(message));
+        let Some(body) = body.flatten() else { return false };
+        let loss = 3.0 * self.usual_loss(to) + 2.0 * CARRIER_LOSS;
+        let sites = self.take_sites(&mut to.to_vec()).len();
+        // Each spare is multicast at every site.
+        let sharing = to.len().checked_div(sites).unwrap_or(STRAGGLERS * to.len());
+        let shards = if reminds { 2 } else { enough(body.shape, loss, to.len(), sharing) };
+        let branches = if sites > 0 { sites } else { to.len().isqrt() };
+        let bytes = shards * branches * (body.shape.size + 150);
+        let is_short = bytes < MAX_BURST[usize::from(self.has_site_mates())]
+            && self.common.uplink.time_to_send(bytes) < self.usual_trip() / 2;
+        let first = self.common.random.below(roots.len());
+        for index in 0..shards {
+            let root = roots[(first + index * roots.len() / shards) % roots.len()];
+            let at = to.iter().position(|slot| *slot == root).expect("it is one of them");
+            let (share, shard) = ([&to[at..], &to[..at]].concat(), cut.shard(&body, index, shards));
+            match is_short {
+                true => self.fan_out(now, shard, share),
+                false => self.queue_shard(now, root, shard, &share[1..]),
             }
         }
         true

@@ -1,8 +1,10 @@
 //! Short messages for many. One copy crosses to each other camp, and a member there says it again.
+//! In a crowd, two go down trees to the rest.
 //!
 //! What crosses is a signed multicast, so its envoy can drop it, but not change or replay it.
 
 use muster_base::{Time, wire};
+use muster_net::MAX_RETOLD;
 
 use super::MIN_LISTENERS;
 use crate::frame::LinkFrame;
@@ -11,8 +13,8 @@ use crate::{Cargo, Links};
 
 /// So many say it again, so that one death or loss does not cost a whole camp the message.
 const ENVOYS: usize = 2;
-/// A longer message would not fit inside two multicasts.
-const LONGEST: usize = 900;
+/// That with its frame.
+const LONGEST: usize = MAX_RETOLD + 3;
 
 impl Links {
     pub(super) fn route_post(&mut self, now: Time, mut slots: Vec<Slot>, post: LinkFrame) {
@@ -39,7 +41,45 @@ impl Links {
                 self.put_on_air(now, Some(Cargo::Frames), datagram);
             }
         }
-        slots.into_iter().for_each(|slot| self.send_frame(now, slot, post));
+        let mut crowd = self.take_crowd(now, &mut slots);
+        let roots = self.roots(now, &crowd);
+        if roots.len() >= ENVOYS
+            && payload.len() <= LONGEST
+            && let Some(datagram) = self.seal_multicast(now, Cargo::Frames, &payload)
+        {
+            let first = self.common.random.below(roots.len());
+            for root in
+                (0..ENVOYS).map(|it| roots[(first + it * roots.len() / ENVOYS) % roots.len()])
+            {
+                let map = &self.map(now, &crowd);
+                self.send_frame(now, root, LinkFrame::Onward { map, datagram: &datagram });
+            }
+            crowd.clear();
+        }
+        slots.into_iter().chain(crowd).for_each(|slot| self.send_frame(now, slot, post));
+    }
+
+    /// Takes what is going down a tree, and passes it on if a member asks for that.
+    pub(in crate::links) fn handle_onward(
+        &mut self,
+        now: Time,
+        from: Slot,
+        map: &[u8],
+        datagram: &[u8],
+    ) {
+        if !map.is_empty() && self.table[from].is_member() {
+            match self.read_map(map) {
+                Some(to) => self.retell(now, datagram, to),
+                None => self.keep_unplaced(now, from, LinkFrame::Onward { map, datagram }),
+            }
+        }
+        self.open_multicast(now, None, datagram);
+    }
+
+    pub(super) fn retell(&mut self, now: Time, datagram: &[u8], to: Vec<Slot>) {
+        for (to, part) in self.branches(now, to) {
+            self.send_frame(now, to, LinkFrame::Onward { map: &self.map(now, &part), datagram });
+        }
     }
 
     pub(super) fn is_one_site(&self, slots: &[Slot]) -> bool {

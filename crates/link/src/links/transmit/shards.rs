@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms, wire};
+use muster_net::CROWD;
 
 use crate::frame::{LinkFrame, Shard};
 use crate::{Links, Transmit};
@@ -43,8 +44,9 @@ impl Waiting {
         self.0.iter_mut().for_each(|queue| queue.retain(|queued| queued.broadcast != broadcast));
     }
 
-    pub fn is_full(&self) -> bool {
-        self.0.iter().map(VecDeque::len).sum::<usize>() >= MAX_WAITING
+    /// With more `links` than a crowd's, messages are longer too.
+    pub fn is_full(&self, links: usize) -> bool {
+        self.0.iter().map(VecDeque::len).sum::<usize>() >= MAX_WAITING * links.div_ceil(CROWD)
     }
 
     pub(super) fn push(&mut self, now: Time, rank: usize, to: Option<Incarnation>, shard: Shard) {
