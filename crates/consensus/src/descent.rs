@@ -6,8 +6,9 @@ use std::sync::Arc;
 use muster_base::{CallId, DeviceId, Digest, Incarnation, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::most_dropped;
 use crate::step::forget_oldest;
-use crate::{Absentee, Charter, Content, MAX_ANCESTORS, MAX_DROPPED, Seat, View, ViewNumber};
+use crate::{Absentee, Charter, Content, MAX_ANCESTORS, Seat, View, ViewNumber};
 
 /// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
 pub type Print = [u8; 10];
@@ -78,7 +79,7 @@ impl Legacy {
         let mut absent = missing
             .map(|(device, name)| Arc::new(Absentee { device, name, since, dropped: true }))
             .collect();
-        forget_oldest(&mut absent, true, MAX_DROPPED);
+        forget_oldest(&mut absent, true, most_dropped(seats.len()));
         // One who goes on alone does so on purpose.
         let rung = self.charter.rung && seats.len() > 1;
         let first = Content::first(Charter { call, ancestors, rung, ..self.charter }, seats);

@@ -1,11 +1,11 @@
 //! Limits that decide whether a view is valid. They must be the same on every peer.
 
 /// The most members of one call. No encoding depends on it, on the wire or on disk.
-pub const MAX_MEMBERS: usize = 128;
+pub const MAX_MEMBERS: usize = 512;
 /// The most devices that one call can bar.
 pub const MAX_BARRED: usize = 1_024;
-/// How many dropped members a view remembers. Anyone dropped before them needs a ticket.
-pub const MAX_DROPPED: usize = 128;
+/// The most dropped members that a view remembers: see [`most_dropped`].
+pub const MAX_DROPPED: usize = MAX_MEMBERS;
 /// How many of those who hung up a view remembers, to refuse replays of their requests.
 pub const MAX_LEFT: usize = 64;
 /// The most open tickets. Each blackout opens one more, since it wipes the secrets of the others.
@@ -18,3 +18,9 @@ pub const SILENCE_VIEWS: u32 = 32;
 pub const MAX_ANCESTORS: usize = 4;
 /// The most members whose signatures are listed one by one. Those of more are added up.
 pub const MAX_UNSUMMED: usize = 8;
+
+/// How many dropped members a view of so many `seats` remembers: all for whom it has room, and 128 at
+/// least. Anyone dropped before them needs a ticket.
+pub(crate) fn most_dropped(seats: usize) -> usize {
+    MAX_DROPPED.saturating_sub(seats).max(128)
+}

@@ -99,6 +99,11 @@ impl SilenceAnswers {
         }
     }
 
+    /// Whom the answers so far would drop, if they are genuine. That costs no check.
+    pub fn claimed(&self, view: &View) -> Vec<DeviceId> {
+        self.query.dropped(view, self.answers.values().map(|it| it.silent))
+    }
+
     /// The least evidence that drops all whom the answers so far can drop.
     pub fn finding(&mut self, view: &View) -> Option<Silence> {
         let known = self.finding.take().filter(|(hash, _)| *hash == view.hash());
@@ -111,8 +116,7 @@ impl SilenceAnswers {
     }
 
     fn conclude(&mut self, view: &View, known: Option<Silence>) -> Option<Silence> {
-        let query = &self.query;
-        let claimed = query.dropped(view, self.answers.values().map(|it| it.silent));
+        let (query, claimed) = (&self.query, self.claimed(view));
         if claimed == known.as_ref().map_or(Vec::new(), |known| known.dropped(view)) {
             return known;
         }

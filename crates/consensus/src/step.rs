@@ -9,7 +9,7 @@ use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
-use crate::limits::{MAX_DROPPED, MAX_LEFT};
+use crate::limits::{MAX_LEFT, most_dropped};
 use crate::{Absentee, Content, Course, Motion, Seat, Silence, View};
 
 /// What a ballot decides.
@@ -65,7 +65,7 @@ impl Step {
             next.course = Course { since: next.number, heading: None };
         }
         self.ticket.into_iter().for_each(|ticket| next.open_ticket(ticket));
-        forget_oldest(&mut next.absent, true, MAX_DROPPED);
+        forget_oldest(&mut next.absent, true, most_dropped(next.seats.len()));
         forget_oldest(&mut next.absent, false, MAX_LEFT);
         View::check(next).ok()
     }

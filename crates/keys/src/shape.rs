@@ -15,7 +15,9 @@ use mls_rs::{MlsMessage, WireFormat};
 use crate::KeyError;
 
 /// Twice the seats of a full call. A leaf is added in the first gap, so no honest tree is wider.
-pub(crate) const MAX_LEAVES: usize = 256;
+pub(crate) const MAX_LEAVES: usize = 1_024;
+/// More leaves than this are a crowd's.
+pub(crate) const CROWD: usize = 128;
 
 /// Passes a member's commit that only adds and removes, if its path has the length that RFC 9420,
 /// section 7.6, gives it. `bytes` encode `message`, and `leaves` are those that are taken before it.

@@ -1,16 +1,23 @@
 //! What an entrant downloads to get its first key.
 //!
 //! It has no use for the commit, and half of the tree repeats the list that it holds already. So the
-//! commit is left out, and the tree is deflated with that list for a dictionary.
+//! commit is left out, and the tree is deflated with that list for a dictionary. A crowd's list is
+//! beyond the reach of that, so there each leaf gives the number of its seat instead.
+
+use std::collections::BTreeMap;
 
 use flate2::{Compress, Compression, Decompress, FlushCompress, FlushDecompress, Status};
-use muster_base::Digest;
+use muster_base::{DeviceId, Digest, Incarnation};
 use serde::{Deserialize, Serialize};
 
+use crate::leaves;
+use crate::shape::CROWD;
 use crate::{Holder, KeyError, Keying};
 
 /// No tree of a call's size is longer.
-const MAX_TREE: usize = 128 * 1024;
+const MAX_TREE: usize = 512 * 1024;
+/// Where a leaf has its holder.
+const HOLDER: std::ops::Range<usize> = 35..103;
 
 /// A keying's Welcome, and the tree that goes with it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +68,11 @@ impl Welcome {
         seats: impl Iterator<Item = Holder>,
     ) -> Result<(Keying, Vec<u8>), KeyError> {
         let (mut inflate, mut tree) = (Decompress::new(false), Vec::with_capacity(MAX_TREE));
-        inflate.set_dictionary(&dictionary(seats)).expect("a raw stream takes one");
+        let seats = Vec::from_iter(seats.map(as_in_leaf));
+        inflate.set_dictionary(&seats.concat()).expect("a raw stream takes one");
         match inflate.decompress_vec(&self.tree, &mut tree, FlushDecompress::Finish) {
             Ok(Status::StreamEnd) => {
+                let tree = replace_holders(tree, (0..seats.len()).map(stand_in).zip(seats));
                 Ok((Keying { commit: Vec::new(), welcome: self.message.clone() }, tree))
             }
             _ => Err(KeyError::Malformed),
@@ -74,8 +83,11 @@ impl Welcome {
 fn deflate(tree: &[u8], seats: impl Iterator<Item = Holder>) -> Vec<u8> {
     let mut deflate = Compress::new(Compression::default(), false);
     let mut packed = Vec::with_capacity(tree.len() + tree.len() / 8 + 64);
-    deflate.set_dictionary(&dictionary(seats)).expect("a raw stream takes one");
-    deflate.compress_vec(tree, &mut packed, FlushCompress::Finish).expect("any bytes deflate");
+    let seats = Vec::from_iter(seats.map(as_in_leaf));
+    deflate.set_dictionary(&seats.concat()).expect("a raw stream takes one");
+    let stand_ins = (0..seats.len()).map(stand_in);
+    let tree = replace_holders(tree.to_vec(), seats.into_iter().zip(stand_ins));
+    deflate.compress_vec(&tree, &mut packed, FlushCompress::Finish).expect("any bytes deflate");
     packed
 }
 
@@ -83,8 +95,30 @@ fn digest(commit: Digest, welcome: &[u8]) -> Digest {
     Digest::of("muster keying", &(commit, serde_bytes::Bytes::new(welcome)))
 }
 
-/// Each seat as a leaf encodes it: the signature key, and a basic credential.
-fn dictionary(seats: impl Iterator<Item = Holder>) -> Vec<u8> {
-    let leaf = |(device, life): Holder| [&[32], &device.0[..], &[0, 1, 32], &life.0].concat();
-    seats.flat_map(leaf).collect()
+/// A seat as a leaf encodes it: the signature key, and a basic credential.
+fn as_in_leaf((device, life): Holder) -> Vec<u8> {
+    [&[32], &device.0[..], &[0, 1, 32], &life.0].concat()
+}
+
+/// The holder that stands for `seat`. It is mostly zeros, which deflate to nothing.
+fn stand_in(seat: usize) -> Vec<u8> {
+    let mut device = DeviceId([0; 32]);
+    device.0[..2].copy_from_slice(&(seat as u16).to_le_bytes());
+    as_in_leaf((device, Incarnation([0; 32])))
+}
+
+/// In a crowd's tree, puts the second holder of each pair in the place of the first.
+fn replace_holders(
+    tree: Vec<u8>,
+    pairs: impl ExactSizeIterator<Item = (Vec<u8>, Vec<u8>)>,
+) -> Vec<u8> {
+    let Some(nodes) = (pairs.len() > CROWD).then(|| leaves::nodes(&tree)).flatten() else {
+        return tree;
+    };
+    let pairs = BTreeMap::from_iter(pairs);
+    let mut nodes = Vec::from_iter(nodes.into_iter().map(<[u8]>::to_vec));
+    for holder in nodes.iter_mut().step_by(2).filter_map(|leaf| leaf.get_mut(HOLDER)) {
+        pairs.get(&*holder).inspect(|other| holder.copy_from_slice(other));
+    }
+    leaves::tree(&nodes)
 }

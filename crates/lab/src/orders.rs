@@ -185,7 +185,7 @@ impl Briefing {
             kind: muster_node::Kind::Person,
             random: Random::replayable(dice::bytes(self.seed, "life", life)),
             addresses: vec![address],
-            probe: Probe { trace: true, sabotage: self.sabotage },
+            probe: Probe { trace: true, sabotage: self.sabotage, seats: None },
         }
     }
 

@@ -3,13 +3,14 @@
 //! The vote orders the commits. A commit is staged when it is proposed and adopted when its view is
 //! certified, and only if nobody outside the view's list would hold its key.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{Digest, Time, ms};
+use muster_base::{DeviceId, Digest, Time, ms};
 use muster_consensus::Step;
 use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring, LeafPrints, Leaves, Welcome};
+use muster_net::CROWD;
 
 use crate::history::History;
 use crate::limits::KEYING_BYTES;
@@ -43,6 +44,8 @@ pub(crate) struct TreeKey {
     pub lost: bool,
     /// Until then, we borrow the frame keys.
     pub loan: Option<Loan>,
+    /// The most bytes on the shelf. A crowd's commits and trees are longer.
+    room: usize,
 }
 
 struct Shelved {
@@ -81,6 +84,7 @@ impl TreeKey {
             wanted_since: None,
             lost: false,
             loan: None,
+            room: KEYING_BYTES,
         }
     }
 
@@ -101,6 +105,7 @@ impl TreeKey {
         let adds: Vec<&[u8]> = others.map(|entrant| entrant.key_package.as_slice()).collect();
         match self.epoch_of(view.number) {
             Some(epoch) => {
+                let stay = BTreeSet::from_iter(stay);
                 let gone = epoch.holders().into_iter().filter(|holder| !stay.contains(holder));
                 epoch.commit(&gone.map(|(device, _)| device).collect::<Vec<_>>(), &adds).ok()
             }
@@ -162,8 +167,8 @@ impl TreeKey {
 
     /// Notes the leaves of our tree, which the next Welcome may then leave out.
     pub fn keep_leaves(&mut self) {
-        if let Some((_, epoch)) = &self.current {
-            self.leaves = Leaves::of(&epoch.tree());
+        if let Some((number, epoch)) = &self.current {
+            self.leaves = Leaves::of(&epoch.tree(), number.0);
         }
     }
 
@@ -178,6 +183,7 @@ impl TreeKey {
 
     /// Takes a certified view. Gives its secret if it was staged, and wipes the losers.
     pub fn handle_view(&mut self, view: &View) -> Option<EpochSecret> {
+        self.room = KEYING_BYTES * view.seats.len().div_ceil(CROWD);
         let winner = self.staged.drain(..).find(|(hash, _)| *hash == view.hash());
         if view.seat_of(self.me).is_none() {
             self.forget();
@@ -266,7 +272,7 @@ impl TreeKey {
     }
 
     fn trim(&mut self) {
-        while self.shelf.iter().map(Shelved::bytes).sum::<usize>() > KEYING_BYTES {
+        while self.shelf.iter().map(Shelved::bytes).sum::<usize>() > self.room {
             self.shelf.pop_front();
         }
     }
@@ -279,7 +285,8 @@ impl TreeKey {
     /// What an entrant of `view`, which `step` makes, needs for its key beside the leaves that it has `kept`.
     pub fn welcome(&self, view: &View, step: &Step, kept: &LeafPrints) -> Option<Arc<Welcome>> {
         let shelved = self.shelf.iter().find(|shelved| shelved.digest == step.keying)?;
-        let tree = kept.thin(shelved.tree.as_ref()?);
+        let since = |device: &DeviceId| Some(view.seat(device)?.since.0);
+        let tree = kept.thin(shelved.tree.as_ref()?, since);
         Some(Arc::new(match &shelved.keying {
             Some(keying) => keying.for_entrants(&tree, holders(view)),
             None => shelved.welcome.as_ref()?.with_tree(&tree, holders(view)),

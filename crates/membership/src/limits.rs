@@ -1,7 +1,7 @@
 //! Limits on what one peer keeps and sends.
 
 /// Past this many addresses, a successor forgets those of devices that its view does not name.
-pub(crate) const MAX_ADDRESSES: usize = 256;
+pub(crate) const MAX_ADDRESSES: usize = 2 * crate::MAX_MEMBERS;
 
 /// The most links to peers that hold no seat.
 pub(crate) const MAX_GUESTS: usize = 256;

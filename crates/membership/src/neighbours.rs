@@ -35,7 +35,7 @@ impl Neighbours {
     /// The most addresses that are taken from the LAN.
     pub const MAX_NEARBY: usize = 1_024;
     /// The most devices that are remembered. The one met longest ago goes first.
-    pub const MAX_MET: usize = 256;
+    pub const MAX_MET: usize = crate::MAX_MEMBERS;
 
     /// All addresses but our own, once each. First come the typed, then the introduced, those on the
     /// LAN that were met before, the rest of the LAN, and the rest of those met.

@@ -420,11 +420,18 @@ pub struct Probe {
     pub trace: bool,
     /// The defence to switch off.
     pub sabotage: Option<Sabotage>,
+    /// Fewer seats than a call has, so that a test can fill one.
+    pub seats: Option<usize>,
 }
 
-#[cfg(feature = "sabotage")]
 impl Probe {
+    /// The most members that this peer admits to a call.
+    pub(crate) fn seats(&self) -> usize {
+        self.seats.map_or(crate::MAX_MEMBERS, |seats| seats.min(crate::MAX_MEMBERS))
+    }
+
     /// Whether `defence` is switched off.
+    #[cfg(feature = "sabotage")]
     pub fn breaks(&self, defence: Sabotage) -> bool {
         self.sabotage == Some(defence)
     }

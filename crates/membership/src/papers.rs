@@ -10,7 +10,7 @@
 //! Guests are given only the notices about members of the call. Whoever brings one into the call warns
 //! them all at once. Every holder then warns each of them, slowly, and a newcomer at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Incarnation, Time};
@@ -92,11 +92,12 @@ impl Acquaintances {
     /// unless there was no notice to lose. Whoever lacks a credential asks for it.
     pub fn update(&mut self, now: Time, others: &[&Reach]) {
         let has_room = self.links.len() < others.len() + MAX_ABSENT;
+        let heard = others.iter().filter(|seat| seat.silence < PAGE_PATIENCE);
+        let heard = BTreeSet::from_iter(heard.map(|seat| seat.voice));
         self.links.retain(|voice, known| {
-            let heard = |seat: &&Reach| seat.voice == *voice && seat.silence < PAGE_PATIENCE;
-            others.iter().any(heard)
+            (has_room && known.is_settled())
                 || now - known.met_at < SHOW_AFTER
-                || (has_room && known.is_settled())
+                || heard.contains(voice)
         });
         for seat in others.iter().filter(|seat| seat.in_touch) {
             self.link(now, seat.voice);

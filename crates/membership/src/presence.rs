@@ -10,18 +10,19 @@
 
 mod bulletin;
 mod chasing;
+mod glancing;
 mod hub;
 mod sites;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Incarnation, Time};
+use muster_base::{DeviceId, Digest, Incarnation, Time};
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
-use muster_net::{Fact, Health, Net, Role, Site};
+use muster_net::{CROWD, Fact, Health, Net, Role, Site};
 
 pub(crate) use self::bulletin::Bulletin;
 use self::bulletin::{Publisher, Word};
@@ -32,7 +33,7 @@ use self::sites::Sites;
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
 use crate::tuning::{
-    BEAT, DROP_AFTER, FEW, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, slack,
+    BEAT, DROP_AFTER, FEW, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, computing, slack,
 };
 use crate::{SeatIndex, View, ViewNumber};
 
@@ -44,7 +45,11 @@ pub(crate) struct Presence {
     words: BTreeMap<Incarnation, Word>,
     /// The last survey: one for each seat of the newest view.
     seats: Vec<Reach>,
+    /// When that was made and of which view, unless a bulletin has come since.
+    surveyed: Option<(Time, Digest)>,
     hub: Hub,
+    /// The contacts who may have said that they are a hub, or adrift. Nearly always that is the hub alone.
+    notable: BTreeSet<Incarnation>,
     sites: Sites,
     publisher: Publisher,
     /// Until when the probes of the late have used up their pace.
@@ -212,6 +217,7 @@ impl Presence {
         addresses: &BTreeMap<DeviceId, SocketAddr>,
     ) {
         let me = net.own().incarnation;
+        self.surveyed = None;
         let fresh = std::mem::replace(&mut self.own_since, own_since) != own_since;
         let camp = net.own().site.filter(|camp| self.is_home_of_most(Some(*camp)));
         for seat in view.seats.iter().filter(|seat| seat.incarnation != me) {
@@ -305,6 +311,8 @@ impl Presence {
             }
             keep
         });
+        let contacts = &self.contacts;
+        self.notable.retain(|peer| contacts.get(peer).is_some_and(|it| hub::is_notable(it.status)));
     }
 
     /// Notes what `peer` says of itself. Returns whether that calls for anything.
@@ -320,6 +328,7 @@ impl Presence {
         let before = std::mem::replace(&mut contact.status, status);
         let back = contact.status_at.replace(now).is_none_or(|at| now - at > overdue);
         contact.view = status.view;
+        self.notable.extend(hub::is_notable(status).then_some(*peer));
         survey::tell_net(now, net, peer, &status);
         back || contact.chase.is_on()
             || status.news() != before.news()
@@ -362,7 +371,7 @@ impl Presence {
 
     /// This peer itself has not been running, so nothing has lasted since before.
     pub fn handle_sleep(&mut self, now: Time, net: &mut dyn Net, slept: Duration) {
-        self.quorate_since = None;
+        (self.quorate_since, self.surveyed) = (None, None);
         for (peer, contact) in &mut self.contacts {
             contact.chase = Chase::default();
             if slept > BEAT + PATIENCE {
@@ -403,9 +412,11 @@ impl Presence {
         self.overdue() + PROBE_EVERY + self.round_trip()
     }
 
-    /// The median over the hub's links, and more if the leader's uplink is thin.
+    /// The median over the hub's links, and more if the leader's uplink is thin. A crowd's leader also
+    /// computes for long, and what it says takes two more hops.
     pub fn round_trip(&self) -> Duration {
-        self.round_trip + self.slack()
+        let trips = 1 + u32::from(self.seats.len() > CROWD);
+        trips * self.round_trip + self.slack() + computing(self.seats.len())
     }
 
     /// What the leader's thin uplink adds to a round trip.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use muster_base::ms;
+use muster_net::CROWD;
 
 /// What is put off for this long waits only for the driver to read, write and send what it has.
 pub const INSTANT: Duration = Duration::from_micros(1);
@@ -113,6 +114,12 @@ pub fn lost_tries(loss: f32) -> Duration {
 /// What a leader's thin uplink adds to a round trip: about the time for a view to be spread.
 pub fn slack(thin_kbit: u16) -> Duration {
     ms(160_000u64.checked_div(thin_kbit.into()).unwrap_or(0).min(600))
+}
+
+/// For how long the leader of so many `members` may say nothing while it computes, beyond what a
+/// smaller call allows.
+pub fn computing(members: usize) -> Duration {
+    Duration::from_micros(300) * members.saturating_sub(CROWD) as u32
 }
 
 /// The time between knocks of a side that has been cut off for `so_far`, if nothing else would tell

@@ -10,7 +10,7 @@ use super::fields::{MAX_SECONDS, Result, TomlField, TomlTable, seconds};
 use super::{Arrivals, CallIndex, CallSpec, MediaSpec, Peers, TalkSpec};
 use crate::dice::Dice;
 
-const MAX_MEMBERS: usize = 128;
+const MAX_MEMBERS: usize = 512;
 const MAX_CALLS: u64 = 100_000;
 const MEDIA_KEYS: &[&str] = &[
     "frame_bytes",

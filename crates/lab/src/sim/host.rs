@@ -29,6 +29,8 @@ pub(super) struct SimHost {
     /// Only in a test, since the checker knows a peer by the key that the seed gives it.
     pub card: Option<Card>,
     pub kind: muster_node::Kind,
+    /// Only in a test: fewer seats than a call has.
+    pub seats: Option<usize>,
     /// When its latest life began.
     pub started_at: Time,
     process: Option<Box<SimProcess>>,
@@ -72,6 +74,7 @@ impl SimHost {
             address,
             card: None,
             kind: muster_node::Kind::Person,
+            seats: None,
             started_at,
             process: None,
             store,
@@ -93,7 +96,7 @@ impl SimHost {
         self.store.disk().fuse = None;
         self.set_disk(now, briefing.disk);
         let mut config = briefing.config(self.address);
-        config.kind = self.kind;
+        (config.kind, config.probe.seats) = (self.kind, self.seats);
         if let Some(card) = &self.card {
             (config.identity, config.card) = (card.identity().clone(), Some(card.clone()));
         }

@@ -44,19 +44,25 @@ impl Incident {
 
     /// The same, with more lines of a scenario, such as `network.mtu = 1280`.
     pub fn with_settings(members: usize, settings: &str) -> Self {
-        let (peers, last) = (members + SPARE_PEERS, members - 1);
-        Self::from_scenario(&format!(
-            "peers = {peers}\nnetwork.delay_ms = 10\n{settings}\n\
-             call = [{{ name = 'call', members = '0-{last}' }}]"
-        ))
+        Self::from_scenario(&one_call(members, settings))
+    }
+
+    /// The same, among peers who take a call of so many for full. One that really is would take minutes.
+    pub fn full(members: usize, settings: &str) -> Self {
+        Self::form(&one_call(members, settings), Some(members))
     }
 
     /// Forms the calls of a scenario that has no `duration_s`. Questions are about its first call.
     pub fn from_scenario(text: &str) -> Self {
+        Self::form(text, None)
+    }
+
+    fn form(text: &str, seats: Option<usize>) -> Self {
         let scenario = Scenario::parse(&format!("duration_s = 2e6\n{text}"), None).unwrap();
         let detail = std::env::var("MUSTER_TIMELINE").ok();
         let timeline = detail.map(|detail| Detail::from_str(&detail, true).unwrap());
         let mut sim = Sim::new(scenario.clone(), Options { timeline, ..Options::default() });
+        sim.hosts.iter_mut().for_each(|host| host.seats = seats);
         sim.witness = Some(Onlooker::default());
         while sim.director.stage() < Stage::Playing && sim.step(None) {}
         assert_eq!(sim.director.log().failures, [""; 0]);
@@ -243,4 +249,12 @@ impl Incident {
     fn witness(&mut self) -> &mut Onlooker {
         self.sim.witness.get_or_insert_default()
     }
+}
+
+fn one_call(members: usize, settings: &str) -> String {
+    let (peers, last) = (members + SPARE_PEERS, members - 1);
+    format!(
+        "peers = {peers}\nnetwork.delay_ms = 10\n{settings}\n\
+         call = [{{ name = 'call', members = '0-{last}' }}]"
+    )
 }

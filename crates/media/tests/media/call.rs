@@ -303,7 +303,7 @@ impl Peer {
     fn new(at: usize, random: Random) -> Self {
         let links = Links::new(random);
         let random = Random::from_seed([at as u8; 32]);
-        let probe = Probe { trace: true, sabotage: None };
+        let probe = Probe { trace: true, ..Probe::default() };
         let media = Media::new(identity(at), links.incarnation(), probe, random);
         let (sealed, held, urgent, secrets, played) = Default::default();
         Self {

@@ -3,7 +3,7 @@
 //! A crowd may die of what a seat brings: the download, or the audio on its shared uplink. A newcomer
 //! shows its seat before that, so it must also be heard some time later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_base::{Incarnation, Time, ms};
@@ -20,7 +20,8 @@ pub(crate) struct Probation(BTreeMap<Incarnation, Time>);
 impl Probation {
     pub fn watch(&mut self, now: Time, seats: &[Reach]) {
         if self.0.len() > seats.len() {
-            self.0.retain(|voice, _| seats.iter().any(|seat| seat.voice == *voice));
+            let voices = BTreeSet::from_iter(seats.iter().map(|seat| seat.voice));
+            self.0.retain(|voice, _| voices.contains(voice));
         }
         for seat in seats.iter().filter(|seat| seat.has_taken_seat) {
             let taken_at = self.0.entry(seat.voice).or_insert(now);

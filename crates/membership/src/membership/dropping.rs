@@ -1,14 +1,19 @@
 //! Dropping the silent. The proposer suspects, and a majority's fresh answers decide.
 
+use std::time::Duration;
+
 use muster_base::{DeviceId, Incarnation, Time, ms};
 use muster_consensus::{Query, Silence, SilenceAnswers, Testimony};
-use muster_net::Net;
+use muster_net::{CROWD, Net};
 
 use super::Membership;
 use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::tuning::{BUSY_TICK, DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};
 use crate::{MAX_MEMBERS, Standing, Trace, View};
+
+/// The least time between two queries in a crowd, where somebody is always silent.
+const CROWDS_REST: Duration = ms(700);
 
 /// A query of ours that is still fresh, and the answers so far.
 pub(super) struct Inquiry {
@@ -18,7 +23,15 @@ pub(super) struct Inquiry {
 
 impl Membership {
     pub(super) fn inquire(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        let (trip, found) = (self.presence.round_trip(), self.finding(view).is_some());
+        if self.inquiry.is_none() && !self.round.campaign.is_ours() {
+            return;
+        }
+        let (trip, is_crowd) = (self.presence.round_trip(), view.seats.len() > CROWD);
+        // A crowd's evidence takes 30 ms to add up, and serves for one view. That waits for its use.
+        let found = match is_crowd {
+            true => self.inquiry.as_ref().is_some_and(|it| !it.hearing.claimed(view).is_empty()),
+            false => self.finding(view).is_some(),
+        };
         // One who has moved on is heard for a while yet, but votes no more.
         let is_held = self.round.held_since.is_some_and(|since| now - since > DROP_AFTER);
         let overstays = |seat: &Reach| {
@@ -35,16 +48,29 @@ impl Membership {
         };
         let in_touch = self.presence.seats().iter().filter(answers).count();
         let fruitless = |inquiry: &Inquiry| inquiry.hearing.answers() >= in_touch && !found;
+        // A query costs a crowd as much as a vote. So it outlasts a suspect whom it can no longer drop.
+        let is_spent = |inquiry: &Inquiry, suspect: &DeviceId| {
+            let basis = inquiry.hearing.query().basis;
+            is_crowd && found && view.seat(suspect).is_none_or(|seat| seat.since > basis)
+        };
         let is_over = |inquiry: &Inquiry| {
             let life = if fruitless(inquiry) { PROBE_EVERY + trip } else { ms(400) + 3 * trip };
             now - inquiry.asked_at > life
-                || !inquiry.hearing.query().suspects.iter().all(still_silent)
+                || !inquiry
+                    .hearing
+                    .query()
+                    .suspects
+                    .iter()
+                    .all(|it| still_silent(it) || is_spent(inquiry, it))
         };
         if self.inquiry.as_ref().is_some_and(is_over) {
             self.inquiry = None;
         }
         if self.inquiry.is_some() || !self.round.campaign.is_ours() {
             return;
+        }
+        if is_crowd && now < self.inquired_at + CROWDS_REST {
+            return self.wake_by(self.inquired_at + CROWDS_REST);
         }
         // A drop is quickly undone, so where the silent hold up a join or a leave they go sooner.
         let patience = self.presence.patience();
@@ -66,6 +92,7 @@ impl Membership {
         if longest < DROP_AFTER {
             self.trace(Trace::Rare("hurried drop"));
         }
+        self.inquired_at = now;
         self.broadcast(now, net, Message::Query(self.me.1, query.clone()));
         self.inquiry = Some(Inquiry { hearing: SilenceAnswers::new(query), asked_at: now });
     }

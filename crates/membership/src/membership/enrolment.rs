@@ -8,6 +8,7 @@
 
 mod twin;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Incarnation, Time};
@@ -224,8 +225,8 @@ impl Membership {
         let others: Vec<_> = others.filter(|seat| !notices.revokes(&seat.device)).collect();
         acquaintances.update(now, &others);
         // A member may have shown its credential before we had the view that seats it.
-        let linked = |device| self.presence.contacts().any(|(_, link)| link.device == device);
-        acquaintances.verified.retain(|device, _| view.dropped(device) || linked(*device));
+        let linked = BTreeSet::from_iter(self.presence.contacts().map(|(_, link)| link.device));
+        acquaintances.verified.retain(|device, _| linked.contains(device) || view.dropped(device));
         let source = acquaintances.next_source(now, notices.summary());
         let want = source.map(|source| (source, Papers::Want(notices.page(Mark::default()))));
         let seated = Vec::from_iter(view.seats.iter().filter_map(|seat| notices.get(&seat.device)));

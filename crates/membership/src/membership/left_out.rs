@@ -175,7 +175,9 @@ impl Membership {
         } else if !self.intent.is_in() {
             return (self.is_counted_on() && !is_quorate).then_some(Refusal::CutOff);
         }
-        let (is_unheard, is_apart) = (self.is_unheard(now, net), self.is_kept_apart(now));
+        let is_unheard = self.is_unheard(now, net);
+        let matters = !is_quorate || self.telling.verdict().is_some();
+        let is_apart = matters && self.is_kept_apart(now);
         let verdict = self.telling.verdict().filter(|_| !is_unheard || is_apart);
         if self.seeker.is_knocking() && !is_unheard && self.is_unproven(now, net) {
             return Some(Refusal::Unproven);

@@ -1,26 +1,30 @@
-//! The bulletin: what the hub knows of each seat, in one datagram.
+//! The bulletin: what the hub knows of each seat, in one datagram. A crowd's may take several
+//! *pages*, each of which is a bulletin that leaves the other seats unsaid.
 
 mod runs;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, ms, wire};
-use muster_net::{Delivery, Fact, MAX_POST, Net};
+use muster_net::{CROWD, Delivery, Fact, MAX_POST, MAX_RETOLD, Net, Site};
 use serde::{Deserialize, Serialize};
 
 use self::runs::Runs;
 use super::survey::tell_net;
 use super::{Presence, Reach};
 use crate::message::{Addresses, Flag, Message, Status};
-use crate::tuning::{BEAT, NEWS_EVERY, PROBE_EVERY};
+use crate::tuning::{BEAT, NEWS_EVERY, PROBE_EVERY, computing};
 use crate::{SeatIndex, Standing, View, ViewNumber};
 
 /// Silence is given in these.
 const TICK: Duration = ms(32);
 /// With more different entries than this, a bulletin might not fit a datagram.
 const MAX_ENTRIES: usize = 36;
+/// In the place of an entry's number: another page has that seat.
+const UNSAID: u8 = u8::MAX;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Bulletin {
@@ -93,6 +97,7 @@ impl Presence {
     ) {
         let Some(contact) = self.contacts.get_mut(&from) else { return };
         contact.view = contact.view.max(bulletin.view);
+        self.surveyed = None;
         let sender = contact.device;
         let Some(view) = view else {
             if self.is_following(&from) || bulletin.claims {
@@ -107,6 +112,7 @@ impl Presence {
         };
         if contact.status_at <= Some(at) {
             (contact.status, contact.status_at) = (own.status, Some(at));
+            self.notable.insert(from);
         }
         if bulletin.claims && (hub.device == sender || self.is_following(&from)) {
             self.hub.handle_claim(hub.device, hub.device != sender);
@@ -128,13 +134,16 @@ impl Presence {
             view.at(seat).inspect(|seat| net.note(now, Fact::Moved(seat.incarnation, address)));
         }
         // A hub that does not hear us is of no use to us, and knows less than the last.
-        self.hub.handle_bulletin(at, touched_at(me), ms(bulletin.trip_ms.into()));
+        if entry(me).is_some() {
+            self.hub.handle_bulletin(at, touched_at(me), ms(bulletin.trip_ms.into()));
+        }
+        let heard_us_at = self.hub.heard_us_as_of(at);
         for (index, seat) in view.seats.iter().enumerate().filter(|(index, _)| *index != me) {
             let Some(BulletinEntry { status, restarted, present }) = entry(index).copied() else {
-                return;
+                continue;
             };
             // Nobody is more in touch with us than the hub is.
-            let touched_at = touched_at(index).min(touched_at(me));
+            let touched_at = touched_at(index).min(heard_us_at);
             let contact = self.contacts.get(&seat.incarnation);
             if contact.and_then(|it| it.status_at).is_none_or(|told| told + PROBE_EVERY < at)
                 || seat.device == sender
@@ -161,12 +170,15 @@ impl Presence {
         }
         self.set_status(view.index(&me)?, status);
         let claims = nominee.is_some() || self.hub.is_claiming(now, self.round_trip);
-        let told: Vec<_> = self.seats.iter().map(|it| (it.voice, self.entry(it, me))).collect();
+        let mut sites = Vec::from_iter(self.seats.iter().filter_map(|seat| seat.status.site));
+        sites.sort_unstable();
+        let told =
+            Vec::from_iter(self.seats.iter().map(|it| (it.voice, self.entry(it, me, &sites))));
         let Publisher { sent_at, said, served_at, claimed_at, moves } = &self.publisher;
         let gap = NEWS_EVERY
             .max(4 * net.pressure(now).wait.likely)
             .min(BEAT)
-            .max(self.round_trip / 2 + 2 * self.slack());
+            .max(self.round_trip / 2 + 2 * (self.slack() + computing(self.seats.len())));
         let presumed = status.site.filter(|camp| self.is_home_of_most(Some(*camp)));
         let is_news =
             |(seat, (voice, (entry, late))): (&Reach, &(Incarnation, (BulletinEntry, bool)))| {
@@ -213,8 +225,11 @@ impl Presence {
             return Some(due.min(*served_at + gap / 3));
         }
         if !to.is_empty() {
-            let bulletin = self.draw_up(view, (seat, claims), &told);
-            net.send(now, &to, Delivery::Aloud, &wire::encode(&Message::Bulletin(bulletin)));
+            let most = if told.len() > CROWD { MAX_RETOLD } else { MAX_POST };
+            let draw_up = |page| self.draw_up(view, (seat, claims), &told, (page, me));
+            for page in pages(0..told.len(), most, &draw_up) {
+                net.send(now, &to, Delivery::Aloud, &page);
+            }
         }
         let publisher = &mut self.publisher;
         if !to.is_empty() {
@@ -232,12 +247,13 @@ impl Presence {
         Some(net.next_beat(now, self.beat()))
     }
 
-    /// What to say of `seat`, and whether it is late.
-    fn entry(&self, seat: &Reach, me: DeviceId) -> (BulletinEntry, bool) {
+    /// What to say of `seat`, and whether it is late. `sites` are those of all seats, in order.
+    fn entry(&self, seat: &Reach, me: DeviceId, sites: &[Site]) -> (BulletinEntry, bool) {
         let mut status = seat.status;
-        let mates = self.seats.iter().filter(|other| other.status.site == seat.status.site);
         // What differs from seat to seat, and nobody needs, would only make the bulletin long.
-        status.site.take_if(|_| mates.take(2).count() < 2);
+        status
+            .site
+            .take_if(|site| sites.get(sites.partition_point(|it| it < site) + 1) != Some(site));
         status.set(Flag::InCamp, status.is(Flag::InCamp) && status.site.is_some());
         if seat.device != me {
             status.thin_kbit = 0;
@@ -256,12 +272,17 @@ impl Presence {
         view: &View,
         (hub, claims): (SeatIndex, bool),
         told: &[(Incarnation, (BulletinEntry, bool))],
+        (page, me): (Range<usize>, DeviceId),
     ) -> Bulletin {
         let (mut entries, mut seats, mut late) =
             (Vec::<BulletinEntry>::new(), Vec::new(), Vec::new());
         for ((_, (entry, is_late)), index) in told.iter().zip(0..) {
+            if !page.contains(&usize::from(index)) && self.reach(index).device != me {
+                seats.push(UNSAID);
+                continue;
+            }
             let mut entry = *entry;
-            if entries.len() >= MAX_ENTRIES && !entry.status.is(Flag::Hub) {
+            if entries.len() >= MAX_ENTRIES && told.len() <= CROWD && !entry.status.is(Flag::Hub) {
                 (entry.status.view, entry.status.site) = Default::default();
             }
             seats.push(entries.iter().position(|it| *it == entry).unwrap_or_else(|| {
@@ -272,16 +293,35 @@ impl Presence {
             late.extend(is_late.then_some((index, ticks.try_into().unwrap_or(u8::MAX))));
         }
         let trip_ms = self.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
-        let moved = self.seats.iter().zip(0..).filter_map(|(it, at)| Some((at, it.moved_to?)));
+        let moved =
+            self.seats.iter().zip(0 as SeatIndex..).filter_map(|(it, at)| Some((at, it.moved_to?)));
+        let moved = moved.filter(|(at, _)| page.contains(&usize::from(*at)));
         let (mut moved, seats) = (Vec::from_iter(moved), Runs(seats));
         moved.sort_by_key(|(_, address)| self.publisher.moves.contains(address));
         let mut bulletin =
             Bulletin { view: view.number, hub, claims, trip_ms, entries, seats, late, moved };
-        while !bulletin.moved.is_empty() && wire::encode(&bulletin).len() >= MAX_POST {
+        while told.len() <= CROWD
+            && !bulletin.moved.is_empty()
+            && wire::encode(&bulletin).len() >= MAX_POST
+        {
             bulletin.moved.pop();
         }
         bulletin
     }
+}
+
+/// The encoded bulletins of `seats`, which are halved until none is longer than `most`.
+fn pages(
+    seats: Range<usize>,
+    most: usize,
+    draw_up: &impl Fn(Range<usize>) -> Bulletin,
+) -> Vec<Vec<u8>> {
+    let whole = wire::encode(&Message::Bulletin(draw_up(seats.clone())));
+    if whole.len() <= most {
+        return vec![whole];
+    }
+    let middle = seats.start.midpoint(seats.end);
+    [seats.start..middle, middle..seats.end].map(|half| pages(half, most, draw_up)).concat()
 }
 
 fn earlier(at: Time, by: Duration) -> Time {

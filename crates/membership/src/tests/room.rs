@@ -67,7 +67,7 @@ pub fn identity(peer: usize) -> Identity {
 }
 
 pub fn who(peer: usize) -> Who {
-    let (name, probe) = ("peer".parse().unwrap(), Probe { trace: true, sabotage: None });
+    let (name, probe) = ("peer".parse().unwrap(), Probe { trace: true, ..Probe::default() });
     Who {
         identity: identity(peer),
         card: None,

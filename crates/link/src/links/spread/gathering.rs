@@ -254,7 +254,11 @@ impl Links {
                     && Some(*it) != sender
                     && self.table.get(*it).is_some_and(|it| it.can_relay(now))
             });
-            if let Some(slot) = origin.or(others.max_by_key(heard_at)).or(sender) {
+            // In a crowd even that one has only passed it on.
+            let is_hub = |slot: &Slot| self.table.get(*slot).is_some_and(|it| it.beats());
+            let asks_hub = again && is_sound && self.is_crowd() && self.has_site_mates();
+            let hub = asks_hub.then(|| (0..self.table.bound()).find(is_hub)).flatten();
+            if let Some(slot) = hub.or(origin).or(others.max_by_key(heard_at)).or(sender) {
                 let copies = 1 + u32::from(held.count_ones() + 1 == cut.count.into());
                 (0..copies)
                     .for_each(|_| self.send_frame(now, slot, LinkFrame::WantShards { cut, held }));

@@ -1,14 +1,14 @@
 //! The founder's side of a closing: gathering offers, drawing up the roll, and counting signatures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Digest, Incarnation, Signature, Time, wire};
+use muster_base::{DeviceId, Digest, Incarnation, Signature, Time};
 use muster_consensus::{Change, Closing, RollEntry, SignerSeat, Step};
 use muster_keys::{Epoch, Holder};
 use muster_net::{Delivery, Net, Work};
 
-use super::{Close, Membership, Roll, SigningOffer};
+use super::{Close, Membership, Roll, SigningOffer, parts};
 use crate::View;
 use crate::message::{Flag, Message};
 use crate::tuning::{CONGESTED, REPEAT_EVERY};
@@ -133,7 +133,7 @@ impl Membership {
         before.truncate(before.iter().position(|it| *it == self.me.0).expect("listed"));
         let mut seats = self.presence.seats().iter();
         if seats
-            .any(|it| !it.in_touch || (before.contains(&it.device) && it.status.is(Flag::Closing)))
+            .any(|it| !it.in_touch || (it.status.is(Flag::Closing) && before.contains(&it.device)))
         {
             ours.passed_over_at = now;
         }
@@ -145,15 +145,14 @@ impl Membership {
     }
 
     fn work_on(&mut self, now: Time, net: &mut dyn Net, view: &View, ours: &mut Gathering) {
-        let offered = ours.offers.len();
-        ours.offers
-            .retain(|device, (from, _)| self.voice_of(net, device).is_none_or(|it| it == *from));
+        let (offered, voices) = (ours.offers.len(), self.voices(net));
+        ours.offers.retain(|device, (from, _)| voices.get(device).is_none_or(|it| it == from));
         ours.count.take_if(|_| ours.offers.len() < offered);
         let again = REPEAT_EVERY + 2 * self.presence.round_trip();
         let signers = Closing::signers(view, &ours.steps());
         let missing: Vec<_> = signers.iter().filter(|it| !ours.offers.contains_key(it)).collect();
         for device in &missing {
-            let Some(voice) = self.voice_of(net, device) else { continue };
+            let Some(&voice) = voices.get(device) else { continue };
             if ours.asked.get(device).is_none_or(|(to, at)| *to != voice || now - *at > again) {
                 ours.asked.insert(**device, (voice, now));
                 let place = self.place(now, net, view, &mut ours.placed, **device);
@@ -182,6 +181,15 @@ impl Membership {
             let voices: Vec<_> = unsigned.map(|device| ours.offers[device].0).collect();
             self.tell_signers(now, net, &voices, Close::Roll(count.roll.clone()));
         }
+    }
+
+    /// [`Self::voice_of`] each device.
+    fn voices(&self, net: &dyn Net) -> BTreeMap<DeviceId, Incarnation> {
+        let lives = self.presence.contacts();
+        let heard =
+            lives.filter_map(|(peer, it)| Some((net.health(peer)?.heard_at?, *peer, it.device)));
+        let by_age = BTreeSet::from_iter(heard).into_iter().map(|(_, peer, device)| (device, peer));
+        by_age.chain([self.me]).collect()
     }
 
     fn draw_up(
@@ -288,7 +296,7 @@ impl Membership {
 
     fn tell_signers(&mut self, now: Time, net: &mut dyn Net, voices: &[Incarnation], close: Close) {
         let message = Message::Close(close);
-        net.send(now, voices, Delivery::Circle, &wire::encode(&message));
+        parts::encode(&message).iter().for_each(|it| net.send(now, voices, Delivery::Circle, it));
         match message {
             _ if !voices.contains(&self.me.1) => {}
             // Once we are in the successor our voice goes first, to people who are not there yet.
