@@ -12,6 +12,7 @@ use nix::sys::signal::Signal;
 
 use crate::support::{Device, Process, call_of};
 
+/// The members of a [`Crowd`] take a call of so many for full.
 const MAX_MEMBERS: usize = 128;
 
 #[test]
@@ -129,7 +130,7 @@ impl Crowd {
                 kind: Default::default(),
                 random: Random::from_seed(seed),
                 addresses: vec![address],
-                probe: Default::default(),
+                probe: muster_node::Probe { seats: Some(size), ..Default::default() },
             });
             (address, (peer, socket))
         };

@@ -118,7 +118,7 @@ fn a_ticket_still_admits_after_its_issuer_and_the_leader_have_left() {
 
 #[test]
 fn a_full_call_says_so_and_admits_once_a_seat_is_free() {
-    let mut call = Incident::with_settings(128, TAKING_TURNS);
+    let mut call = Incident::full(128, TAKING_TURNS);
     call.make("128", "join");
     call.within(500, |call| call.status(128).is_some_and(|s| s.refusal == Some(Refusal::Full)));
     assert_eq!(call.members(0).len(), 128);
