@@ -190,8 +190,8 @@ mod tests {
     #[test]
     fn a_device_has_one_address_and_the_oldest_is_forgotten() {
         let mut neighbours = Neighbours::default();
-        assert!(neighbours.remember((0..300).map(met)));
-        assert!(!neighbours.remember([met(299)]));
+        assert!(neighbours.remember((0..556).map(met)));
+        assert!(!neighbours.remember([met(555)]));
         assert!(neighbours.remember([(met(100).0, at(999))]));
         assert_eq!(neighbours.met().len(), Neighbours::MAX_MET);
         assert_eq!(neighbours.address_of(&met(100).0), Some(at(999)));
