@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use muster_base::{Digest, Time, ms};
 use muster_consensus::{Step, Warrant};
-use muster_net::Net;
+use muster_net::{CROWD, Net};
 
 use crate::campaign::Campaign;
 use crate::membership::Membership;
@@ -20,8 +20,10 @@ use crate::{Trace, View, ViewNumber};
 
 /// A leaf is old this long after the first departure that it has seen.
 const LEAF_LIFE: Duration = ms(540_000);
-/// The time between renewals, which lets a full call finish within a minute.
+/// The time between renewals, which lets a call of 128 finish within a minute.
 const SPACING: Duration = ms(400);
+/// A crowd begins this much sooner for each further member, so as to finish no later.
+const CROWDS_TURN: Duration = ms(800);
 /// A renewal waits for a moment when nothing else does, but no longer than this.
 const PATIENCE: Duration = ms(5_000);
 
@@ -56,7 +58,8 @@ impl Membership {
 
     fn is_leaf_old(&self, now: Time) -> bool {
         let seat = self.view().filter(|it| it.seats.len() > 1).and_then(|it| it.seat_of(self.me));
-        seat.is_some() && self.renewal.exposed_at.is_some_and(|at| now - at > LEAF_LIFE)
+        let sooner = CROWDS_TURN * self.presence.seats().len().saturating_sub(CROWD) as u32;
+        seat.is_some() && self.renewal.exposed_at.is_some_and(|at| now - at > LEAF_LIFE - sooner)
     }
 
     /// Uses round 0 for a renewal, if one is due. Returns whether it did.
