@@ -327,3 +327,35 @@ fn pages(
 fn earlier(at: Time, by: Duration) -> Time {
     Time::from_micros(at.as_micros().saturating_sub(by.as_micros() as u64))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_MEMBERS;
+
+    #[test]
+    fn a_full_call_that_is_all_late_is_told_in_pages_that_fit() {
+        let draw_up = |page: Range<usize>| {
+            let (view, hub, claims, trip_ms, entries, moved) = Default::default();
+            let seats = (0..MAX_MEMBERS).map(|it| if page.contains(&it) { 0 } else { UNSAID });
+            let late = page.clone().map(|seat| (seat as SeatIndex, 40)).collect();
+            Bulletin {
+                view,
+                hub,
+                claims,
+                trip_ms,
+                entries,
+                seats: Runs(seats.collect()),
+                late,
+                moved,
+            }
+        };
+        let pages = pages(0..MAX_MEMBERS, MAX_RETOLD, &draw_up);
+        assert!(pages.len() > 1 && pages.iter().all(|page| page.len() <= MAX_RETOLD));
+        let late = pages.iter().flat_map(|page| match wire::decode(page) {
+            Some(Message::Bulletin(page)) => page.late,
+            _ => panic!("no bulletin"),
+        });
+        assert!(late.map(|(seat, _)| usize::from(seat)).eq(0..MAX_MEMBERS));
+    }
+}
