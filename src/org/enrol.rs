@@ -1,13 +1,15 @@
 //! From a roster to a folder of cards. A rerun writes only the files that would differ.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use muster_node::{Card, Credential, Entry, Folder, PaperError, Register};
+use muster_node::{Card, Channel, Credential, Entry, Folder, MAX_MEMBERS, PaperError, Register};
 use muster_session::failure::{Failure, Reason};
-use muster_session::org::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
+use muster_session::org::news::{
+    CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Overfull, Why,
+};
 
 use super::handed::{Drawn, Handed};
 use super::office::Office;
@@ -86,7 +88,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         cards.iter().for_each(|card| office.register.record(card.credential()));
         office.save()
     };
-    let channels = || BTreeSet::<_>::from_iter(cards.iter().flat_map(Card::channels)).len();
+    let channels = || head_counts(&cards);
     let overview = || beside(|| sheet::page(&cards), || (roster::strays(&people), channels()));
     let ((page, (strays, channels)), saved) = beside(overview, record);
     saved?;
@@ -118,7 +120,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     let report = EnrolReport {
         organisation: Organisation::of(&office.register),
         people: cards.len(),
-        channels,
+        channels: channels.len(),
         new,
         unchanged: cards.len() - new - changed.len(),
         changed,
@@ -127,11 +129,22 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         without_channel: Vec::from_iter(
             people.iter().filter(|it| it.channels.is_empty()).map(|it| it.callsign.to_string()),
         ),
+        overfull: (channels.into_iter().filter(|(_, people)| *people > MAX_MEMBERS))
+            .map(|(channel, people)| Overfull { channel: channel.to_string(), people })
+            .collect(),
         sheet: out.join(SHEET).display().to_string(),
     };
     // Freeing these takes a tenth of a large run, and nobody need wait for it.
     std::thread::spawn(move || drop((people, given, handed, drawn)));
     Ok(OrgReport::Enrolled(report))
+}
+
+fn head_counts(cards: &[Card]) -> BTreeMap<&Channel, usize> {
+    let mut counts = BTreeMap::new();
+    for channel in cards.iter().flat_map(Card::channels) {
+        *counts.entry(channel).or_default() += 1;
+    }
+    counts
 }
 
 fn by_callsign(register: &Register) -> HashMap<String, Vec<Entry>> {

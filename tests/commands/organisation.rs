@@ -124,6 +124,14 @@ fn a_rerun_writes_only_what_changed_and_names_the_cards_that_still_work() {
 }
 
 #[test]
+fn a_channel_with_more_people_than_seats_is_named() {
+    let row = |at: usize| format!("Ann Lee,P{at},ALL{}\n", if at > 0 { ";MOST" } else { "" });
+    let roster = format!("name,callsign,channels\n{}", String::from_iter((0..513).map(row)));
+    let enrolled = Office::new(ROSTER).enrol(roster);
+    assert_eq!(enrolled["overfull"], json!([{"channel": "ALL", "people": 513}]));
+}
+
+#[test]
 fn who_needs_a_new_card_is_known_without_the_old_files() {
     let office = Office::new(ROSTER);
     assert!(office.member("A1").home.join("run").is_dir());

@@ -69,7 +69,15 @@ pub struct EnrolReport {
     pub strays: Vec<NearMiss>,
     /// The callsigns of those who have no channel, as in a row that was cut short.
     pub without_channel: Vec<String>,
+    pub overfull: Vec<Overfull>,
     pub sheet: String,
+}
+
+/// A channel that has more people than a call has seats.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overfull {
+    pub channel: String,
+    pub people: usize,
 }
 
 /// A channel that has one person, and nearly the name of another.
@@ -233,6 +241,10 @@ impl Display for EnrolReport {
         }
         for NearMiss { channel, callsign, resembles } in &self.strays {
             write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
+        }
+        for Overfull { channel, people } in &self.overfull {
+            let seats = muster_node::MAX_MEMBERS;
+            write!(f, "\n{channel} has {people} people, and only {seats} can be on it at once.")?;
         }
         if !self.without_channel.is_empty() {
             write!(f, "\nOn no channel: {}.", crate::wording::list(&self.without_channel))?;
