@@ -789,5 +789,8 @@ The reviewer was a model that wrote none of the product. It read each commit's c
 | `6fd7efc7` | With `steps_down`, a frame is intact at the length of any rung | **As strict** for every older scenario, since that is off. Where it is on, the length is not compared with the speaker's. It came in a commit of the product |
 | `3476e64e` | A steady stream must wait 10 ms and be stretched once, where it waited 20 ms untouched | **As strict: that is the new rule,** and the match is still exact |
 | `0f6a5203` | A round may draw two replies, where it could three | **Stricter** |
-| `081bc8a4` | `hidden_site` may show its bug, where every seed had to | **It excuses no more.** But it was the only directed test of that known issue |
+| `081bc8a4`, `1f167301` | `hidden_site` may show its bug, where every seed had to. A new scenario with farther sites must | **As strict:** the first excuses no more, and the known issue has a directed test again |
+| `ea8af752` | The page's timed taps carry their own times, where they were sent after a sleep | **As strict:** the same intervals and assertions. A tap that must be refused now comes 100 ms after the change, and not at once |
+| `32c1cdf7` | The check of sound devices waits for its sink to run | **As strict** |
+| `9713d769` | New names in the models and tests | **As strict** |
 | The reviewer | In the story of a handset, only the rules for twins apply, since that peer's events are not on record. The story of an upgrade compares more | **Stricter:** the first is a new story |

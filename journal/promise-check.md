@@ -6,7 +6,52 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
-## The checks of 0.4.0
+## The page, the devices and the upgrades
+
+The earlier checks left the page, handsets, pedals, the mixer, a keyed radio, positions and replay to the program's own tests, which give each feature one fault at most.
+Fourteen new stories put those, and silent channels, through stalls, cuts, crashes and bad disks.
+
+| To learn who heard what | Verdict |
+| --- | --- |
+| Read the page's words, or count frames in `hearing` | Both are the peer's own word, and neither says when a sound was captured |
+| Speak the page's socket from Python | It needs no browser, but that protocol is not documented, and the button's logic is in the page |
+| **Chromium, with a microphone whose pitch tells the time** | Chosen. Each note that any listener plays must lie within a press on that channel. A position's latitude tells its time in the same way |
+
+A note lasts 100 ms, and the browser is allowed 150, so a shorter leak would not be seen.
+
+### Upgrades
+
+The programs of `09203b5`, `8284b24` and `783b1573` each made an organisation and ran a team of nine, with an expulsion and a revocation. Then all were killed, and started as `3bc08f2a`.
+Each team found itself unaided. The bars, notices, cards, backup and exported log held, and no row of a log was lost.
+
+`--help` still has each of 0.3.0's 34 commands, with all their options. That release's own 230 command tests were run on the new program, and 199 passed.
+The other 31 read a format or version directly, match a sentence, expect a bug that is mended, or meet a step of the changelog.
+
+### What it found
+
+| At | Fault | Since |
+| --- | --- | --- |
+| `3bc08f2a` | 0.3.0 often logged a notice just after the expulsion that it caused. The new reader then called the expelled device verified, or a guest, in 2 logs of 7. The story had compared neither marks nor callsigns | Mended by `308072ee` |
+| `3bc08f2a` | A card holder who left within half a second was logged as a guest, by all six members | The same |
+| `c93fc9c9` | Two calls of a channel were opened apart. A member of the one that gave way, who was dead as they merged, needs a Regroup. So it did in 0.3.0. `two_calls` met it by luck, and `dead_through_a_merge` always does | See above |
+
+`muster log` of 0.2.0 put a revoked device's callsign on its earlier rows too, though the device had never shown its card. No later release does, so `upgrade` from 0.2.0 failed on that field in both runs.
+
+Other runs, all with real processes:
+
+| At | What ran | Result |
+| --- | --- | --- |
+| `3bc08f2a` | 22 of the testers' scripts | 20 passed. The other two, an echo between pipes and a channel with too many people, were not yet mended |
+| `3bc08f2a` | The handset's story, four times | One press of 32 had 7 of its 15 notes. It was not traced |
+| `60ae6c53` | 16 rounds of deaths and stalls in mid-merge, and a return after twelve closings | Nothing unsafe. A straggler needs a Regroup if the winner has closed since, and is not told if it has been expelled there. One join had no row in one log |
+| `c93fc9c9` | The 64 stories that share cores, seed 14 | All five promises held. `two_calls` failed as above, and one press of a handset had 9 notes of 15 |
+| `c93fc9c9` | `three_sites`, seeds 15 to 17 | The longest gaps were 472, 343 and 370 ms. At `de8d1233`, before `e06d0a47`, one run had 1,383 |
+| `c93fc9c9` | Real speech behind a sudden cap of 70 kbit/s, with a recorder | Two gaps of 700 ms in the first 6 s, which is a known issue. Then 499 frames of 500 or more came, and each file played |
+
+**An alarm of `minority` that was read as false.** With seed 16, a site reported view 18 from 265 ms after it was cut off, where the rule allows 250. Its certificate has 10 of the 19 seats, two of them beyond the cut.
+The other side finished the same list 0.6 s later. The rule is unchanged.
+
+## The checks of 0.4.0 at `dea5164d` and `49eb50dc`
 
 **Commits checked: `dea5164d`, and then `49eb50dc`, which has one more fix. One view, secrecy, the disk and the minority held at both, and no text or alert was lost, doubled or leaked.
 Time broke at both, in the same two stories:** a channel of 60 on eight cores, and a site that only two members reach. In the second, members who were in reach were also dropped.

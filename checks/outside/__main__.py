@@ -68,6 +68,8 @@ SHARING: list[Story] = [
     alerts.notes_and_the_dead,
     alerts.answers_are_true,
     keyed.two_on_one_frequency,
+    channels.long_silences,
+    channels.dead_through_a_merge,
     channels.morning,
     channels.halves,
     copies.every_home_copied,

@@ -90,6 +90,48 @@ def two_calls(scene: Scene) -> None:
         check_wire(scene, list(network.datagrams))
 
 
+def dead_through_a_merge(scene: Scene) -> None:
+    """One of each of two calls dies just before they meet, and restarts once they are one."""
+    office = Office(scene)
+    near, far = office.people("near-side", 4), office.people("far-side", 4)
+    with Network(scene, near, far, tapped=False) as network:
+        network.split()
+        for side in (near, far):
+            on_channel(scene, "each side opens its own call", side)
+        for victim in (near[0], far[0]):
+            victim.kill()
+        meet(scene, network, "two calls of a channel become one", near[1:] + far[1:])
+        for victim in (near[0], far[0]):
+            victim.start("join", CHANNEL)
+        scene.whole(TOPIC, "whoever was away through a merge follows unaided", near + far)
+
+
+def long_silences(scene: Scene) -> None:
+    """A press, a cut and a death each come after 6 s in which nobody has talked."""
+    talker, walker, *rest = people = Office(scene).people("medic", 5)
+    with Network(scene, people, [], tapped=False) as network:
+        for person in people:
+            person.start("up")
+        scene.soon("progress", "a call forms", lambda: all(len(p.seated) == 5 for p in people))
+        time.sleep(6)
+        with talker.talking():
+            time.sleep(2)
+        time.sleep(6)
+        frames = [person.frames(talker) for person in (walker, *rest)]
+        scene.claim(TOPIC, "a press after a silence is heard whole", min(frames) >= 95, frames)
+        network.split([walker])
+        scene.soon(TOPIC, "a cut is told in a silence", lambda: walker.phase == "cut_off", 2)
+        time.sleep(6)
+        network.heal()
+        scene.soon("progress", "a dropped member returns", lambda: len(talker.seated) == 5)
+        time.sleep(6)
+        victim = leader(people)
+        victim.kill()
+        left = [person for person in people if person is not victim]
+        text = "a dead leader is dropped in a silence"
+        scene.soon(TOPIC, text, lambda: all(len(person.seated) == 4 for person in left), 3)
+
+
 def rough_night(scene: Scene) -> None:
     """Three of eight at a time are killed, wiped, rolled back or paused, during a split or not."""
     office = Office(scene)
