@@ -792,5 +792,9 @@ The reviewer was a model that wrote none of the product. It read each commit's c
 | `081bc8a4`, `1f167301` | `hidden_site` may show its bug, where every seed had to. A new scenario with farther sites must | **As strict:** the first excuses no more, and the known issue has a directed test again |
 | `ea8af752` | The page's timed taps carry their own times, where they were sent after a sleep | **As strict:** the same intervals and assertions. A tap that must be refused now comes 100 ms after the change, and not at once |
 | `32c1cdf7` | The check of sound devices waits for its sink to run | **As strict** |
+| `9fbff3c6` | The checker reads certificates and audiences of up to 512 seats | **As strict** |
+| `97850bea` | A call of over 128 forms in groups of 16, and only 16 answer its first roll call | **As strict** up to 128. Above, all still answer the last, which is the one that is judged |
+| `bb101656` | The tests of a full call tell their peers that 128 is full | **The same calls and assertions.** But they no longer meet the shipped limit, which is 512 |
+| `3964c7e0` | The test of forgetting meets 556 neighbours, where it met 300 | **As strict:** still 44 more than are kept |
 | `9713d769` | New names in the models and tests | **As strict** |
 | The reviewer | In the story of a handset, only the rules for twins apply, since that peer's events are not on record. The story of an upgrade compares more | **Stricter:** the first is a new story |

@@ -44,12 +44,20 @@ Other runs, all with real processes:
 | `3bc08f2a` | 22 of the testers' scripts | 20 passed. The other two, an echo between pipes and a channel with too many people, were not yet mended |
 | `3bc08f2a` | The handset's story, four times | One press of 32 had 7 of its 15 notes. It was not traced |
 | `60ae6c53` | 16 rounds of deaths and stalls in mid-merge, and a return after twelve closings | Nothing unsafe. A straggler needs a Regroup if the winner has closed since, and is not told if it has been expelled there. One join had no row in one log |
-| `c93fc9c9` | The 64 stories that share cores, seed 14 | All five promises held. `two_calls` failed as above, and one press of a handset had 9 notes of 15 |
+| `c93fc9c9` | The 63 stories that share cores, seed 14 | All five promises held. `two_calls` failed as above, and one press of a handset had 9 notes of 15 |
 | `c93fc9c9` | `three_sites`, seeds 15 to 17 | The longest gaps were 472, 343 and 370 ms. At `de8d1233`, before `e06d0a47`, one run had 1,383 |
 | `c93fc9c9` | Real speech behind a sudden cap of 70 kbit/s, with a recorder | Two gaps of 700 ms in the first 6 s, which is a known issue. Then 499 frames of 500 or more came, and each file played |
 
 **An alarm of `minority` that was read as false.** With seed 16, a site reported view 18 from 265 ms after it was cut off, where the rule allows 250. Its certificate has 10 of the 19 seats, two of them beyond the cut.
 The other side finished the same list 0.6 s later. The rule is unchanged.
+
+### Alarms of the search
+
+| Seed | Promise | Verdict |
+| --- | --- | --- |
+| 20000010597, 500144 | `minority` | False. [The checker is mended](changed-tests.md#from-3bc08f2a-on) |
+| 31000000099 | `secrecy` | False: the barred reader that it names is the text's own sender |
+| 31000002374 | `minority` | **True.** A signer of a past view gave up going back, and regrouped. When the old call then seated it, it left two followers and their quorum with no vote. No minority changed a list, and nobody barred heard it |
 
 ## The checks of 0.4.0 at `dea5164d` and `49eb50dc`
 
