@@ -16,6 +16,9 @@ The search at `3bc08f2a` played 2,606 seeds of up to 7 peers from 500000000. Thr
 
 [A returner who hears only a third](bugs/returner-deaf-to-the-leader.md) and [an expulsion beside a hung disk](bugs/disk-that-hangs.md) have their own entries.
 
+A check with real processes found that this missed two calls of a channel that were opened apart, since the winner has never listed the loser's dead. A mover now also remembers, in memory, whom the loser listed, and shows
+the vote to those of them who have a pass. One without would be turned away, and holding the vote would hide the offer that does get it in.
+
 Only one merge is followed. The vote names a view of the winner, and a mover need not hold the winner's chain from there, so no second stretch could be checked.
 
 The same seeds, with all but the fourth and the last row and with the second try below, had 16 failures against 12. Three broke `progress`, and none safety.

@@ -9,7 +9,7 @@ mod tracker;
 use std::cmp::Reverse;
 
 use muster_base::{CallId, DeviceId, wire};
-use muster_consensus::MAX_ANCESTORS;
+use muster_consensus::{Legacy, MAX_ANCESTORS};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::stretch::Stretch;
@@ -24,37 +24,46 @@ const TRAIL_BYTES: usize = 56 * 1024;
 
 /// Closings, oldest first, and one merge at most.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Trail(Vec<Stretch>);
+pub(crate) struct Trail {
+    stretches: Vec<Stretch>,
+    /// Whom the merged branch listed at its end. Calls that were opened apart do not list each other's people.
+    #[serde(skip)]
+    merged: Vec<DeviceId>,
+}
 
 impl Trail {
     pub fn closings(&self) -> impl Iterator<Item = &Stretch> {
-        self.0.iter().filter(|it| it.deed().is_some())
+        self.stretches.iter().filter(|it| it.deed().is_some())
     }
 
     /// The branches for which knocks are answered, newest first.
     pub fn gates(&self) -> impl Iterator<Item = CallId> {
-        self.0.iter().rev().map(|it| it.charter().call)
+        self.stretches.iter().rev().map(|it| it.charter().call)
     }
 
     /// The trail of the successor that one more `closing` makes. No vote to merge has named that.
     pub fn followed_by(&self, closing: Stretch) -> Self {
-        let mut trail = Self(self.closings().cloned().chain([closing]).collect());
+        let stretches = self.closings().cloned().chain([closing]).collect();
+        let mut trail = Self { stretches, merged: Vec::new() };
         trail.trim();
         trail
     }
 
-    pub fn set_merge(&mut self, merged: Stretch) {
-        self.0.retain(|it| it.deed().is_some());
-        self.0.push(merged);
+    pub fn set_merge(&mut self, merged: Stretch, last: &View) {
+        self.merged = Legacy::of(last).members.into_iter().map(|(device, _)| device).collect();
+        self.stretches.retain(|it| it.deed().is_some());
+        self.stretches.push(merged);
     }
 
     /// Takes a `closing` from before `view` that another member hands on. False if it is no news.
     pub fn keep(&mut self, view: &View, closing: Stretch) -> bool {
-        if closing.deed().is_none() || self.0.iter().any(|it| it.charter() == closing.charter()) {
+        if closing.deed().is_none()
+            || self.stretches.iter().any(|it| it.charter() == closing.charter())
+        {
             return false;
         }
-        self.0.push(closing);
-        self.0.sort_by_key(|it| {
+        self.stretches.push(closing);
+        self.stretches.sort_by_key(|it| {
             let mut ancestors = view.charter.ancestors.iter();
             let age = ancestors.position(|(call, _)| *call == it.charter().call);
             Reverse(age.unwrap_or(MAX_ANCESTORS))
@@ -64,17 +73,19 @@ impl Trail {
     }
 
     /// The end of `branch`, if `asker` may see it. One who has no place in our `view` sees only a
-    /// closing that it signed.
+    /// closing that it signed, or the merge of a branch that listed it.
     pub fn end_of(&self, branch: CallId, asker: &DeviceId, view: &View) -> Option<&Stretch> {
-        let stretch = self.0.iter().find(|it| it.charter().call == branch)?;
+        let stretch = self.stretches.iter().find(|it| it.charter().call == branch)?;
         let mut roll = stretch.deed().into_iter().flat_map(|deed| &deed.closing.roll);
         let belongs = view.seat(asker).is_some() || view.dropped(asker);
-        (belongs || roll.any(|entry| entry.seat.device == *asker)).then_some(stretch)
+        let is_unknown = view.absentee(asker).is_none() && !view.barred.contains(asker);
+        let is_behind = stretch.deed().is_none() && is_unknown && self.merged.contains(asker);
+        (belongs || is_behind || roll.any(|entry| entry.seat.device == *asker)).then_some(stretch)
     }
 
     /// `first`, and the closings after it that `asker` may see and that fit in one message.
     pub fn onward(&self, first: Stretch, asker: &DeviceId, view: &View) -> Vec<Stretch> {
-        let later = self.0.iter().skip_while(|it| it.charter() != first.charter()).skip(1);
+        let later = self.stretches.iter().skip_while(|it| it.charter() != first.charter()).skip(1);
         let mut bytes = wire::encode(&first).len();
         let later = later.take_while(|it| {
             bytes += wire::encode(it).len();
@@ -87,10 +98,10 @@ impl Trail {
     }
 
     fn trim(&mut self) {
-        while self.0.len() > MAX_STRETCHES
-            || self.0.len() > MAX_ANCESTORS && wire::encode(self).len() > TRAIL_BYTES
+        while self.stretches.len() > MAX_STRETCHES
+            || self.stretches.len() > MAX_ANCESTORS && wire::encode(self).len() > TRAIL_BYTES
         {
-            self.0.remove(0);
+            self.stretches.remove(0);
         }
     }
 }

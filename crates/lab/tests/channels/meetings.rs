@@ -25,6 +25,17 @@ fn two_calls_that_never_met_become_one_without_a_gap() {
     });
 }
 
+/// Either may win, and the winner has never listed the other's dead.
+#[test]
+fn whoever_is_dead_as_they_merge_follows_unasked() {
+    for_seeds(0..4, |seed| {
+        let mut site = apart(7, seed, ["0-3", "4-6"]);
+        site.advance(1_000).make("3,6", "kill").advance(seed % 2 * 3_000);
+        site.heal().becomes_call_of("0-2,4,5", 6_000).advance(seed / 2 * 17_000);
+        site.restart("3,6", "intact").becomes_call_of("0-6", 3_000);
+    });
+}
+
 #[test]
 fn people_who_each_open_a_call_at_once_end_up_in_one() {
     for_seeds(0..8, |seed| {

@@ -30,7 +30,8 @@ impl Membership {
         let is_voted = old.heading().is_some_and(|it| it.to == self.call);
         let Some(history) = old.history.as_ref().filter(|_| is_voted) else { return };
         if old.has_had_company() {
-            self.trail.set_merge(Stretch::new(history, &old.keeper.archive, history.view(), None));
+            let last = history.view();
+            self.trail.set_merge(Stretch::new(history, &old.keeper.archive, last, None), last);
             self.save(RecordItem::Trail(self.trail.clone()), None);
         }
     }
@@ -53,7 +54,17 @@ impl Membership {
     ) -> bool {
         let straggler = (request.claim.device, request.claim.incarnation);
         let met = self.stragglers.get(&straggler.1) == Some(&straggler.0);
-        let shown = self.view().and_then(|view| self.trail.end_of(gate, &straggler.0, view));
+        let Some(view) = self.view() else { return false };
+        // Whoever would be turned away here must be offered a Regroup, which a vote would hide.
+        let pass = self.post.as_ref().zip(request.pass.as_ref());
+        let may_enter = || {
+            view.seat(&straggler.0).is_some()
+                || view.dropped(&straggler.0)
+                || !self.shuts_out(&straggler.0)
+                    && pass.is_some_and(|(post, pass)| post.admits(pass, &straggler.0))
+        };
+        let shown = self.trail.end_of(gate, &straggler.0, view);
+        let shown = shown.filter(|it| it.deed().is_some() || may_enter());
         shown.is_some_and(|it| met || request.is_signed(it.charter()))
             && self.meet_as_stranger(now, net, straggler, from)
     }
