@@ -57,6 +57,9 @@ At `2dc236cc`, 6,103 fresh seeds of up to 7 peers, from 600000000, had 47 failur
 
 Seed 600011567 raised `minority`, which reads as false. A peer restarted with three records, and followed the closing of the one that it was shown. The checker took another for the one that it held.
 
+Seed 31000002374 raised a true one. A signer had closed a past view, and its person then founded a branch by Regroup. In the instant before that had a quorum, the peer set out back to the closed call, and moved there alone with no vote.
+Founding now ends that wish to return.
+
 ## Parts with private fields
 
 `Trail`, `Tracker`, `Offers`, `Finder`, `Merger`, `Acts` and `Disk` now live outside `Membership`, and take what they need as arguments. After each step `Membership` asserts seven things that its parts take for granted.

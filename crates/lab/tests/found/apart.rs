@@ -42,3 +42,9 @@ fn left_call_gains_a_companion() {
     let report = crate::play(crate::load("left_call_gains_a_companion", None));
     assert!(report.violations.is_empty(), "{report}");
 }
+
+#[test]
+fn a_founder_does_not_go_back_unasked_to_a_call_that_it_had_closed() {
+    let report = crate::play(crate::load("founder_goes_back", None));
+    assert!(!report.broke(muster_lab::report::Promise::Minority), "{report}");
+}

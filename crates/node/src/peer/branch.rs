@@ -34,6 +34,8 @@ pub(super) struct Branch {
     leads: VecDeque<Lead>,
     /// Its successor, if the peer has been past that one's first view and is there no longer.
     pub outlived: Option<CallId>,
+    /// The person has founded another since they were in it, and so no longer asks to return.
+    pub is_forsaken: bool,
     /// The revoked who have been shown their notices, since we left them behind here.
     told: Vec<DeviceId>,
     /// Notices from its members, for the peer to collect.
@@ -91,6 +93,7 @@ impl Branch {
             given_up_at: None,
             leads: VecDeque::new(),
             outlived: None,
+            is_forsaken: false,
             told: Vec::new(),
             learnt: Vec::new(),
             new_bars: None,

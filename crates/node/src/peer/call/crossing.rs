@@ -83,6 +83,7 @@ impl Call {
         let own = self.branch_mut(id).filter(|it| it.is_shown()).ok_or(CommandError::NoSuchCall)?;
         match own.lend(|it, net| it.regroup(cx.now, net, cx.addresses))? {
             Regrouping::Found(successor) => {
+                self.branches.iter_mut().for_each(|it| it.is_forsaken = true);
                 let successor = self.add(cx, *successor);
                 self.retire(cx, id, successor);
                 Ok(successor)

@@ -116,7 +116,10 @@ impl Call {
             old.role = Role::Tried(None);
         } else if is_due {
             old.close(cx.actions);
-        } else if old.membership.has_outlived_closing() && is_free && !next.membership.has_quorum()
+        } else if old.membership.has_outlived_closing()
+            && !old.is_forsaken
+            && is_free
+            && !next.membership.has_quorum()
         {
             // We closed a past view. To go back is the return that we had asked for.
             old.lend(|it, net| it.resume(now, net));
