@@ -110,7 +110,7 @@ fn whoever_has_moved_to_a_call_with_a_bar_seals_nothing_under_a_key_of_the_barre
 
 #[test]
 fn relatives_that_are_too_large_for_one_call_both_stay_whole() {
-    let mut call = Incident::by_hand(131);
+    let mut call = Incident::by_hand_with_seats(131, 128);
     let ticket = call.fall_silent().start(0, false);
     call.join("1,100", &ticket).within(1_000, |call| call.members(100).len() == 3);
     call.split(&["0-99", "100-130"]).advance(3_000);

@@ -15,7 +15,7 @@ use crate::campaign::Campaign;
 use crate::membership::Membership;
 use crate::message::Message;
 use crate::tuning::REPEAT_EVERY;
-use crate::{Lead, MAX_MEMBERS, Output, Ticket, View};
+use crate::{Lead, Output, Ticket, View};
 
 /// How long each member of a camp leaves it to the one before it to ask for the move.
 const GUIDE_TURN: Duration = ms(40);
@@ -212,7 +212,7 @@ impl Membership {
     pub fn fits_into(&self, winner: &Self) -> bool {
         let Some(winner) = winner.view() else { return false };
         let coming = self.others_in_touch().filter(|seat| winner.seat(&seat.device).is_none());
-        winner.seats.len() + coming.count() <= MAX_MEMBERS
+        winner.seats.len() + coming.count() <= self.who.probe.seats()
     }
 
     /// Whether `relative` has a ticket open that we have cancelled, or that a revoked device that is

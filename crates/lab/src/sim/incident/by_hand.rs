@@ -19,13 +19,23 @@ impl Incident {
         Self::by_hand_with(peers, "network.delay_ms = 10")
     }
 
+    /// The same, among peers who take a call of so many `seats` for full.
+    pub fn by_hand_with_seats(peers: usize, seats: usize) -> Self {
+        Self::idle(peers, "network.delay_ms = 10", Some(seats))
+    }
+
     /// The same, with these lines of a scenario, such as its `seed` and `network`.
     pub fn by_hand_with(peers: usize, settings: &str) -> Self {
+        Self::idle(peers, settings, None)
+    }
+
+    fn idle(peers: usize, settings: &str, seats: Option<usize>) -> Self {
         // A scenario must have a call, so one more peer holds one by itself.
-        let mut incident = Self::from_scenario(&format!(
+        let text = format!(
             "peers = {}\n{settings}\ncall = [{{ name = 'unused', members = '{peers}' }}]",
             peers + 1
-        ));
+        );
+        let mut incident = Self::form(&text, seats);
         incident.next_frame =
             Some(incident.sim.now.as_micros() as u32 / FRAME.as_micros() as u32 + 1);
         incident
