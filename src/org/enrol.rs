@@ -13,7 +13,7 @@ use muster_session::org::news::{
 
 use super::handed::{Drawn, Handed};
 use super::office::Office;
-use super::parallel::{beside, in_parallel, try_in_parallel};
+use super::parallel::{beside, try_in_parallel};
 use super::{draft, files, roster, sheet};
 
 const SHEET: &str = "cards.html";
@@ -75,7 +75,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     let register = &office.register;
     let (still_valid, have_changed) = beside(
         || leftovers(register, cards.iter().map(|(_, card)| card)),
-        || in_parallel(&cards, is_changed),
+        || Vec::from_iter(cards.iter().map(is_changed)),
     );
     let have_changed = cards.iter().zip(have_changed);
     let new = have_changed.clone().filter(|(it, has)| it.0.is_none() && !has).count();
@@ -135,7 +135,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         sheet: out.join(SHEET).display().to_string(),
     };
     // Freeing these takes a tenth of a large run, and nobody need wait for it.
-    std::thread::spawn(move || drop((people, given, handed, drawn)));
+    std::thread::spawn(move || drop((people, cards, given, handed, drawn)));
     Ok(OrgReport::Enrolled(report))
 }
 

@@ -6,8 +6,6 @@ use std::path::{Path, PathBuf};
 
 use muster_node::{Card, Digest, read_setting, save_setting};
 
-use super::parallel::in_parallel;
-
 /// A setting in the organisation's folder. Each line has a card's digest, organisation and callsign.
 const HANDED: &str = "handed";
 /// In the place of a digest: a card is owed, and no run has lived to say so.
@@ -44,7 +42,7 @@ impl Handed {
     }
 
     pub fn give(&mut self, cards: &[Card]) -> io::Result<()> {
-        self.digests.extend(in_parallel(cards, |card| (callsign(card), digest(card))));
+        self.digests.extend(cards.iter().map(|card| (callsign(card), digest(card))));
         self.save()
     }
 
