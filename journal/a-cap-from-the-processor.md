@@ -23,6 +23,7 @@ of a burst does, just as a thin uplink would. A talker was fooled in the same wa
 
 The driver now tells the controller how long each burst took to hand over. A train is left out if that explains half of its spread, and is longer than the cap that is believed would take.
 Trees showed in 4 of 7 starved runs before, and in none of 8 after. The simulator never calls this.
+Beside eight busy loops on four cores, the check then saw 135, 138, 135 and 137.
 
 ## Options
 

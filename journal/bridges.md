@@ -73,9 +73,4 @@ Each was found by printing every frame that each peer opened. The mends were bui
 
 Not built: giving multicast up on our own ears alone. It would save one trip, but a talker who walks out of range would send a packet for every member.
 
-## What is left
-
-- A way to another site takes the envoys' silence, an offer and a relay: about 600 ms on links of 70 ms. `found/hidden_site` shows it. A site could tell its members of a bridge that one of them has found.
-- On links of 70 to 95 ms a bridge is found with almost no time to spare. Four crossings and the wait for a late bundle already take 440 to 500 ms.
-- Two who move together with no multicast between them still need a third who has a seat.
-- Speech does not step down, and the crates did not shrink. At `afba707f`, `link` has 12,794 lines and `media` 4,499, against 12,161 and 4,215.
+[The way to a site](the-way-to-a-site.md) came next, and lists what is left.
