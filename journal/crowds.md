@@ -46,6 +46,16 @@ In those, one camp's radio fills with unicast control for a second. That is not 
 **Mobile uplinks.** In a cut from 160 to 280 at 2 Mbit/s, p99 was 3.9 to 5.2 s until a newcomer paused its sweep for the download, and long downloads got parity. Then it was 2.8 s.
 The full scenario at first did not form, because a device remembered only 256 addresses. Among 280, two sites once drew the same label, which made every speaker save air that it did not share.
 
+## By size
+
+This is `five_hundred` with fewer members, on seed 101. The slow tail at 60 was not looked into.
+
+| Members | On the air p50, ms | p99 | Busiest sender, Mbit/s | Median sender |
+| --- | --- | --- | --- | --- |
+| 60 | 239 | 1,729 | 15 | 0.04 |
+| 128 | 248 | 406 | 75 | 0.03 |
+| 512 | 460 | 1,092 | 15 | 2.4 |
+
 ## The lab
 
 Forming one by one reached 185 members in 100 s, so 16 now join together, and only 16 answer the first roll call. The last, which is judged, is whole.
