@@ -40,12 +40,13 @@ within 300 ms, and voice waits behind them. Why the referral lost was not traced
 
 A heal also had every pair across it show their papers again, about 150 a second in `dishes`. They now do so only if either holds a notice. That was not measured alone.
 
-## What is missed
+## What was missed
 
-`field/dishes` misses its bounds on every seed, and breaks a promise on about half. [The figures](../docs/performance.md#in-the-field) are no better than the last release's for the time to be on the air. Three traces show two causes:
+This was before [a site returned as one](a-site-returns-as-one.md).
+`field/dishes` missed its bounds on every seed, and broke a promise on about half. The figures were no better than the last release's for the time to be on the air. Three traces show two causes:
 
 - **A site that moves is found pair by pair.** Fourteen movers each probe forty members abroad, and each pair then trades a challenge, an echo and a beat. That takes half of the radio
-  for the first 600 ms, and relays are sought for seconds. One member should tell the hub all the new addresses, and the hub the rest. That is not built.
+  for the first 600 ms, and relays are sought for seconds. One member should tell the hub all the new addresses, and the hub the rest. That was not yet built.
 - **A site that has regrouped merges back one by one.** In one trace, 24 took fifteen views and 4.7 s. That was before merges were voted.
 
 Eight seeds say little here. Two builds a few commits apart gave medians of 3.4 and 5.6 s on the same eight, which looked like a regression. Taking out two suspects changed nothing,
