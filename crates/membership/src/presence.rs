@@ -74,6 +74,8 @@ pub(crate) struct Contact {
     /// What it has told us itself, and when.
     pub status: Status,
     status_at: Option<Time>,
+    /// When it last told us that its hub's bulletins reach it.
+    informed_at: Option<Time>,
     /// The newest view that it has shown a sign of.
     pub view: ViewNumber,
     /// When it last knocked, answered or was introduced.
@@ -329,6 +331,10 @@ impl Presence {
         let back = contact.status_at.replace(now).is_none_or(|at| now - at > overdue);
         contact.view = status.view;
         self.notable.extend(hub::is_notable(status).then_some(*peer));
+        let doubts = [Flag::Uninformed, Flag::Adrift, Flag::Hub, Flag::NoQuorum];
+        if !doubts.into_iter().any(|flag| status.is(flag)) {
+            contact.informed_at = Some(now);
+        }
         survey::tell_net(now, net, peer, &status);
         back || contact.chase.is_on()
             || status.news() != before.news()
@@ -511,6 +517,7 @@ impl Contact {
             deposed_at: None,
             used_at: now,
             status_at: None,
+            informed_at: None,
             chase: Chase::default(),
             role: Role::Guest,
         }
