@@ -332,6 +332,10 @@ impl Links {
     /// Whether we seek a way to another site, which few may have. Few seek it: a talker, the envoy
     /// whose turn it was, and either end of a relay to the hub.
     fn is_site_lost(&self, now: Time, slot: Slot, need: Need) -> bool {
+        // A full radio loses the bundles of every envoy, whose searches would keep it full.
+        if self.pressure(now).filled {
+            return false;
+        }
         let link = &self.table[slot];
         let was_bridged = link.paths.relay().is_some()
             && (need == Need::Talk || link.beats() || self.common.uplink.is_hub);

@@ -28,6 +28,10 @@ impl Links {
         let link = &self.table[slot];
         let site = link.reception.site.filter(|_| link.is_cut(now) && link.is_member());
         let Some(site) = site.filter(|site| Some(*site) != self.site()) else { return };
+        // Behind a full queue, links seem cut that are not.
+        if self.pressure(now).filled {
+            return;
+        }
         let ways = &mut self.search.ways;
         // Of two bridges, the first is kept while it is in use.
         let lasts = |it: &Way| if it.site == site && it.relay != relay { STALL } else { LASTS };
