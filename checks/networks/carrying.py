@@ -44,7 +44,10 @@ def carriers(scene: Scene) -> None:
     next(base for n, base in enumerate(bases, 1) if f".{n}:" in str(far["carrier"])).kill()
     time.sleep(3)
     judge_gaps(scene, "a carrier dies", team, since, 0)
-    scene.claim("NAT", "the list does not change for that", team[0].last("view") == view)
+    # A leader who was outbid meanwhile takes its ballot back with a view that changes nothing.
+    views = [it.data for peer in team for it in peer.events if it.what == "view" and it.at > since]
+    is_kept = all(it | {"number": view["number"]} == view for it in views)
+    scene.claim("NAT", "the list does not change for that", is_kept, views)
 
     caller, callee = team[0], team[2]
     for peer in team:
