@@ -85,11 +85,11 @@ fn blackouts_keep_the_first_ticket_and_the_last_63_and_call_no_other_cancelled()
 
 #[test]
 fn a_returner_whom_the_call_has_forgotten_is_not_told_of_a_ticket_that_it_never_gave() {
-    let mut call = Incident::by_hand(140);
+    let mut call = Incident::by_hand(524);
     let ticket = call.start(0, false);
     call.join("1-5", &ticket).becomes_call_of("0-5", 2_000).fall_silent().advance(500);
     call.make("5", "kill").within(5_000, |call| call.members(0).len() == 5);
-    for first in (6..134).step_by(4) {
+    for first in (6..518).step_by(4) {
         let four = format!("{first}-{}", first + 3);
         call.join(&four, &ticket).advance(500).make(&four, "kill").advance(3_500);
     }
