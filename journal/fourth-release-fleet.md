@@ -19,3 +19,6 @@ Does the whole `fleet` keep every promise when its peers have enough processor t
 The one run above has a quarter more packets than that release, and a broken `progress`, which may be the machine's or the program's.
 
 Eighty hosts of four cores were 42% busy with the last release. Sixty broke `time` at the heal, and 24 of eight cores did so too ([earlier runs](real-machines.md)). So the smallest that can answer is those eighty, and a director.
+
+A second question comes from one run of `crowd/five_hundred_mobile` on 32 cores, at `b5518c8b` with seed 9203. It played 66% of its frames, with gaps of up to 1,980 ms and a p99 of 10.8 s, and broke `time` and `progress`.
+The simulator holds both. Is that the machine, or does a real call of 500 fail? `crowd/incident` has that call, and the same hosts can play it.
