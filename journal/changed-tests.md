@@ -796,5 +796,8 @@ The reviewer was a model that wrote none of the product. It read each commit's c
 | `97850bea` | A call of over 128 forms in groups of 16, and only 16 answer its first roll call | **As strict** up to 128. Above, all still answer the last, which is the one that is judged |
 | `bb101656` | The tests of a full call tell their peers that 128 is full | **The same calls and assertions.** But they no longer meet the shipped limit, which is 512 |
 | `3964c7e0` | The test of forgetting meets 556 neighbours, where it met 300 | **As strict:** still 44 more than are kept |
+| `3bff281c`, `fa1c4496` | Two more tests follow the new limit: relatives are told that 128 is full, and 512 are dropped before one is forgotten | **As strict** |
+| `feb9fe1c` | A carrier's death may cost a view with the same list and leader. `carriers` had failed on that in 3 runs of 72, and passes by this | **Looser, and justified:** its claim is that the list stays, and no promise forbids a new key. It now compares every view of all four members |
+| `bbf642b7` | In `co_movers_unseated_third_2` the move comes 8 ms later, since a seed no longer showed the bug | **As strict:** the case is harder, and the mark is the same |
 | `9713d769` | New names in the models and tests | **As strict** |
 | The reviewer | In the story of a handset, only the rules for twins apply, since that peer's events are not on record. The story of an upgrade compares more | **Stricter:** the first is a new story |

@@ -27,13 +27,16 @@ Each team found itself unaided. The bars, notices, cards, backup and exported lo
 `--help` still has each of 0.3.0's 34 commands, with all their options. That release's own 230 command tests were run on the new program, and 199 passed.
 The other 31 read a format or version directly, match a sentence, expect a bug that is mended, or meet a step of the changelog.
 
+On a fresh clone of `cd3edba2`, the README's demo ran. So did that of a program installed from a `file://` git URL, and that of the Debian package, which `dpkg` had put under a root of its own.
+`cargo install --path` worked too. `cargo test` was not run there.
+
 ### What it found
 
 | At | Fault | Since |
 | --- | --- | --- |
 | `3bc08f2a` | 0.3.0 often logged a notice just after the expulsion that it caused. The new reader then called the expelled device verified, or a guest, in 2 logs of 7. The story had compared neither marks nor callsigns | Mended by `308072ee` |
 | `3bc08f2a` | A card holder who left within half a second was logged as a guest, by all six members | The same |
-| `c93fc9c9` | Two calls of a channel were opened apart. A member of the one that gave way, who was dead as they merged, needs a Regroup. So it did in 0.3.0. `two_calls` met it by luck, and `dead_through_a_merge` always does | See above |
+| `c93fc9c9` | Two calls of a channel were opened apart. A member of the one that gave way, who was dead as they merged, needs a Regroup. So it did in 0.3.0. `two_calls` met it by luck, and `dead_through_a_merge` always does | Mended by `902f2c0b`, unless all who moved have restarted |
 
 `muster log` of 0.2.0 put a revoked device's callsign on its earlier rows too, though the device had never shown its card. No later release does, so `upgrade` from 0.2.0 failed on that field in both runs.
 
@@ -41,7 +44,7 @@ Other runs, all with real processes:
 
 | At | What ran | Result |
 | --- | --- | --- |
-| `3bc08f2a` | 22 of the testers' scripts | 20 passed. The other two, an echo between pipes and a channel with too many people, were not yet mended |
+| `3bc08f2a` | 22 of the testers' scripts | 20 passed. The other two, an echo between pipes and a channel with too many people, were not yet mended. At `cd3edba2` the echo died in 4.4 s, and `envoys_go` had no gap over 493 ms |
 | `3bc08f2a` | The handset's story, four times | One press of 32 had 7 of its 15 notes. It was not traced |
 | `60ae6c53` | 16 rounds of deaths and stalls in mid-merge, and a return after twelve closings | Nothing unsafe. A straggler needs a Regroup if the winner has closed since, and is not told if it has been expelled there. One join had no row in one log |
 | `c93fc9c9` | The 63 stories that share cores, seed 14 | All five promises held. `two_calls` failed as above, and one press of a handset had 9 notes of 15 |
@@ -57,7 +60,7 @@ The other side finished the same list 0.6 s later. The rule is unchanged.
 | --- | --- | --- |
 | 20000010597, 500144 | `minority` | False. [The checker is mended](changed-tests.md#from-3bc08f2a-on) |
 | 31000000099 | `secrecy` | False: the barred reader that it names is the text's own sender |
-| 31000002374 | `minority` | **True.** A signer of a past view gave up going back, and regrouped. When the old call then seated it, it left two followers and their quorum with no vote. No minority changed a list, and nobody barred heard it |
+| 31000002374 | `minority` | **True.** A signer of a past view gave up going back, and regrouped. When the old call then seated it, it left two followers and their quorum with no vote. No minority changed a list, and nobody barred heard it. Mended by `af90e13f` |
 
 ## The checks of 0.4.0 at `dea5164d` and `49eb50dc`
 
