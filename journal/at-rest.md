@@ -3,7 +3,7 @@
 ## The problem
 
 A device on one silent channel took 2.2% of a core and woke 220 times a second. 200 of those were the microphone and the loudspeaker, which ran for nobody.
-The targets were 0.15% and 10 wakes, 0.5% on sixteen channels, and 0.8% while listening. [All are missed](../docs/performance.md#at-rest).
+The targets were 0.15% and 10 wakes, 0.5% on sixteen channels, and 0.8% while listening. [Those for the processor are missed](../docs/performance.md#at-rest).
 
 ## Sound sleeps
 
@@ -29,7 +29,24 @@ The member ticked every 20 ms and probed until the next view.
 
 The cure is one line, which clears the answer when nothing is promised. Its test counts 101 wakes in 2 s without it.
 
+## Timers that sent nothing
+
+A follower of a silent channel sends two beats a second and gets two bulletins, but its thread woke 15 times. Counting which timer was due put eight on the membership.
+The lookout took five turns a second with nobody to knock at, and a follower set a timer for the bulletin that only a hub sends. Without both it wakes 7 or 8 times. They were not measured apart.
+
+That showed that a branch which the person has left had no timer for its end, and had lived off the needless one.
+
+## Sixteen channels
+
+| Option | Verdict |
+| --- | --- |
+| Slack for all timers, in the driver | Not built. The simulator would never see it |
+| A beat rides on the bulletin's wake | Not built. All of a radio's members would then send at once |
+| One phase for each device, which beats and bulletins reach by coming early | Chosen. None is ever later than it was, and a device in one call or under a cap is as before |
+
+With the timers above, that took the median device from 2.7% and 117 wakes to 0.9% and 26, in one run of each on a busy machine. One that leads no channel took 0.5% and 13.
+
 ## What is left
 
-Under `strace` a follower of a silent channel sends two beats a second and gets two bulletins. About ten more wakes are timers that send nothing. The leader also wakes for each member's beat.
-Each channel has timers of its own, which is why sixteen cost so much. A trial on `783b1573` had all of a device's calls beat together, and took sixteen from 3.8% to 2.5%, but one of its four runs broke a promise. That was not traced, or tried again.
+The profile is flat, and a wake costs 100 to 200 µs on a busy virtual machine, so only fewer wakes would help. A listener wakes 50 times a second for frames and 100 for the loudspeaker.
+Two blocks to a wake would save a third of those, and leave a card's buffer of 40 ms with 20 in hand. That was not risked with no real card to try it on, and would not reach the target.

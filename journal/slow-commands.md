@@ -9,7 +9,8 @@ two thirds as long as enrolling them all.
 
 A view's members are labelled so that no two look alike. That compared every name with every other, and did so again for each former member in each view.
 Now a view is labelled in one pass, and a former member once. A log of 2,861 rows, in 5 of its 16 files, takes 0.20 s: one run, on a busy machine.
-A full log was not measured. The target for that is 1 s.
+A full log of 16 files, 62 MB and 9,347 rows, made by real joins and leaves, takes 0.99 s against a target of 1, and 0.68 with `--json`. That is one run.
+`--verify` takes 15 s on it, on one core, and is the next to mend.
 
 ## Enrolling
 
@@ -26,3 +27,7 @@ the search for [swapped cells](rosters-that-read-two-ways.md) read each row seve
 
 The target of 2 s is missed. `org revoke`, which only reads and writes the register, takes 0.3 s, and is the floor. The rest goes on the roster and on looking at
 60,000 files. Trusting the register in place of the folder would save the second, and would not bring back a card that somebody had deleted.
+
+A timeline of the rerun then showed two thirds of it on one core: reading the register's armour a letter at a time, checking rows, drawing up the sheet, and freeing memory.
+With those side by side or cheaper, three alternated runs on eight cores of a busy machine took 2.9, 2.4 and 2.9 s, against 4.0, 3.3 and 3.1.
+Two small parallel passes spent their time waiting for the allocator, and are now serial.

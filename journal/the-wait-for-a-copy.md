@@ -2,7 +2,7 @@
 
 ## The problem
 
-Mouth to ear is 89 ms between two people, and the aim is 70 with no loss of intelligibility. [The buffer](jitter-buffer.md) waits one frame longer than it must,
+Mouth to ear was 89 ms between two people, and the aim is 70 with no loss of intelligibility. [The buffer](jitter-buffer.md) waits one frame longer than it must,
 so that a lost frame can be played from its copy in the next. At 1% loss, all frames wait for the sake of one in a hundred.
 
 ## The options
@@ -25,8 +25,27 @@ With no loss or jitter, dropping the wait takes the delay from 79 ms to 60, and 
 Half of what a made-up frame costs is in the frames after it, which are decoded from a wrong state. Rebuilding that gets it back. Playing the copy late was expected to be best,
 since no word is lost, and is the worst: every loss stretches the speech twice. The cautious rule hunts between its two delays.
 
-## Why none is kept
+## What was kept
 
-Each one loses intelligibility where frames are lost. The best gives 20 ms for 0.002 of STOI at 1% loss, and for 0.007 at 10%, and still misses 80 ms at p95. The extra frame also covers a
-listener's own late wakes, which these runs leave out. If 0.002 is ever judged a fair price, the second rule is the one to take, with a longer memory of loss.
-Among three or more the rest is the bundles, which no buffer can give back.
+Each rule by itself loses intelligibility. The second was kept once the encoder could pay for it. On two Piper voices, with three people who send single frames:
+
+| | p50, p95 at 1% loss, ms | STOI at 1% | At 3% | At 10%, two people |
+| --- | --- | --- | --- | --- |
+| Before, with bundles | 105, 113 | 0.9850 | 0.9776 | 0.9777 |
+| No wait on a steady path | 65, 77 | 0.9817 | 0.9841 | 0.9754 |
+| And the state rebuilt | 65, 77 | 0.9835 | 0.9845 | 0.9750 |
+| And complexity 5, not 3 | 65, 76 | 0.9862 | 0.9875 | 0.9785 |
+| No wait, and no copy at all | 65, 77 | 0.9877 | 0.9802 | 0.9492 |
+
+Leaving the copy out is best at 1%, but the speaker would have to learn of loss in time, from its worst listener. Complexity 5 took the encoder from 363 to 522 µs a frame, on a busy machine.
+
+The old tests then found two faults. A speaker whose clock is slow had a frame made up at every 10 ms of drift, and a new speaker's first losses had no copy.
+So a block is kept in hand if no recent frame had one to spare, and a path counts as lossy at first. That takes the median from about 65 to about 68.
+
+## Single frames
+
+Bundles added 20 ms among three and 50 among sixty. With two talking, both changes take twelve from 109 to 68 ms, and sixty from 134 to 68. Single frames cost a listener two or three times the wakes, and:
+
+- A LAN with no router and no multicast passed for a link each. One talker among thirty sent about 1,680 packets a second, not 908. Round trips under 10 ms now keep their bundles.
+- A cap that appears in mid-sentence fills sooner. `deep_queue_12` failed on 4 of 60 seeds, where it had failed on 1. Late frames looked like cuts, and drew repairs of a kilobyte each.
+  Withholding those once three quarters of the listeners had stalled did nothing, since their word comes later. Withholding them at the first stall leaves 3 of 60.
