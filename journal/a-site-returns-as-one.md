@@ -44,3 +44,11 @@ The p99 is about the second-worst of 120 waits, and on most seeds those are of p
 a second after the offer, and a call of one needs five views to seat 24. So 1.3 to 1.5 s have gone by the heal at 22 s, of a bound of 1.5. The merge then takes a view in each call.
 
 The air is spread thin. In one trace of the base's radio, by the script's count, talks took a fifth of what was used, searches for a bridge to a blocked site a tenth, and credentials nearly as much. Every pair still shows those by unicast.
+
+## Two faults after the merge
+
+- **The hub forgot that a member had been informed.** It judged by the last beat alone. In `found/camp_returns`, two lost bulletins had a camp say that it was uninformed, and three were dropped for a silence that had never been. The time of the last informed beat is now kept.
+- **A full radio passed for a lost site.** In `found/too_many_half_on_one_radio` every envoy swept the call for a bridge, and on two seeds of eight the radio never cleared. For a minute after a full queue no site is now taken for lost,
+  and the median longest gap fell from 5.3 s to 2.3. A site that is really hidden in that minute is found pair by pair. Four seeds each of `lone_bridge` and `tunnel` gave the same figures with and without that rule.
+
+Seed 35 of `dishes` loses 620 ms between two of one site, at 5.7 s. That is not traced.
