@@ -24,8 +24,8 @@ Now somebody who has been dropped since counts too. Peer 10 was also in peer 9's
 
 The directed test `a_left_call_gains_no_companion` fails without the mend. `left_call_gains_a_companion` plays the seed itself. With other luck its scenario breaks `time` or `progress` six times in eight, behind its thin backhaul.
 
-## Seed 20000010597: read as false, with the checker unchanged
+## Seed 20000010597: a false one
 
 Peer 4 asked to join the call. It and peer 2 had old disks and were cut off, so they closed a past view. Peer 2 was then lost, and peer 4 went back to the live call with no vote of the successor.
 That move is by design: whoever finds that its closing was outlived, beside a successor with no quorum, makes the return that it had asked for. The checker did not count the join as consent to it.
-This is a reading of the timeline and the code, with which a second model agreed. The seed still raises its alarm.
+This is a reading of the timeline and the code, with which a second model agreed. The checker was mended later, in `def48dbe`, and the seed now holds.
