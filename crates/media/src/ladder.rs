@@ -85,6 +85,11 @@ impl Ladder {
         (self.pushed, self.moved_at) = (LOWEST.min(tried + 1), now);
     }
 
+    /// Whether a queue keeps it off the top rung.
+    pub fn is_pushed(&self) -> bool {
+        self.pushed > 0
+    }
+
     /// Whether the speaker follows it, and could still ask for less.
     pub fn has_lower(&self) -> bool {
         self.given.is_some_and(|rung| rung < LOWEST)

@@ -36,6 +36,8 @@ pub struct Load {
     pub uplink: Option<u32>,
     /// The radio has a standing queue.
     pub crowded: bool,
+    /// A queue has made our frames smaller.
+    pub squeezed: bool,
     /// Whose frames still come, if a crowd talks under a cap. Most of that is held sooner than the hub could say so.
     pub flowing: Option<Seats>,
 }
@@ -210,6 +212,7 @@ mod tests {
             capped_talkers: talkers,
             uplink,
             crowded: false,
+            squeezed: false,
             flowing: None,
         }
     }
