@@ -78,7 +78,9 @@ impl Link {
             && now - self.paths.relayed_since < 2 * trip
             && common.parted_at.is_none_or(|at| now - at > STALL);
         // An envoy gets only some of our bundles.
-        let is_due = self.streamed_at.is_some_and(|at| now - at < 4 * STALL);
+        let is_envoy =
+            !common.is_chorus(now) && self.streamed_at.is_some_and(|at| now - at < 4 * STALL);
+        let is_due = is_envoy || self.is_streaming(now);
         if is_due && !is_new && self.paths.relay() != Some(bridge) {
             self.copy_through(now, bridge, common);
             match self.paths.spare {
@@ -109,7 +111,7 @@ impl Link {
         let trip = 2 * self.round_trip(common).timeout();
         let has_just_left = self.paths.left_relay_at.is_some_and(|at| now - at < trip);
         // We still hear a listener who is behind a one-way cut.
-        let is_urgent = self.is_streaming(now) && !common.is_queued(now);
+        let is_urgent = self.is_streaming(now) && !common.is_queued(now) && !common.is_chorus(now);
         let follows = match self.paths.relay() {
             None => (self.is_cut(now) || is_urgent) && !common.is_poor() && !has_just_left,
             Some(ours) => ours != relay && common.repeater(now) == Some(relay),

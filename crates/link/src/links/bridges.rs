@@ -92,6 +92,16 @@ impl Links {
         }
     }
 
+    /// Keeps [`crate::link::Common::is_chorus`] current.
+    pub(super) fn count_streams(&mut self, now: Time) {
+        if now - self.common.counted_at > 2 * STALL {
+            self.common.counted_at = now;
+            if self.links().filter(|(_, link)| link.brings_audio(now)).count() > FEW {
+                self.common.chorus_at = Some(now);
+            }
+        }
+    }
+
     /// Another member has passed on a bundle of the peer's, so its talk goes on.
     pub fn hear_talk(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer) else { return };
