@@ -69,3 +69,19 @@ So the kind is rarer at best. One who is in touch with nobody, and has seen no q
 - One who returns at a hidden site, and talks at once, knows no way to the third site yet.
 - Two who move together with no multicast between them still need a third who has a seat.
 - The crates did not shrink. At `fe1a1833`, `link` has 15,245 lines with its tests and `media` 7,134. A search for public functions with no caller found none, and to merge timers changes every run.
+
+## Not where many talk at once
+
+Three of these rules broke the promise of time in `hard/lossy_members`, where sixty talk and five have terrible
+links. They apply to each link that carries audio, and there that is every link. One run each, on seed 1:
+
+| Rules switched off | Gaps over 500 ms between good members | Played | kbit/s a peer (p50, max) |
+|---|---|---|---|
+| None | 520 to 880 ms | 95.77% | 4,965, 19,630 |
+| A spare's echo is not the route's answer | none | 96.16% | 3,728, 8,255 |
+| A talker follows a listener that it still hears | none | 96.05% | 3,376, 5,485 |
+| Both | none | 95.95% | 3,229, 4,661 |
+| Both, and an offer counting for 280 ms after a bundle (not 140) | none | 96.17% | 3,047, 3,910 |
+
+So all three are off while more than twelve links bring audio. Seeds 2 and 3 then keep every promise too, and play
+95.94% and 96.43%: the scenario's benchmark of 96% is within the spread.
