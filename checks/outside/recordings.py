@@ -33,6 +33,9 @@ def record_of_the_day(scene: Scene) -> None:
     recorder.options = ["--record", str(folder)]
     voter.options = ["--speaker", str(scene.folder / "all.wav")]
 
+    def knows_the_speaker() -> bool:
+        return any("MEDIC-1" in json.dumps(call["verified"]) for call in recorder.status_of_calls())
+
     def say(seconds: int, seats: int) -> None:
         time.sleep(1.5)
         scene.soon(
@@ -47,6 +50,8 @@ def record_of_the_day(scene: Scene) -> None:
     with Network(scene, everybody, [], tapped=False) as network:
         for peer in everybody:
             peer.start("join", SPELT, "--no-page")
+        # A file has a callsign only once its speaker's card has been checked.
+        scene.soon("progress", "cards are checked", knows_the_speaker)
         say(1, 3)
         time.sleep(0.5)
         network.split([recorder])
