@@ -801,3 +801,4 @@ The reviewer was a model that wrote none of the product. It read each commit's c
 | `bbf642b7` | In `co_movers_unseated_third_2` the move comes 8 ms later, since a seed no longer showed the bug | **As strict:** the case is harder, and the mark is the same |
 | `9713d769` | New names in the models and tests | **As strict** |
 | The reviewer | In the story of a handset, only the rules for twins apply, since that peer's events are not on record. The story of an upgrade compares more | **Stricter:** the first is a new story |
+| The reviewer | `record_of_the_day` waits until the speaker's card is checked. It had failed, and passes by this | **The story was wrong:** the manual promises a callsign only from then. Its claims are the same |

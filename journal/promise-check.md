@@ -6,6 +6,31 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The check at `cae72f69`
+
+**One view, secrecy, the disk and the minority held, and no text or alert was lost, doubled or leaked. Time broke once, as a channel of 60 healed on eight cores. A handset lost most of two presses, and two logs lack a row.**
+
+The checker was a model that wrote none of the product. All 75 stories ran once, with seed 600000001, on a release build. Every peer was its own process. Stories had four cores of a shared 32-core
+virtual machine, or eight for the calls of 50 and 60. Its load was 19 to 103. Nothing ran on several machines, on a radio or on Windows, and no call had over 60 members.
+
+| Part | Result |
+| --- | --- |
+| 58 small stories | 56 held, and all 87 forgeries were caught |
+| Six with a browser | Five held |
+| Storms, floods, enrolment, the lab's figures, and an upgrade from 0.3.0 | Held |
+| `three_sites` | Held, with 333 ms |
+| Eight join 50, and the leader dies in a rekey: the longest gap by ticket, and on a channel | 246 and 252 ms |
+| 33/27, by ticket | 370 ms |
+| 33/27, on a channel | **689 ms** |
+
+| Row | What broke |
+| --- | --- |
+| B11, B15 | In the two seconds after that heal, 36 gaps were over 500 ms. 6.3 of the eight cores were busy |
+| M104 | Of one press of 1.5 s, soon after the handset was in range again, only 10 frames came. Of another all frames came, but only 5 of its 15 notes could be told. Neither was traced, and the browser's share of the processor may be the cause. Such a press came in three of the story's six runs. The page and the pedal had none |
+| M61 | Two members reported two views in a row, and have no row for the change between them. Earlier checks saw this too |
+
+`record_of_the_day` failed by its own fault: it demanded a callsign on talk that began before the speaker's card was checked. It now waits for that, and then held.
+
 ## The page, the devices and the upgrades
 
 The earlier checks left the page, handsets, pedals, the mixer, a keyed radio, positions and replay to the program's own tests, which give each feature one fault at most.
