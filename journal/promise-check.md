@@ -10,12 +10,12 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 
 **One view, secrecy, the disk and the minority held, and no text or alert was lost, doubled or leaked. Time broke once, as a channel of 60 healed on eight cores. A handset lost most of two presses, and two logs lack a row.**
 
-The checker was a model that wrote none of the product. All 75 stories ran once, with seed 600000001, on a release build. Every peer was its own process. Stories had four cores of a shared 32-core
+The checker was a model that wrote none of the product. All 77 stories ran once, with seed 600000001, on a release build. Every peer was its own process. Stories had four cores of a shared 32-core
 virtual machine, or eight for the calls of 50 and 60. Its load was 19 to 103. Nothing ran on several machines, on a radio or on Windows, and no call had over 60 members.
 
 | Part | Result |
 | --- | --- |
-| 58 small stories | 56 held, and all 87 forgeries were caught |
+| 59 small stories | 57 held, and all 87 forgeries were caught |
 | Six with a browser | Five held |
 | Storms, floods, enrolment, the lab's figures, and an upgrade from 0.3.0 | Held |
 | `three_sites` | Held, with 333 ms |
