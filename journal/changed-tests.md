@@ -802,3 +802,6 @@ The reviewer was a model that wrote none of the product. It read each commit's c
 | `9713d769` | New names in the models and tests | **As strict** |
 | The reviewer | In the story of a handset, only the rules for twins apply, since that peer's events are not on record. The story of an upgrade compares more | **Stricter:** the first is a new story |
 | The reviewer | `record_of_the_day` waits until the speaker's card is checked. It had failed, and passes by this | **The story was wrong:** the manual promises a callsign only from then. Its claims are the same |
+
+`36b70366` is the judge's own change, so a second model read it. After `record_of_the_day` failed, it was made to wait until the recorder has checked the speaker's card. Every claim is unchanged, and the wait is a new one.
+The story no longer speaks as the call forms, where the manual promises no callsign.
