@@ -48,6 +48,11 @@ class History:
         self.first_reports: dict[tuple[str, int], Entry] = {}
         for view in self.all("view"):
             self.first_reports.setdefault((view.data["call"], view.data["number"]), view)
+        # A peer may knock, and be killed, before it says `started`. Its seat still bears its name.
+        unsaid = {e.who for e in self.all("kill") if not self.all("started", e.who)}
+        for view in self.first_reports.values():
+            seats = zip(view.data["devices"], view.data["members"])
+            self.homes = {device: name for device, name in seats if name in unsaid} | self.homes
         self.blur = max((e.data.get("within_s", 0) for e in self.all("split")), default=0)
         """By how much a split that was made from outside may have begun later, or ended sooner."""
         self._splits = [
