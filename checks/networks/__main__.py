@@ -7,6 +7,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "outside"))
 
+import carried_rounds
 import carrying
 import crossing
 import finding
@@ -57,7 +58,7 @@ ALONE: list[Story] = [
     radio.airtime_snooping,
     radio.airtime_no_multicast,
 ]
-ON_REQUEST: list[Story] = [finding.idle_crowd]
+ON_REQUEST: list[Story] = [finding.idle_crowd, carried_rounds.carried_rounds]
 STORIES = {story.__name__: story for story in SHARING + ALONE + ON_REQUEST}
 
 # No story here expels anybody, or parts a majority from a minority for long.
