@@ -297,7 +297,7 @@ The last column names the line of the README's [known issues](../README.md#known
 | `channel_rounds`, in both runs | B11 | [A one-way cut among seven who talk](bugs/one-way-cut-in-a-camp.md) cost 562 ms on links of 37 ms, and 503 ms on links of 15 ms. The three stories like it held each time | "A bridge is found late" |
 | Two replays | B11, M43 | [A pair's relay goes](bugs/relay-that-goes.md), on links of 100 ms. Five kills of five cost 556 to 584 ms, and two hang-ups of five cost 558 and 577 ms | The same |
 | Replay | M2, M4, M11 | Beside [a leader that hears only in bursts](bugs/leader-that-hears-in-bursts.md), three joins of eight took 10.5 to 11.7 s | "Calls stay stuck or apart" |
-| Replay | M11, M57 | An expulsion beside [a disk that had just begun to hang](bugs/disk-that-hangs.md#still-open) froze a call of three. A newcomer had no seat after 30 s, and was told | The same |
+| Replay | M11, M57 | An expulsion beside [a disk that had just begun to hang](bugs/disk-that-hangs.md) froze a call of three. A newcomer had no seat after 30 s, and was told | The same |
 | Replay | B18, M11, M57 | Two newcomers with full disks froze a call of two | The same |
 | Two replays | M16 | [Spare tablets in a call of two](bugs/twins-break-ties.md). With a partner on 0.2.0, two tries of five had not settled in 15 s. With both members' spares, one of five had not, and two kept an earlier tablet | "Spare tablets can unsettle a call of two" |
 | Replay | M42 | [Two who were dropped from a rung call](bugs/rung-call-never-ended.md) were hung up after 60 s, as they talked | "A rung call can end while two still talk" |
