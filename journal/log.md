@@ -36,3 +36,16 @@ view that it has seen and calls two different views of one number a fork.
 A call's id is random, and not bound to its founder's key. So a chain proves only that its own first
 view's members, and their successors, signed it. The verdict therefore prints where each stretch
 starts and the last view's safety code, and does not say more than "every certificate holds".
+
+## A jump that hid a change
+
+The check from outside found, now and then, a member that had reported two views in a row and had no row for the change between them. Each had been cut off, and had caught up by a jump.
+A list's difference is shorter than a step with its certificate, so even a jump to the very next view pays. That view still seated the member, who reported it, and logged it as `present`.
+
+| Option | Verdict |
+| --- | --- |
+| Work the rows out from the two lists | They would have no voters, and could not tell a leave from an expulsion's cause. What is shown would no longer be what is verified |
+| Send every step up to a returner's own drop | Every return would pay for a certificate or more, for the rows of a time when it was out of touch. Not built |
+| **No jump lands on a view that seats its asker** | Chosen. Whoever keeps a seat gets every step, and a returner who jumps past its drop pays nothing |
+
+The two stories that had each lost a row on seed 600000001 then held. A whole view is still sent where nobody has the steps, or where the person has given a ticket for want of them.

@@ -49,6 +49,32 @@ fn merges(stayers: usize) {
     assert!(took_path(&mut call, "jump"));
 }
 
+/// The log reads who came and went from the steps.
+#[test]
+fn whoever_misses_some_views_is_sent_the_step_of_each_that_seats_it() {
+    for (members, away, millis) in [(9, 1, 300), (9, 1, 4_000), (9, 2, 4_000), (24, 6, 4_000)] {
+        let (mut call, first) = (call_by_hand(members), members - away);
+        let all = format!("0-{}", members - 1);
+        call.split(&[&format!("0-{}", first - 1), &format!("{first}-{}", members - 1)]);
+        let left_at = call.view_number(first);
+        churn_views(&mut call, 0, 3);
+        assert_eq!(call.members(0).len(), members);
+        call.advance(millis).take_events();
+        let events = call.heal().becomes_call_of(&all, 5_000).take_events();
+        for peer in first..members {
+            let steps = events.iter().filter_map(|(at, event)| match event {
+                Event::Committed(it) if *at == peer => Some(it.previous()?.number.0 - left_at),
+                _ => None,
+            });
+            assert_eq!(
+                Vec::from_iter(steps.take(3)),
+                [0, 1, 2],
+                "{away} of {members}, for {millis} ms"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_split_merges_by_the_chain_of_one_who_stayed() {
     merges(1);

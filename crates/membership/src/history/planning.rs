@@ -2,10 +2,14 @@
 //!
 //! A peer may jump to a view that a majority of its own has built on. Once half of a list has gone
 //! nobody on it can speak for what came later, so a long way takes one jump for each turnover.
+//!
+//! No jump lands on a view that seats the laggard. It would show that view to its person, and its log
+//! would lack the steps that say who came and went.
 
 use std::sync::Arc;
 
 use muster_base::wire;
+use muster_keys::Holder;
 use serde::{Deserialize, Serialize};
 
 use super::{BLIND_STEPS, Certified, Chain, History};
@@ -96,14 +100,22 @@ pub(crate) fn is_endorsed(base: &View, steps: &[Arc<Certified>], known: &View) -
 }
 
 impl History {
-    /// Takes a peer from `known` toward `until`, for about one batch of bytes. No jump passes over a
+    /// Takes `askers` from `known` toward `until`, for about one batch of bytes. No jump passes over a
     /// step from `needed` on. Empty if `known` is too far before this stretch.
-    pub fn plan(&self, known: &View, needed: Option<ViewNumber>, until: ViewNumber) -> Vec<Leg> {
+    pub fn plan(
+        &self,
+        askers: &[Holder],
+        known: &View,
+        needed: Option<ViewNumber>,
+        until: ViewNumber,
+    ) -> Vec<Leg> {
         let (mut legs, mut known, mut bytes) = (Vec::new(), known, 0);
         let Some(end) = self.position(until) else { return legs };
         let mut checks = 0;
         while known.number < until && bytes < BATCH_BYTES && checks < BATCH_STEPS {
-            let Some(leg) = self.leg(known, self.last_base(needed, end), end) else { break };
+            let Some(leg) = self.leg(askers, known, self.last_base(needed, end), end) else {
+                break;
+            };
             let Some(reached) = self.at(leg.last()) else { break };
             (known, bytes) = (reached, bytes + wire::encode(&leg).len());
             // A jump may be two batches long, and has to fit in the message.
@@ -136,9 +148,10 @@ impl History {
         Some(self.chain(start, self.batch_end(start, end), true))
     }
 
-    fn leg(&self, known: &View, last_base: usize, end: usize) -> Option<Leg> {
+    fn leg(&self, askers: &[Holder], known: &View, last_base: usize, end: usize) -> Option<Leg> {
         let at = self.position(known.number);
-        let jump = self.furthest_proof(known, at.unwrap_or(0), end).and_then(|(base, reach)| {
+        let proof = self.furthest_proof(askers, known, at.unwrap_or(0), end);
+        let jump = proof.and_then(|(base, reach)| {
             let base = base.min(last_base);
             let changes = ViewDiff::between(known, &self.entries[base].view);
             // A jump is no use if the steps that it skips are shorter than what it must say.
@@ -151,8 +164,14 @@ impl History {
     }
 
     /// The last few steps after `start` whose voters are a majority of `known`: the positions of the
-    /// view before them, and of the view that they lead to.
-    fn furthest_proof(&self, known: &View, start: usize, end: usize) -> Option<(usize, usize)> {
+    /// view before them, which seats none of `askers`, and of the view that they lead to.
+    fn furthest_proof(
+        &self,
+        askers: &[Holder],
+        known: &View,
+        start: usize,
+        end: usize,
+    ) -> Option<(usize, usize)> {
         let stays = |view: &View| {
             let staying =
                 known.seats.iter().filter(|it| view.seat_of((it.device, it.incarnation)).is_some());
@@ -175,7 +194,8 @@ impl History {
                 gathered |= *voters;
                 known.is_majority(gathered)
             });
-            if let Some(steps) = enough {
+            let is_seated = |asker: &Holder| self.entries[base].view.seat_of(*asker).is_some();
+            if let Some(steps) = enough.filter(|_| !askers.iter().any(is_seated)) {
                 return Some((base, base + steps + 1));
             }
         }

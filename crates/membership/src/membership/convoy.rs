@@ -160,7 +160,9 @@ impl Membership {
             let is_abroad = convoy.iter().any(|(who, _)| net.way(now, &who.1).abroad);
             let fewest = if is_abroad { 2 } else { FEWEST };
             let download = welcome.filter(|_| is_private && convoy.len() >= fewest);
-            let download = download.and_then(|it| self.download(net, have, (next, step), it));
+            let aboard = Vec::from_iter(convoy.iter().map(|(who, _)| *who));
+            let download =
+                download.and_then(|it| self.download(net, (&aboard, have), (next, step), it));
             match download.filter(|bytes| bytes.len() <= MAX_BYTES) {
                 Some(download) => {
                     let to = Vec::from_iter(convoy.iter().map(|(who, _)| who.1));
@@ -177,13 +179,13 @@ impl Membership {
     fn download(
         &self,
         net: &dyn Net,
-        have: ViewNumber,
+        (passengers, have): (&[Holder], ViewNumber),
         (next, step): (&View, &Arc<Step>),
         welcome: Arc<Welcome>,
     ) -> Option<Vec<u8>> {
         let history = self.history.as_ref()?;
         let view = history.view();
-        let legs = history.plan(history.at(have)?, None, view.number);
+        let legs = history.plan(passengers, history.at(have)?, None, view.number);
         (legs.last().map_or(have, Leg::last) == view.number).then_some(())?;
         Some(wire::encode(&Message::Convoy(Arc::new(Download {
             legs,

@@ -114,7 +114,7 @@ impl Membership {
     /// Part of the way from view `have` to where `stretch` begins.
     fn legs_to(&self, stretch: &Stretch, have: ViewNumber) -> Option<Vec<Leg>> {
         let views = self.keeper.archive.closed(stretch.charter().call)?.read(have, FAR_VIEWS)?;
-        let legs = views.plan(views.at(have)?, None, stretch.after().min(views.view().number));
+        let legs = views.plan(&[], views.at(have)?, None, stretch.after().min(views.view().number));
         Some(legs).filter(|legs| !legs.is_empty())
     }
 

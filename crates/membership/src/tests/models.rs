@@ -67,8 +67,12 @@ fn a_laggard_within_the_history_can_verify_every_plan_and_gets_to_the_end() {
             let mut any = |from: u32| from + dice.below((length + 1 - from) as usize) as u32;
             let (mut have, until, needed) = (any(oldest), any(oldest), any(1));
             let needed = (dice.below(2) == 0).then_some(needed);
+            let seats = &at(have).0.seats;
+            let seat = seats.get(dice.below(2 * seats.len()));
+            let asker = seat.map(|it| (it.device, it.incarnation));
             while have < until {
-                let legs = history.plan(&at(have).0, needed.map(ViewNumber), ViewNumber(until));
+                let (needed_view, end) = (needed.map(ViewNumber), ViewNumber(until));
+                let legs = history.plan(asker.as_slice(), &at(have).0, needed_view, end);
                 assert!(!legs.is_empty());
                 for leg in legs {
                     let (last, known) = (leg.last().0, &at(have).0);
@@ -88,6 +92,7 @@ fn a_laggard_within_the_history_can_verify_every_plan_and_gets_to_the_end() {
                         None => assert_eq!(after, have),
                         Some(base) => {
                             assert_eq!(base, &at(after).0);
+                            assert!(asker.is_none_or(|it| base.seat_of(it).is_none()));
                             let voters: BTreeSet<_> = made.flat_map(|it| &at(it).1).collect();
                             let seats = &known.seats;
                             let endorsing = seats.iter().filter(|it| voters.contains(&it.device));
