@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire;
 
+/// A map that is searched for each seat or packet. Its order is arbitrary, so nothing may depend on that.
+/// Its hash is no secret, so its size must be bounded.
+pub type IdMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident, $len:literal) => {
         $(#[$doc])*

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Most of what is signed or hashed has fewer bytes than this.
+const USUAL: usize = 1_000;
+
 /// Encodes `value`. Equal values give equal bytes.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every protocol type has a known length")
@@ -17,5 +20,8 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
 
 /// `purpose`, a zero byte, then `value`: bytes made for one purpose mean nothing for another.
 pub(crate) fn encode_for<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Vec<u8> {
-    [purpose.as_bytes(), &[0], &encode(value)].concat()
+    let mut bytes = Vec::with_capacity(USUAL);
+    bytes.extend(purpose.as_bytes());
+    bytes.push(0);
+    postcard::to_io(value, bytes).expect("every protocol type has a known length")
 }

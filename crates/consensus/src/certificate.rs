@@ -80,8 +80,9 @@ impl Chosen {
 impl Certified {
     /// The view after `view`, if the step fits and the certificate holds.
     pub fn check(self: &Arc<Self>, view: &View) -> Option<Chosen> {
-        let next = self.step.apply(view).filter(|next| self.certificate.certifies(view, next))?;
-        Some(Chosen { view: Arc::new(next), certified: self.clone() })
+        let next =
+            self.step.apply_once(view).filter(|next| self.certificate.certifies(view, next))?;
+        Some(Chosen { view: next, certified: self.clone() })
     }
 }
 
@@ -132,7 +133,7 @@ impl Vote {
 impl Tally {
     /// `None` if the step does not fit `view`.
     pub fn new(view: Arc<View>, ballot: Ballot, step: Arc<Step>) -> Option<Self> {
-        let next = Arc::new(step.apply(&view)?);
+        let next = step.apply_once(&view)?;
         Some(Self { votes: Answers::new(ballot, vote_topic(&next, ballot)), view, step, next })
     }
 

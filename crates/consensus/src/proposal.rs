@@ -71,12 +71,12 @@ impl Proposal {
     /// and that its changes have their evidence.
     pub fn check(&self, view: &View) -> Option<Warranted> {
         let (ballot, proposer) = (self.ballot, view.at(self.ballot.proposer)?);
-        let next = self.step.apply(view).filter(|next| {
+        let next = self.step.apply_once(view).filter(|next| {
             proposer.key.single.signed((Self::topic(next), &ballot), &self.signature)
                 && self.is_warranted(view, next)
                 && self.step.is_signed(view)
         })?;
-        Some(Warranted { ballot, step: self.step.clone(), next: Arc::new(next) })
+        Some(Warranted { ballot, step: self.step.clone(), next })
     }
 
     fn is_warranted(&self, view: &View, next: &View) -> bool {

@@ -3,14 +3,19 @@
 //! Validity depends only on the view and the step. If it depended on anything local, a step that
 //! half the call accepted and half refused could block the call for ever.
 
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 
 use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
-use crate::limits::{MAX_LEFT, most_dropped};
+use crate::limits::{MAX_LEFT, MAX_UNSUMMED, most_dropped};
 use crate::{Absentee, Content, Course, Motion, Seat, Silence, View};
+
+/// How many views [`Step::apply_once`] can find again.
+const REMEMBERED: usize = 32;
 
 /// What a ballot decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +73,24 @@ impl Step {
         forget_oldest(&mut next.absent, true, most_dropped(next.seats.len()));
         forget_oldest(&mut next.absent, false, MAX_LEFT);
         View::check(next).ok()
+    }
+
+    /// Like [`Self::apply`], but gives the very view that this thread still holds, if it has made it
+    /// before: for the proposal, say, or for another peer of a simulation. Making one hashes every seat.
+    pub fn apply_once(&self, view: &View) -> Option<Arc<View>> {
+        thread_local!(static MADE: RefCell<VecDeque<(Digest, Weak<View>)>> = RefCell::default());
+        if view.seats.len() <= MAX_UNSUMMED {
+            return self.apply(view).map(Arc::new);
+        }
+        let recipe = Digest::of("muster step applied", &(view.hash(), self));
+        MADE.with_borrow_mut(|made| {
+            made.iter().find(|it| it.0 == recipe).and_then(|it| it.1.upgrade()).or_else(|| {
+                let next = Arc::new(self.apply(view)?);
+                made.push_front((recipe, Arc::downgrade(&next)));
+                made.truncate(REMEMBERED);
+                Some(next)
+            })
+        })
     }
 
     /// Whether every change carries the signatures that it needs in `view`.

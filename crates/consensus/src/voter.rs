@@ -130,7 +130,7 @@ impl Voter {
         step: Arc<Step>,
     ) -> Option<Proposal> {
         let view = self.spend(ballot)?;
-        let next = step.apply(&view)?;
+        let next = step.apply_once(&view)?;
         Some(Proposal::new(&self.secret, (ballot, warrant), step, &next))
     }
 

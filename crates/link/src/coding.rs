@@ -1,6 +1,8 @@
 //! Cuts a message into equal fragments and adds Reed-Solomon parity, so that any `count` of them
 //! rebuild it. A lost fragment then costs no round trip.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::OnceLock;
 
 use reed_solomon_erasure::galois_8::ReedSolomon;
@@ -58,8 +60,18 @@ impl Shape {
         spares
     }
 
-    fn code(&self) -> ReedSolomon {
-        ReedSolomon::new(self.count, self.total - self.count).expect("fewer than 256 fragments")
+    /// Making one is cubic too. The last is often needed again: to serve a message that has just been
+    /// rebuilt, or by the next peer of a simulation.
+    fn code(&self) -> Rc<ReedSolomon> {
+        thread_local!(static LAST: Cell<Option<Rc<ReedSolomon>>> = Cell::default());
+        let counts = (self.count, self.total - self.count);
+        let last =
+            LAST.take().filter(|it| (it.data_shard_count(), it.parity_shard_count()) == counts);
+        let code = last.unwrap_or_else(|| {
+            Rc::new(ReedSolomon::new(counts.0, counts.1).expect("fewer than 256 fragments"))
+        });
+        LAST.set(Some(code.clone()));
+        code
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use litemap::LiteMap;
-use muster_base::Incarnation;
+use muster_base::{IdMap, Incarnation};
 use muster_net::Site;
 
 use crate::frame::Prefix;
@@ -21,6 +21,8 @@ pub(crate) type Slot = usize;
 pub(crate) struct Table {
     slots: Vec<Option<Box<Link>>>,
     by_peer: LiteMap<Incarnation, Slot>,
+    /// The same in no order, which is quicker to search.
+    index: IdMap<Incarnation, Slot>,
     /// Sorted. Tags are short, so two links may share one.
     by_tag: Vec<(Tag, Slot)>,
     /// How many members are at each site, or at none.
@@ -44,6 +46,7 @@ impl Table {
             self.slots.len() - 1
         });
         self.by_peer.insert(link.peer, slot);
+        self.index.insert(link.peer, slot);
         let entry = (link.seal.tag(), slot);
         self.by_tag.insert(self.by_tag.partition_point(|other| *other < entry), entry);
         self.slots[slot] = Some(Box::new(link));
@@ -53,6 +56,7 @@ impl Table {
 
     pub fn remove(&mut self, peer: &Incarnation) {
         let Some(slot) = self.by_peer.remove(peer) else { return };
+        self.index.remove(peer);
         let (sent, received) = self[slot].marks();
         self.high_water = self.high_water.max(sent);
         if self.closed.len() == MAX_CLOSED {
@@ -101,7 +105,7 @@ impl Table {
     }
 
     pub fn find(&self, peer: &Incarnation) -> Option<Slot> {
-        self.by_peer.get(peer).copied()
+        self.index.get(peer).copied()
     }
 
     pub fn with_tag(&self, tag: Tag) -> impl Iterator<Item = Slot> {

@@ -180,6 +180,11 @@ impl Stream {
         self.talk.next > 0 && now - self.heard_at < QUIET[usize::from(self.talk.troubled)]
     }
 
+    /// Whether only another bundle could make it matter again.
+    pub fn has_ended(&self, now: Time) -> bool {
+        now - self.heard_at > QUIET[0] + QUIET[1] && self.stall_due().is_none()
+    }
+
     /// Whether the frame before `sequence` is missing from this talk, and has not been asked for.
     pub fn has_hole_before(&self, sequence: u32, lasted: u32) -> bool {
         lasted > 0

@@ -129,7 +129,8 @@ impl Neighbours {
 
     /// Notes where devices were met, the latest last. Returns whether any of that is news.
     pub fn remember(&mut self, met: impl IntoIterator<Item = (DeviceId, SocketAddr)>) -> bool {
-        let news: Vec<_> = met.into_iter().filter(|one| !self.0.met.contains(one)).collect();
+        let known = BTreeSet::from_iter(&self.0.met);
+        let news: Vec<_> = met.into_iter().filter(|one| !known.contains(one)).collect();
         if news.is_empty() {
             return false;
         }

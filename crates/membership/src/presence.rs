@@ -15,11 +15,12 @@ mod hub;
 mod sites;
 mod survey;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Digest, Incarnation, Time};
+use muster_base::{DeviceId, Digest, IdMap, Incarnation, Time};
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
 use muster_net::{CROWD, Fact, Health, Net, Role, Site};
@@ -42,11 +43,13 @@ pub(crate) struct Presence {
     /// One for each open link.
     contacts: BTreeMap<Incarnation, Contact>,
     /// What the last bulletin said of each seated incarnation.
-    words: BTreeMap<Incarnation, Word>,
+    words: IdMap<Incarnation, Word>,
     /// The last survey: one for each seat of the newest view.
     seats: Vec<Reach>,
     /// When that was made and of which view, unless a bulletin has come since.
     surveyed: Option<(Time, Digest)>,
+    /// No contact has shown a sign of a newer view.
+    newest_sign: ViewNumber,
     hub: Hub,
     /// The contacts who may have said that they are a hub, or adrift. Nearly always that is the hub alone.
     notable: BTreeSet<Incarnation>,
@@ -71,6 +74,8 @@ pub(crate) struct Presence {
 pub(crate) struct Contact {
     /// Vouched for by a view, or by the device's signature.
     pub device: DeviceId,
+    /// Where the last survey found that device.
+    seat: Cell<Option<SeatIndex>>,
     /// What it has told us itself, and when.
     pub status: Status,
     status_at: Option<Time>,
@@ -138,6 +143,8 @@ pub(crate) struct Reach {
     /// It is heard again after a break, and has yet to show whether it hears us.
     pub stirring: bool,
     pub loss: f32,
+    /// What [`Presence::site_of`] gives for it.
+    home: Option<Site>,
     /// Where it is, if it has lately moved.
     moved_to: Option<SocketAddr>,
 }
@@ -288,8 +295,9 @@ impl Presence {
             let seat = view.seat(&contact.device);
             let seated = seat.is_some_and(|seat| seat.incarnation == *peer);
             // Media hears of a view after we do.
-            let companion = former_side((contact.device, *peer))
-                || (net.way(now, peer).companion && (seated || view.dropped(&contact.device)));
+            let companion = !(listed && seated)
+                && (former_side((contact.device, *peer))
+                    || (net.way(now, peer).companion && (seated || view.dropped(&contact.device))));
             let heard_at =
                 || net.health(peer).and_then(|health| health.heard_at).unwrap_or_default();
             if seated || companion {
@@ -329,7 +337,7 @@ impl Presence {
         let Some(contact) = self.contacts.get_mut(peer) else { return false };
         let before = std::mem::replace(&mut contact.status, status);
         let back = contact.status_at.replace(now).is_none_or(|at| now - at > overdue);
-        contact.view = status.view;
+        (contact.view, self.newest_sign) = (status.view, self.newest_sign.max(status.view));
         self.notable.extend(hub::is_notable(status).then_some(*peer));
         let doubts = [Flag::Uninformed, Flag::Adrift, Flag::Hub, Flag::NoQuorum];
         if !doubts.into_iter().any(|flag| status.is(flag)) {
@@ -340,6 +348,18 @@ impl Presence {
             || status.news() != before.news()
             || status.is(Flag::Adrift)
             || status.is(Flag::Uninformed)
+    }
+
+    /// Notes a sign that `peer` has view `number`. False if it is no contact.
+    pub fn handle_sign(&mut self, peer: &Incarnation, number: ViewNumber) -> bool {
+        let Some(contact) = self.contacts.get_mut(peer) else { return false };
+        (contact.view, self.newest_sign) = (contact.view.max(number), self.newest_sign.max(number));
+        true
+    }
+
+    /// Whether any contact may have shown a sign of a view after `ours`.
+    pub fn may_be_behind(&self, ours: ViewNumber) -> bool {
+        self.newest_sign > ours
     }
 
     /// Notes that `peer` has answered a ballot of ours.
@@ -509,6 +529,7 @@ impl Contact {
             status,
             view,
             admitted_until,
+            seat: Cell::default(),
             met_at: now,
             may_be_deaf: None,
             introduced: false,

@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 
 use super::SearchResults;
 use crate::say::say;
-use crate::sim::Options;
+use crate::sim::{HUGE_PAGES, Options};
 
 /// A peer that spins may also fill the machine's memory.
 const MOST_BYTES: u64 = 4 << 30;
@@ -20,8 +20,7 @@ pub fn play_apart(seed: u64, flags: &[String]) -> SearchResults {
     let unfinished = |kind, detail| SearchResults::of_unfinished(seed, kind, detail);
     let mut command = Command::new("/proc/self/exe");
     command.args(["lab", "search", "--confined", "--seed", &seed.to_string()]).args(flags);
-    // Large calls wait mostly for memory, and less with huge pages.
-    command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+    command.envs([HUGE_PAGES]);
     let output = match command.env("RAYON_NUM_THREADS", "1").env("RUST_BACKTRACE", "0").output() {
         Ok(output) => output,
         Err(error) => return unfinished("unchecked", format!("cannot start a process: {error}")),

@@ -171,6 +171,10 @@ impl Outbox {
         failed.map(|message| message.body.shape.size).sum::<usize>() > NARROW / 2
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
     /// Returns whether the peer should be probed.
     pub fn handle_timeout(&mut self, now: Time, link: Conditions) -> bool {
         self.messages.retain(|message| now < message.expiry(link));

@@ -47,6 +47,9 @@ impl Links {
         let mut lost = Vec::new();
         for slot in (first..self.table.bound()).chain(0..first) {
             let Some(link) = self.table.get_mut(slot) else { continue };
+            if link.is_at_rest(&self.common) {
+                continue;
+            }
             link.handle_timeout(now, &mut self.common);
             lost.extend(link.poll_search(now, &self.common).map(|search| (slot, search)));
             self.settle(now, slot);

@@ -1,9 +1,18 @@
 //! What presence and media tell each other of each member. The links only keep it for them.
 
+use std::collections::BTreeSet;
+
 use muster_base::{Incarnation, Time};
 use muster_net::Voice;
 
 use super::Links;
+
+/// The few links that stand out, so that nobody need look at them all.
+#[derive(Default)]
+pub(super) struct Voices {
+    pub talking: BTreeSet<Incarnation>,
+    companions: Vec<Incarnation>,
+}
 
 impl Links {
     /// Ours, which every member must be told.
@@ -20,13 +29,26 @@ impl Links {
     pub fn set_voice_of(&mut self, peer: &Incarnation, voice: Voice) {
         if let Some(slot) = self.table.find(peer) {
             self.table[slot].voice = voice;
+            match voice.talking {
+                true => self.voices.talking.insert(*peer),
+                false => self.voices.talking.remove(peer),
+            };
         }
     }
 
+    /// Whether `peer` is in touch, and said to talk.
+    pub fn is_said_to_talk(&self, peer: &Incarnation) -> bool {
+        self.voices.talking.contains(peer)
+            && self.table.find(peer).is_some_and(|slot| self.table[slot].present_since.is_some())
+    }
+
     /// Says with whom audio still passes, though a view has parted us.
-    pub fn set_companions(&mut self, test: impl Fn(&Incarnation) -> bool) {
-        for slot in 0..self.table.bound() {
-            self.table.get_mut(slot).into_iter().for_each(|it| it.is_companion = test(&it.peer));
+    pub fn set_companions(&mut self, peers: Vec<Incarnation>) {
+        let before = std::mem::replace(&mut self.voices.companions, peers);
+        for (peers, is_companion) in [(&before, false), (&self.voices.companions, true)] {
+            for slot in self.slots(peers) {
+                self.table[slot].is_companion = is_companion;
+            }
         }
     }
 

@@ -45,6 +45,7 @@ impl Listening {
     pub fn handle_hello(&mut self, cx: &mut MediaContext, speaker: Incarnation) {
         cx.keys.companions.handle_stranger(cx.now, cx.links, &speaker);
         if !self.on_hook && cx.keys.with(Default::default(), &speaker).is_some() {
+            self.resume(speaker);
             let (now, stream) = (cx.now, self.streams.get_mut(&speaker));
             let report = stream.map(|stream| stream.report(now, !stream.is_talking(now)));
             cx.send(&speaker, &Item::Report(report.unwrap_or(NOTHING)));
@@ -143,9 +144,7 @@ impl Listening {
     fn call_roll(&mut self, cx: &mut MediaContext) {
         let heard =
             |peer| self.streams.get(peer).is_some_and(|it| cx.now - it.heard_at < STALE_WORD);
-        let talks = |peer| {
-            cx.links.health(peer).is_some_and(|it| it.voice.talking && it.present_since.is_some())
-        };
+        let talks = |peer| cx.links.is_said_to_talk(peer);
         let seats = cx.keys.seated_in().into_iter().flat_map(|view| &view.seats);
         let unheard = seats.map(|seat| &seat.incarnation).filter(|it| talks(*it) && !heard(*it));
         let unheard = unheard.copied().collect();

@@ -95,8 +95,8 @@ impl Presence {
         bulletin: Bulletin,
         view: Option<&View>,
     ) {
+        self.handle_sign(&from, bulletin.view);
         let Some(contact) = self.contacts.get_mut(&from) else { return };
-        contact.view = contact.view.max(bulletin.view);
         self.surveyed = None;
         let sender = contact.device;
         let Some(view) = view else {

@@ -30,9 +30,9 @@ impl Presence {
         self.set_status(view.index(&me)?, status);
         if follows {
             let at = usize::from(view.index(&self.hub()?)?);
-            let Reach { voice, present, restarted_at, .. } = self.seats[at];
+            let Reach { voice, present, restarted_at, home, .. } = self.seats[at];
             let hub = self.reach_of(now, &view.seats[at], voice, net.health(&voice).as_ref());
-            self.seats[at] = Reach { present, restarted_at, ..hub };
+            self.seats[at] = Reach { present, restarted_at, home, ..hub };
         }
         Some(if follows { now + self.beat() } else { until })
     }

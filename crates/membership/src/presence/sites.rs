@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Time};
+use muster_base::{DeviceId, IdMap, Time};
 use muster_net::Site;
 
-use super::{Presence, Reach};
+use super::Presence;
 use crate::View;
 use crate::message::Status;
 use crate::tuning::FEW;
@@ -21,7 +21,7 @@ const LEAST: usize = 3;
 #[derive(Default)]
 pub(super) struct Sites {
     /// Where each member, and each of the absent, was last known to share a site.
-    homes: BTreeMap<DeviceId, Site>,
+    homes: IdMap<DeviceId, Site>,
     /// When each site was last silent as a whole.
     lost_at: BTreeMap<Site, Time>,
     /// Those of more than a few seats.
@@ -44,14 +44,15 @@ impl Presence {
     pub(super) fn survey_sites(&mut self, now: Time, view: &View) {
         let mut sites = BTreeMap::<Site, (usize, Duration)>::new();
         let Sites { homes, lost_at, large } = &mut self.sites;
-        for seat in &self.seats {
+        for seat in &mut self.seats {
             match seat.status.site {
                 Some(site) => _ = homes.insert(seat.device, site),
                 None if seat.status != Status::default() => _ = homes.remove(&seat.device),
                 None => {}
             }
-            if let Some(site) = homes.get(&seat.device) {
-                let (members, silence) = sites.entry(*site).or_insert((0, Duration::MAX));
+            seat.home = seat.status.site.or_else(|| homes.get(&seat.device).copied());
+            if let Some(site) = seat.home {
+                let (members, silence) = sites.entry(site).or_insert((0, Duration::MAX));
                 (*members, *silence) = (*members + 1, seat.silence.min(*silence));
             }
         }
@@ -63,10 +64,10 @@ impl Presence {
         *large = sites.iter().filter(|it| it.1.0 > FEW).map(|it| *it.0).collect();
         lost_at.retain(|site, _| sites.contains_key(site));
         let lately = self.lately();
-        let Sites { homes, lost_at, .. } = &mut self.sites;
+        let lost_at = &mut self.sites.lost_at;
         lost_at.extend(sites.iter().filter(|it| it.1.1 > lately).map(|it| (*it.0, now)));
         for seat in &mut self.seats {
-            let Some(site) = homes.get(&seat.device) else { continue };
+            let Some(site) = &seat.home else { continue };
             seat.absence = match lost_at.get(site) {
                 Some(at) if *at == now => sites[site].1,
                 Some(at) => seat.silence.min(now - *at),
@@ -79,15 +80,15 @@ impl Presence {
     /// is then to be found only abroad.
     pub fn blocked_site(&self, me: &DeviceId) -> Option<Site> {
         let site = self.site_of(me)?;
-        let there = self.seats.iter().filter(|it| self.site_of(&it.device) == Some(site)).count();
+        let there = self.seats.iter().filter(|it| it.home == Some(site)).count();
         (there > FEW && 2 * there <= self.seats.len()).then_some(site)
     }
 
     /// The hub's site, if the call would keep its quorum without all who are there.
     pub(super) fn site_to_outlive(&self) -> Option<Site> {
         let site = self.site_of(&self.hub()?)?;
-        let (there, elsewhere): (Vec<&Reach>, Vec<_>) = (self.seats.iter().filter(|it| it.present))
-            .partition(|it| self.site_of(&it.device) == Some(site));
-        (there.len() >= LEAST && 2 * elsewhere.len() > self.seats.len()).then_some(site)
+        let present = || self.seats.iter().filter(|it| it.present);
+        let there = present().filter(|it| it.home == Some(site)).count();
+        (there >= LEAST && 2 * (present().count() - there) > self.seats.len()).then_some(site)
     }
 }
