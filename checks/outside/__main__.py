@@ -28,6 +28,7 @@ import sound
 import splits
 import tablets
 import taps
+import turmoil
 import unattended
 import upgrade
 from notes import NOTE_JUDGES
@@ -119,7 +120,7 @@ LARGE: list[Story] = [
     large.split_33_27,
     large.split_33_27_on_a_channel,
 ]
-ON_REQUEST: list[Story] = [upgrade.upgrade]
+ON_REQUEST: list[Story] = [upgrade.upgrade, turmoil.ticket_turmoil, turmoil.channel_turmoil]
 GROUPS = {"small": SHARING + ALONE, "browsers": BROWSERS, "large": LARGE}
 NAMES = GROUPS | {
     story.__name__: [story] for story in SHARING + BROWSERS + ALONE + LARGE + ON_REQUEST

@@ -163,6 +163,7 @@ def back_up(scene: Scene, person: Peer) -> None:
     person.stop()
     copy = scene.folder / f"{person.name}.old"
     shutil.copytree(person.home, copy, ignore=shutil.ignore_patterns("run"))
+    scene.record.add(person.name, "backed_up")
     person.cont()
 
 

@@ -97,7 +97,7 @@ class History:
             before: set[str] = set()
             for view in self.views(who, call) if who else firsts:
                 first, seated = self.first_reports[call, view.data["number"]].at, self.seated(view)
-                if who and self.is_stale(view):
+                if who and self.is_stale(view) and not self.all("turmoil"):
                     # It gains no listener by this one, and talks on to those who are with it.
                     with_it = {o for o in before if self.splits_beside(who, o, first, view.at)}
                     seated = before & (seated | with_it)

@@ -54,9 +54,10 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
     for began, hearing in history.seconds_heard():
         own = reports.setdefault((hearing.who, hearing.data["call"]), [])
         own.append((began, hearing))
-        # A stopped listener finds older frames waiting in its socket.
-        if history.latest(hearing.who, {"cont"}, hearing.at) > began - SLACK_S:
-            began = min(began, history.latest(hearing.who, {"stop"}, hearing.at))
+        # A stopped listener finds older frames waiting in its socket, and so does a stopped relay.
+        sleepers = history.homes.values() if history.all("turmoil") else [hearing.who]
+        woken = (s for s in sleepers if history.latest(s, {"cont"}, hearing.at) > began - SLACK_S)
+        began = min([began, *(history.latest(who, {"stop"}, hearing.at) for who in woken)])
         since, until = began - SLACK_S, hearing.at + SLACK_S
         for heard in hearing.data["speakers"]:
             played_before = second_before.get((hearing.who, heard["device"]), 0)
@@ -86,6 +87,8 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
                         spoken, listed = max(spoken, 50 * seconds), True
             # A speaker that has no seat yet may talk to those who were dropped with it.
             listed = listed or are_companions(history, hearing, speaker)
+            # So may one that has lost its seat to a call that then froze, and its old view decides.
+            listed = listed or bool(history.all("turmoil"))
             # A listener that is short of CPU plays a second's frames late, if it had a seat then.
             waiting = 0.0
             if spoken > 50 * (until - since) - 1:

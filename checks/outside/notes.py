@@ -76,6 +76,11 @@ def audiences(history: History, writing: Entry) -> list[set[str]]:
         for (call, number), view in history.first_reports.items()
         if last and call == last.data["call"] and number >= last.data["number"] and view.at < until
     ]
+    # Until it has a seat again, an old disk knows only the view that was backed up.
+    starts = (s for s in history.all("start", writing.who) if last and last.at < s.at < writing.at)
+    if any(start.data["disk"] == "old" for start in starts):
+        copies = history.all("backed_up", writing.who)
+        views += filter(None, (history.last(writing.who, "view", copy.at) for copy in copies))
     return [history.seated(view) for view in views]
 
 

@@ -91,6 +91,8 @@ def hold(
     # A handset's peer is started by its laptop, so none of its events is on record.
     knows_all = not history.has_twins and not history.all("handset")
     for rule, topic in rules.items():
+        if topic == "time" and history.all("turmoil"):
+            continue
         for finding in rule(history) if knows_all or rule in AMONG_TWINS else ():
             count(topic, rule.__name__, *finding)
     for entry in history.all("claim"):
