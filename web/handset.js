@@ -12,11 +12,22 @@ const PATIENCE_MS = 3000;
 const SETTING_UP_MS = 6000;
 /** A browser gives the same statistics again if it is asked sooner. */
 const STATISTICS_MS = 100;
-/** Speech at one size, since sizes that vary give away what is said. */
-const OPUS = "maxplaybackrate=16000;maxaveragebitrate=20000;cbr=1;useinbandfec=1";
+/** One size, since sizes that vary give away what is said. After a loss, copies take part of it. */
+const OPUS = "maxplaybackrate=16000;maxaveragebitrate=32000;cbr=1;useinbandfec=1";
+/** When an act is repeated, besides at each stamp. Without end, that would fill SCTP's window. */
+const REPEATS_MS = [0, 30, 90, 200];
+/** A longer act is left to the socket. */
+const LONGEST_ACT = 200;
 
 export class HandsetSound {
   #onTrouble;
+  #onLost;
+  /** The peer's number for the scenes' socket, and how many acts have gone into that. */
+  #socket = { number: 0, acts: 0 };
+  /** Those that the peer may not have, by their numbers. @type {[number, Act][]} */
+  #undone = [];
+  /** @type {RTCDataChannel | undefined} */
+  #channel;
   #speaker = new Audio();
   /** @type {MediaStreamTrack | undefined} */
   #microphone;
@@ -33,8 +44,12 @@ export class HandsetSound {
   #silent = false;
   #linked = false;
 
-  /** @param {(trouble: string) => void} onTrouble Gets "" for none. */
-  constructor(onTrouble) {
+  /**
+   * @param {(trouble: string) => void} onTrouble Gets "" for none.
+   * @param {() => void} onLost Is told that the laptop has fallen silent.
+   */
+  constructor(onTrouble, onLost) {
+    this.#onLost = onLost;
     this.#onTrouble = onTrouble;
     // Nobody hears a locked screen's sound for sure, so it must not count as listening.
     document.addEventListener("visibilitychange", () => this.#relink());
@@ -69,6 +84,25 @@ export class HandsetSound {
     if (act === "press" || act === "release") this.#pressed = act === "press";
     if (act === "open" || act === "mute" || act === "press") this.#open = act === "open";
     this.#gate();
+  }
+
+  /** Takes the number of a new socket, or 0 as one closes. @param {number} number */
+  setSocket(number) {
+    this.#socket = { number, acts: number && this.#socket.acts };
+    this.#undone = [];
+  }
+
+  /** Has an act go beside the sound too, since its socket may be seconds behind. @param {Act} act */
+  hurry(act) {
+    const number = ++this.#socket.acts;
+    if (JSON.stringify(act).length > LONGEST_ACT) return;
+    this.#undone = [...this.#undone.slice(-15), [number, act]];
+    for (const wait of REPEATS_MS) setTimeout(() => this.#repeat(), wait);
+  }
+
+  #repeat() {
+    if (!this.#undone.length || this.#channel?.readyState !== "open") return;
+    this.#channel.send(JSON.stringify([this.#socket.number, this.#undone]));
   }
 
   /** @param {TalkButton} button */
@@ -109,19 +143,22 @@ export class HandsetSound {
     const { sender, receiver } = link.addTransceiver(this.#microphone ?? "audio", { direction });
     const channel = link.createDataChannel("time", { ordered: false, maxRetransmits: 0 });
     channel.binaryType = "arraybuffer";
-    const expect = (/** @type {number} */ limit) => {
-      clearTimeout(this.#timer);
-      this.#timer = window.setTimeout(() => this.#relink(), limit);
-    };
+    this.#channel = channel;
     let countedAt = -Infinity;
-    channel.onmessage = async ({ data: stamp }) => {
-      expect(PATIENCE_MS);
+    channel.onmessage = async ({ data }) => {
+      if (typeof data === "string") {
+        this.#undone = this.#undone.filter(([number]) => number > Number(data));
+        return;
+      }
+      this.#repeat();
+      clearTimeout(this.#timer);
+      this.#timer = window.setTimeout(this.#onLost, PATIENCE_MS);
       if (!this.#linked) this.#play();
       this.#linked = true;
       if (performance.now() < countedAt + STATISTICS_MS) return;
       countedAt = performance.now();
       const answer = new Uint8Array(12);
-      answer.set(new Uint8Array(stamp));
+      answer.set(new Uint8Array(data));
       (await sender.getStats()).forEach(({ type, packetsSent }) => {
         if (type === "outbound-rtp") new DataView(answer.buffer).setUint32(8, packetsSent, true);
       });
@@ -139,7 +176,7 @@ export class HandsetSound {
       link.setRemoteDescription({ type: "answer", sdp });
     };
     const line = connect("/handset", secret, takeAnswer, () => {}, offer);
-    expect(SETTING_UP_MS);
+    this.#timer = window.setTimeout(() => this.#relink(), SETTING_UP_MS);
     this.#hangUp = () => {
       line.close();
       link.close();

@@ -27,6 +27,8 @@ import { wireUrgent } from "./urgent.js";
 const PROBLEM_MS = 8000;
 /** The peer repeats the scene every second. After this long, the last one cannot be trusted. */
 const STALE_MS = 4000;
+/** A handset's sound tells of a loss in 3 s. After a shorter one, TCP may need this long. */
+const HANDSET_STALE_MS = 5000;
 const NEW_PAGE = isHandset
   ? "If that lasts, have the laptop pair this handset again."
   : "For a new page, open Muster from this device's list of applications.";
@@ -54,20 +56,19 @@ const RESTARTING = { mood: "calm", headline: "One moment", detail: "Muster is st
 await takeSecret();
 
 const trouble = find(document, "#trouble");
-const sound = new (isHandset ? HandsetSound : Sound)((text) => {
+const showTrouble = (/** @type {string} */ text) => {
   trouble.hidden = !text;
   write(find(trouble, "p"), text);
-});
+};
+const handset = isHandset ? new HandsetSound(showTrouble, () => line?.reopen()) : undefined;
+const sound = handset ?? new Sound(showTrouble);
 findButton(trouble, "button").onclick = () => sound.start();
 
-const line = secret()
-  ? connect("/scene", renewedSecret, handle, () => hasEnded || end(LOST))
-  : null;
-const handset = sound instanceof HandsetSound ? sound : undefined;
+const line = secret() ? connect("/scene", renewedSecret, handle, handleClose) : null;
 /** @type {Send} */
 const send = (act) => {
   handset?.follow(act);
-  line?.send(JSON.stringify(act));
+  if (line?.send(JSON.stringify(act))) handset?.hurry(act);
 };
 const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
@@ -92,6 +93,7 @@ document.addEventListener("visibilitychange", stayAwake);
 function handle(data) {
   /** @type {Word} */
   const word = JSON.parse(String(data));
+  if ("socket" in word) return handset?.setSocket(word.socket);
   if ("invitation" in word) {
     const call = scene?.calls.find(({ id }) => id === word.invitation.call);
     return call && showInvitation(word.invitation, call);
@@ -103,7 +105,9 @@ function handle(data) {
   hasEnded = word.scene.ending !== null;
   if (word.scene.ending) return end(word.scene.ending);
   clearTimeout(staleTimer);
-  staleTimer = window.setTimeout(() => (handset ? line?.reopen() : end(LOST)), STALE_MS);
+  staleTimer = handset
+    ? window.setTimeout(() => line?.reopen(), HANDSET_STALE_MS)
+    : window.setTimeout(end, STALE_MS, LOST);
   const first = !scene;
   scene = word.scene;
   draw(scene);
@@ -114,6 +118,11 @@ function handle(data) {
     sound.start();
     stayAwake();
   } else sound.setNeeded(scene.sound);
+}
+
+function handleClose() {
+  handset?.setSocket(0);
+  if (!hasEnded) end(LOST);
 }
 
 /** Takes down everything that could pass for a live call. @param {Banner} why */

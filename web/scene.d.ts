@@ -153,7 +153,8 @@ export interface Invitation {
   modules: boolean[][];
 }
 
-export type Word = { scene: Scene } | { invitation: Invitation } | { problem: string };
+export type Word =
+  { socket: number } | { scene: Scene } | { invitation: Invitation } | { problem: string };
 
 export type Order = "urgent" | "invite" | "leave" | "regroup" | { expel: string };
 

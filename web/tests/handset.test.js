@@ -170,6 +170,44 @@ test("speech that the network holds up does not reach somebody who joins meanwhi
   await eventually("what is said later is heard", () => isLoud(file));
 });
 
+/** Runs in the page. The socket of the next act passes nothing on, until `unstick` is called. */
+function stickTheSocket() {
+  const { send, close } = WebSocket.prototype;
+  WebSocket.prototype.send = function (first) {
+    WebSocket.prototype.send = send;
+    const held = [first];
+    Object.assign(this, { send: (/** @type {string} */ act) => held.push(act), close() {} });
+    const unstick = () => {
+      for (const act of held) send.call(this, act);
+      close.call(this);
+      return new Promise((closed) => this.addEventListener("close", () => closed(0)));
+    };
+    Object.assign(window, { unstick, giveUp: () => this.onclose?.(new CloseEvent("close")) });
+  };
+}
+
+test("a press does not wait for a stuck socket, which later cannot end another", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  const ana = await new Peer(t, "Ana").start("call");
+  await joinWith(phone, ana);
+  const frames = () => ana.ask("status").calls[0].speakers[0]?.frames ?? 0;
+  const isHeard = (before = frames()) => eventually("Hal is heard", () => frames() > before + 60);
+
+  await phone.evaluate(stickTheSocket);
+  await hold(phone);
+  await isHeard();
+  await phone.mouse.up();
+  await phone.evaluate("giveUp()");
+  await hold(phone);
+  await button(phone, /Hold to talk/).waitFor({ state: "hidden" });
+  await phone.evaluate("unstick()");
+  await isHeard();
+  assert.equal(await phone.getAttribute("#talk", "aria-pressed"), "true");
+});
+
 test("a handset takes a card, and comes on its channel with the longest of names", async (t) => {
   const { lan, laptop, desk } = await laptopOnLan(t, "Л".repeat(64));
   const [, ben, office] = enrol(t, `${"Ж".repeat(64)},A-1,MED-1`, "Ben,B-2,MED-1");

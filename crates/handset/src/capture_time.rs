@@ -15,8 +15,8 @@ const SLOWEST: u32 = 998;
 
 #[derive(Default)]
 pub struct CaptureTime {
-    /// The number of the first packet that came. Earlier ones may be lost, which only delays a stamp.
-    first: Option<u64>,
+    /// The first packet had this number, or a lower one. Numbers may have wrapped since.
+    first: Option<i64>,
     /// A time of ours, and how many packets had left by then.
     awaited: Option<(Time, u64)>,
     /// A place in the sound, and a time before which it was not captured.
@@ -29,13 +29,20 @@ impl CaptureTime {
         self.awaited.get_or_insert((stamp, sent));
     }
 
+    /// Takes word that at least so many packets were `sent` before the one with this `number`. If the
+    /// first ones were lost, all sound would otherwise seem that much older, and each press be clipped.
+    pub fn handle_count(&mut self, number: u64, sent: u64) {
+        let first = number as i64 - sent as i64;
+        self.first = Some(self.first.map_or(first, |known| known.min(first)));
+    }
+
     pub fn is_known(&self) -> bool {
         self.anchor.is_some()
     }
 
     /// Dates the packet with this `number`, whose sound begins at `place`. They come in order.
     pub fn date(&mut self, now: Time, number: u64, place: Duration) -> Option<Time> {
-        let before = number.saturating_sub(*self.first.get_or_insert(number));
+        let before = number.saturating_sub_signed(*self.first.get_or_insert(number as i64));
         let stamped = self.awaited.take_if(|(_, sent)| before >= *sent).map(|it| began(it.0));
         let counted = self
             .anchor
@@ -70,6 +77,10 @@ mod tests {
                 clock.handle_answer(at(stamp), sent as u64);
                 stamp += 500;
             }
+            // Sender reports come every 5 s.
+            if number % 250 == 125 {
+                clock.handle_count(7_000 + number, number - 1);
+            }
             let time = clock.date(at(arrived), 7_000 + number, ms(20 * number))?;
             Some((at(captured(number)).as_micros() as i64 - time.as_micros() as i64) / 1_000)
         });
@@ -87,6 +98,12 @@ mod tests {
                 assert!(errors.len() > 2_000 && errors.iter().all(|it| *it >= 0), "{errors:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_loss_of_the_first_packets_is_made_up_for_by_the_next_report() {
+        let errors = errors(1.0, |number| (number >= 50).then_some(10));
+        assert!(errors[110..].iter().all(|it| (0..=60).contains(it)), "{errors:?}");
     }
 
     #[test]

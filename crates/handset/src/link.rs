@@ -1,7 +1,7 @@
 //! One WebRTC connection: Opus both ways, and a channel on which the page shows that it is awake.
 //!
 //! Twice a second the peer sends its time on that channel, as 8 bytes. The page sends them back with 4
-//! more, the count of packets that it has sent. Both are little-endian.
+//! more, the count of packets that it has sent. Both are little-endian. Text on it is for the peer.
 
 use std::io;
 use std::net::{IpAddr, UdpSocket};
@@ -34,6 +34,8 @@ pub trait Earpiece {
     fn now(&self) -> Time;
     /// Takes a block from the handset's microphone, none of which is from before `captured`.
     fn capture(&mut self, captured: Time, block: &Block);
+    /// Takes a text of the page's. It may come twice, and it or the reply may be lost.
+    fn answer(&mut self, text: &[u8]) -> Option<String>;
     /// The next block for its loudspeaker. None ends the link.
     fn play(&mut self) -> Option<Block>;
 }
@@ -129,6 +131,13 @@ impl Link {
                 Output::Transmit(it) => _ = self.socket.send_to(&it.contents, it.destination),
                 Output::Event(Event::MediaAdded(media)) => self.audio = Some(media.mid),
                 Output::Event(Event::ChannelOpen(id, _)) => self.channel = Some(id),
+                Output::Event(Event::ChannelData(text)) if !text.binary => {
+                    if let Some((reply, mut channel)) =
+                        peer.answer(&text.data).zip(self.rtc.channel(text.id))
+                    {
+                        channel.write(false, reply.as_bytes())?;
+                    }
+                }
                 Output::Event(Event::ChannelData(answer)) => {
                     self.handle_answer(peer.now(), &answer.data)
                 }
@@ -151,7 +160,13 @@ impl Link {
 
     fn handle_packet(&mut self, peer: &mut impl Earpiece, packet: &MediaData) {
         let place = Duration::from_micros(packet.time.as_micros());
-        let Some(captured) = self.clock.date(peer.now(), **packet.seq_range.start(), place) else {
+        let number = **packet.seq_range.start();
+        // RTP's clock has 32 bits.
+        let follows = |time: MediaTime| packet.time.numer().wrapping_sub(time.numer()) as i32 > 0;
+        if let Some(report) = packet.last_sender_info.filter(|it| follows(it.rtp_time)) {
+            self.clock.handle_count(number, report.sender_packet_count.into());
+        }
+        let Some(captured) = self.clock.date(peer.now(), number, place) else {
             return;
         };
         for (captured, samples) in self.incoming.decode(captured, place, &packet.data) {

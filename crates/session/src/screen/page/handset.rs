@@ -2,19 +2,23 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::Mutex;
 
 use muster_handset::{Earpiece, Link};
 use muster_node::Time;
 use muster_voice::Block;
 use tungstenite::{Message, Result};
 
+use super::doings::Doings;
 use super::sockets::PageSocket;
-use crate::sound::{Headset, Sound};
+use crate::screen::Screens;
+use crate::sound::{Headset, lock};
 
 struct Remote<'a> {
     headset: Headset,
     has_microphone: bool,
+    doings: &'a Mutex<Doings>,
+    screens: &'a Screens,
     is_paired: &'a dyn Fn() -> bool,
 }
 
@@ -22,7 +26,8 @@ struct Remote<'a> {
 pub fn carry_sound(
     mut socket: PageSocket,
     own: IpAddr,
-    sound: &Arc<Sound>,
+    headset: Headset,
+    (doings, screens): (&Mutex<Doings>, &Screens),
     is_paired: &dyn Fn() -> bool,
 ) -> Result<()> {
     let offer = socket.read()?.into_text()?;
@@ -30,7 +35,7 @@ pub fn carry_sound(
     socket.send(Message::text(answer))?;
     drop(socket);
     let has_microphone = offer.contains("a=sendrecv");
-    let mut remote = Remote { headset: sound.headset(), has_microphone, is_paired };
+    let mut remote = Remote { headset, has_microphone, doings, screens, is_paired };
     Ok(link.run(&mut remote).map_err(io::Error::other)?)
 }
 
@@ -41,6 +46,12 @@ impl Earpiece for Remote<'_> {
 
     fn capture(&mut self, captured: Time, block: &Block) {
         self.headset.capture(captured, block);
+    }
+
+    fn answer(&mut self, text: &[u8]) -> Option<String> {
+        let (socket, acts): (_, Vec<_>) =
+            serde_json::from_slice(text).ok().filter(|_| (self.is_paired)())?;
+        Some(lock(self.doings).take(self.screens, socket, acts)?.to_string())
     }
 
     fn play(&mut self) -> Option<Block> {

@@ -1,6 +1,7 @@
 //! The page's server: a few fixed files for anybody, and WebSockets for whoever has the key.
 
 mod carrier;
+mod doings;
 mod gate;
 mod handset;
 mod keys;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use muster_handset::{Root, Tls};
 
+use self::doings::Doings;
 use self::gate::{PageGuard, PageVerdict};
 use self::keys::{Greeting, Keys};
 use self::launch::Launch;
@@ -73,6 +75,8 @@ pub struct Page {
     gate: PageGuard,
     /// Only for a handset.
     tls: Option<(Tls, Root)>,
+    /// A handset's. Each window on the peer's own device has its own.
+    doings: Mutex<Doings>,
     launch: Mutex<Option<Launch>>,
     /// The pages that are being sent scenes.
     watchers: AtomicUsize,
@@ -102,6 +106,7 @@ impl Page {
         let page = Arc::new(Self {
             gate: PageGuard::new(host, handset.is_some(), keys),
             tls: handset.map(secure).transpose()?,
+            doings: Mutex::default(),
             launch: Mutex::default(),
             watchers: AtomicUsize::new(0),
             watched: AtomicBool::new(false),
@@ -190,7 +195,8 @@ impl Page {
             ("/sound", None) => sockets::carry_sound(open(None, usual)?, screens.sound.as_ref()?),
             ("/handset", Some(_)) => {
                 let (socket, own) = (open(Some(PATIENCE), usual)?, stream.local_addr().ok()?.ip());
-                handset::carry_sound(socket, own, screens.sound.as_ref()?, is_paired)
+                let headset = screens.sound.as_ref()?.headset();
+                handset::carry_sound(socket, own, headset, (&self.doings, screens), is_paired)
             }
             _ => return None,
         };

@@ -3,8 +3,8 @@
 use std::io;
 use std::io::ErrorKind::Interrupted;
 use std::io::{Read, Write};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
@@ -13,11 +13,11 @@ use tungstenite::{Error, Message, Result, WebSocket};
 
 use super::Page;
 use super::carrier::Carrier;
+use super::doings::Turn;
 use crate::failure::Failure;
 use crate::host::is_timeout;
 use crate::screen::scene::Scene;
-use crate::screen::{Gesture, Invitation, Screens};
-use crate::session::{CallRequest, Dial, Session};
+use crate::screen::{Invitation, Screens};
 use crate::sound::Sound;
 use crate::wording::{sentence, without_commands};
 
@@ -36,20 +36,13 @@ impl<T: Read + Write> Wire for T {}
 /// What the peer tells a page.
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
-enum ToPage<'a> {
+pub enum ToPage<'a> {
+    /// The number under which a handset repeats this socket's acts.
+    Socket(u64),
     Scene(&'a Scene),
     Invitation(Invitation),
     /// Why the last act was not carried out.
     Problem(String),
-}
-
-/// The ways in which a page may have made the microphone live.
-#[derive(Default)]
-struct Doings {
-    pressed: bool,
-    opened: bool,
-    /// A ring opens it by itself, and only later.
-    dialled: bool,
 }
 
 pub fn open(wire: Box<dyn Wire>, longest: usize, greeting: &str) -> Result<PageSocket> {
@@ -72,15 +65,11 @@ impl Page {
     ) -> Result<()> {
         self.watchers.fetch_add(1, Ordering::SeqCst);
         self.watched.store(true, Ordering::SeqCst);
-        let mut doings = Doings::default();
-        let result = converse(&mut socket, screens, is_paired, &mut doings);
-        // Nothing is left to show the person that the microphone is live.
-        if doings.dialled {
-            let _ = screens.session.call(Session::desert_ring);
-        }
-        if doings.pressed || doings.opened || doings.dialled {
-            let _ = (screens.act(Gesture::Mute), screens.act(Gesture::Release));
-        }
+        let own = Mutex::default();
+        let turn = Turn::begin(if self.tls.is_some() { &self.doings } else { &own }, screens);
+        let told =
+            self.tls.iter().try_for_each(|_| tell(&mut socket, &ToPage::Socket(turn.socket)));
+        let result = told.and_then(|()| converse(&mut socket, screens, is_paired, turn));
         self.watchers.fetch_sub(1, Ordering::SeqCst);
         result
     }
@@ -90,7 +79,7 @@ fn converse(
     socket: &mut PageSocket,
     screens: &Screens,
     is_paired: &dyn Fn() -> bool,
-    doings: &mut Doings,
+    mut turn: Turn,
 ) -> Result<()> {
     let (mut shown, mut shown_at) = (None, Instant::now());
     loop {
@@ -102,30 +91,14 @@ fn converse(
                 return socket.close(None);
             }
         }
-        let text = match read(socket)? {
+        let act = match read(socket)? {
             _ if !is_paired() => return socket.close(None),
-            Some(Message::Text(text)) => text,
-            _ => continue,
+            Some(Message::Text(text)) => {
+                Some(serde_json::from_str(&text).map_err(io::Error::from)?)
+            }
+            _ => None,
         };
-        let act = serde_json::from_str(&text).map_err(io::Error::from)?;
-        match act {
-            Gesture::Press => doings.pressed = true,
-            Gesture::Release => doings.pressed = false,
-            Gesture::Open
-            | Gesture::Order(_, CallRequest::Urgent | CallRequest::Talk | CallRequest::TalkOn) => {
-                doings.opened = true
-            }
-            Gesture::Mute => doings.opened = false,
-            Gesture::Ring(_) | Gesture::Dial(Dial::Ring(_) | Dial::Answer(_)) => {
-                doings.dialled = true
-            }
-            _ => {}
-        }
-        match screens.act(act) {
-            Ok(None) => {}
-            Ok(Some(invitation)) => tell(socket, &ToPage::Invitation(invitation))?,
-            Err(failure) => tell(socket, &ToPage::Problem(words_for(&failure)))?,
-        }
+        turn.take(act).iter().try_for_each(|reply| tell(socket, reply))?;
     }
 }
 

@@ -1,0 +1,134 @@
+//! A page's acts, each carried out once and in order, and what must be undone when it goes.
+//!
+//! A handset's network loses packets, and TCP then holds acts back for seconds. So its page repeats
+//! them beside its sound, and a socket that it has given up has no more say.
+
+use std::sync::Mutex;
+
+use super::sockets::{ToPage, words_for};
+use crate::screen::{Gesture, Screens};
+use crate::session::{CallRequest, Dial, NoteRequest, Session};
+use crate::sound::lock;
+
+const REPLACED: &str = "This handset is open in a newer window. Use that, or load this one again.";
+
+/// What has been done through one socket. A handset has one of these, for its newest.
+#[derive(Default)]
+pub struct Doings {
+    socket: u64,
+    /// How many of its acts have been carried out.
+    done: u64,
+    /// What the page has yet to be told of them.
+    replies: Vec<ToPage<'static>>,
+    pressed: bool,
+    opened: bool,
+    /// A ring opens the microphone by itself, and only later.
+    dialled: bool,
+}
+
+/// One socket's turn to act. Its end closes the microphone, since nothing is left to show it.
+pub struct Turn<'a> {
+    doings: &'a Mutex<Doings>,
+    screens: &'a Screens,
+    pub socket: u64,
+    /// How many acts have come by the socket itself.
+    read: u64,
+}
+
+impl<'a> Turn<'a> {
+    /// Ends that of any earlier socket.
+    pub fn begin(doings: &'a Mutex<Doings>, screens: &'a Screens) -> Self {
+        Self { socket: lock(doings).start_over(screens), doings, screens, read: 0 }
+    }
+
+    /// Takes the socket's next act, if one has come, and gives what the page is to be told.
+    pub fn take(&mut self, act: Option<Gesture>) -> Vec<ToPage<'static>> {
+        let mut doings = lock(self.doings);
+        if doings.socket != self.socket {
+            return Vec::from_iter(act.and_then(|act| take_late(self.screens, act)));
+        }
+        if let Some(act) = act {
+            self.read += 1;
+            doings.take(self.screens, self.socket, [(self.read, act)]);
+        }
+        std::mem::take(&mut doings.replies)
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut doings = lock(self.doings);
+        if doings.socket == self.socket {
+            doings.start_over(self.screens);
+        }
+    }
+}
+
+impl Doings {
+    /// Carries out those of a `socket`'s numbered `acts` that are next. Gives how many are done.
+    pub fn take(
+        &mut self,
+        screens: &Screens,
+        socket: u64,
+        acts: impl IntoIterator<Item = (u64, Gesture)>,
+    ) -> Option<u64> {
+        (socket == self.socket).then_some(())?;
+        for (number, act) in acts {
+            if number == self.done + 1 {
+                self.done = number;
+                self.note(&act);
+                self.replies.extend(carry_out(screens, act));
+            }
+        }
+        Some(self.done)
+    }
+
+    fn note(&mut self, act: &Gesture) {
+        match act {
+            Gesture::Press => self.pressed = true,
+            Gesture::Release => self.pressed = false,
+            Gesture::Open
+            | Gesture::Order(_, CallRequest::Urgent | CallRequest::Talk | CallRequest::TalkOn) => {
+                self.opened = true
+            }
+            Gesture::Mute => self.opened = false,
+            Gesture::Ring(_) | Gesture::Dial(Dial::Ring(_) | Dial::Answer(_)) => {
+                self.dialled = true
+            }
+            _ => {}
+        }
+    }
+
+    /// Gives the number of the next socket.
+    fn start_over(&mut self, screens: &Screens) -> u64 {
+        if self.dialled {
+            let _ = screens.session.call(Session::desert_ring);
+        }
+        if self.pressed || self.opened || self.dialled {
+            let _ = (screens.act(Gesture::Mute), screens.act(Gesture::Release));
+        }
+        *self = Self { socket: self.socket + 1, ..Self::default() };
+        self.socket
+    }
+}
+
+/// An alert or a text is better late than lost. Anything else would undo what has been done since.
+fn take_late(screens: &Screens, act: Gesture) -> Option<ToPage<'static>> {
+    match act {
+        Gesture::Note(_, NoteRequest::Alert | NoteRequest::Text(_)) => {
+            return carry_out(screens, act);
+        }
+        Gesture::Order(call, CallRequest::Urgent) => {
+            let _ = screens.act(Gesture::Note(Some(call), NoteRequest::Alert));
+        }
+        _ => {}
+    }
+    Some(ToPage::Problem(REPLACED.into()))
+}
+
+fn carry_out(screens: &Screens, act: Gesture) -> Option<ToPage<'static>> {
+    match screens.act(act) {
+        Ok(invitation) => invitation.map(ToPage::Invitation),
+        Err(failure) => Some(ToPage::Problem(words_for(&failure))),
+    }
+}
