@@ -59,6 +59,8 @@ fn the_log_tells_a_card_holder_from_a_guest_and_a_revocation_from_an_expulsion()
     let guest = Device::new("Dana Dispatch");
     let _guests = guest.join(&ann.invite(&[]));
     anns.view_of(&["Ann", "Bo", "Dana Dispatch"]);
+    // Any card would have come by then.
+    std::thread::sleep(std::time::Duration::from_millis(3_100));
     anns.signal(Signal::SIGINT);
     anns.exit();
 
