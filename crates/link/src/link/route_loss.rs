@@ -20,6 +20,8 @@ pub(crate) struct RouteLoss {
     clean_from: u64,
     /// That of the peer's newest pulse, and the datagrams that were expected and received since.
     heard: (u8, u64, u64),
+    /// Those of them that had been overtaken. Their gaps may be counted already.
+    late: u64,
     inward: Loss,
     /// In 255ths. Zero if it is not known.
     outward: u8,
@@ -33,6 +35,7 @@ impl RouteLoss {
             is_broken: false,
             clean_from: 0,
             heard: (0, 0, 0),
+            late: 0,
             inward,
             outward: 0,
         }
@@ -55,14 +58,17 @@ impl RouteLoss {
     pub fn count(&mut self, advance: u64) {
         self.heard.1 += Loss::expected(advance);
         self.heard.2 += 1;
+        self.late += u64::from(advance == 0);
     }
 
     /// Takes the newest pulse, once its datagram has been counted.
     pub fn handle_pulse(&mut self, flags: u8) {
         let spell = flags & Pulse::SPELL;
         let (before, expected, received) = std::mem::replace(&mut self.heard, (spell, 0, 0));
-        if spell != 0 && spell == before {
-            self.inward.add(expected, received);
+        let late = std::mem::take(&mut self.late);
+        match spell != 0 && spell == before {
+            true => self.inward.add(expected, received),
+            false => self.inward.add(0, late),
         }
     }
 
@@ -74,5 +80,20 @@ impl RouteLoss {
     /// That of the worse direction, of those that are known.
     pub fn share(&self) -> Option<f32> {
         self.inward.measured().map(|inward| inward.max(f32::from(self.outward) / 255.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_that_is_overtaken_as_a_spell_ends_is_not_lost() {
+        let mut loss = RouteLoss::new();
+        for (advance, spell) in [(1, 1); 10].into_iter().chain([(2, 1), (0, 2)]) {
+            loss.count(advance);
+            loss.handle_pulse(spell * FIRST_SPELL);
+        }
+        assert_eq!(loss.share(), Some(0.0));
     }
 }
