@@ -49,3 +49,11 @@ A list's difference is shorter than a step with its certificate, so even a jump 
 | **No jump lands on a view that seats its asker** | Chosen. Whoever keeps a seat gets every step, and a returner who jumps past its drop pays nothing |
 
 The two stories that had each lost a row on seed 600000001 then held. A whole view is still sent where nobody has the steps, or where the person has given a ticket for want of them.
+
+## Card holders who were called guests
+
+A card reaches the log up to a second after its holder's seat. The reader excused only a newcomer who left or was dropped within 3 s. Real logs of 0.3.0 and of the upgrade after it showed the rest:
+a quick expulsion, everybody in a call that the log's own device left at once, and each name in a list. Of 48 logs of card holders alone, 32 had a `[guest]`.
+The reader now reckons each stay from the lists themselves, and none of the 48 has one.
+
+Those runs also tried the mend for a notice that 0.3.0 logged after its expulsion. Each member's log marked the tablet `[revoked]`, also where the notice came last.

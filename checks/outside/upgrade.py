@@ -1,6 +1,7 @@
 """A story of homes, logs, cards and a backup that an earlier release has written."""
 
 import os
+import re
 import time
 from pathlib import Path
 
@@ -47,6 +48,10 @@ def upgrade(scene: Scene) -> None:
         for member, before in zip(members, logs):
             lost = before - rows(member)
             scene.claim(TOPIC, "an old log keeps its rows", bool(before) and not lost, lost)
+            text = member.command("log", form=()).out
+            revoked = re.findall(r"\[revoked] (\w+) \S+ was expelled", text)
+            held = revoked == [tablet.name] and "[guest]" not in text
+            scene.claim(TOPIC, "a log marks the revoked, and no card holder as a guest", held, text)
         members[0].kill()
         revive(office, members[0], "wiped")
         scene.whole(TOPIC, "an old card works on an empty disk", members)

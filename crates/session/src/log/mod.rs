@@ -13,6 +13,7 @@ mod kept;
 mod moment;
 mod papers;
 mod print;
+mod stays;
 mod story;
 mod writer;
 

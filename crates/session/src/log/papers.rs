@@ -52,14 +52,16 @@ impl LoggedPapers {
         Ok(())
     }
 
-    /// When the log first has a notice about `device`, which so had a card.
-    pub fn noticed_at(&self, device: &str) -> Option<Timestamp> {
-        Some(self.revoked.get(&(self.organisation?, device.to_owned()))?.2)
+    /// Those who have shown a card, or have had one revoked.
+    pub fn holders(&self) -> impl Iterator<Item = (OrgId, String)> {
+        let shown = self.credentials.values().flat_map(BTreeMap::values);
+        shown.map(|it| (it.organisation, it.device.to_string())).chain(self.revoked.keys().cloned())
     }
 
-    /// Whether that was at about this `time`.
+    /// Whether the log first has a notice about `device` at about this `time`.
     pub fn is_noticed_around(&self, device: &str, time: Timestamp) -> bool {
-        self.noticed_at(device).is_some_and(|at| at.duration_since(time).abs() <= SPREADS_IN)
+        let notice = self.organisation.and_then(|it| self.revoked.get(&(it, device.to_owned())));
+        notice.is_some_and(|(.., at)| at.duration_since(time).abs() <= SPREADS_IN)
     }
 
     /// That of a device which showed `name`, as of `place`, or else before any notice. Only one

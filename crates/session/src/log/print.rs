@@ -177,7 +177,7 @@ fn word(value: impl serde::Serialize) -> io::Result<String> {
 }
 
 fn list(people: &[Somebody]) -> String {
-    Vec::from_iter(people.iter().map(|one| one.title.as_str())).join(", ")
+    Vec::from_iter(people.iter().map(Somebody::title)).join(", ")
 }
 
 fn time(row: &Row, zone: &TimeZone) -> String {

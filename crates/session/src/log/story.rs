@@ -3,19 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::BASE64;
-use jiff::{SignedDuration, Timestamp};
-use muster_node::{CallId, Cause, DeviceId, Digest, Name, ViewNumber};
+use jiff::Timestamp;
+use muster_node::{CallId, Cause, DeviceId, Digest, Name, OrgId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Auditor, LinkFacts, Outcome};
 use super::papers::{LoggedPapers, Marks, title};
+use super::stays::Stays;
 use super::{LogEntry, LogLine, Speaker};
 use crate::names::{label_among, labels, tag};
 use crate::report::MotionReport;
 use crate::session::safety_code;
-
-/// How long after a join the newcomer's card may reach the log.
-const SHOWN_IN: SignedDuration = SignedDuration::from_secs(3);
 
 /// One thing that happened.
 #[derive(Serialize)]
@@ -73,9 +71,10 @@ pub struct Row {
 #[serde(transparent)]
 pub struct Somebody {
     label: String,
-    /// With the mark and callsign.
     #[serde(skip)]
-    pub title: String,
+    device: String,
+    #[serde(skip)]
+    marks: Marks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -136,6 +135,7 @@ pub struct Story {
     names: BTreeMap<String, (Name, String)>,
     /// All who have had a seat, and so a chance to show their cards.
     seated: BTreeSet<String>,
+    stays: Stays,
     /// Whom its last view lists, and does not bar.
     pub unbarred: Vec<DeviceId>,
 }
@@ -158,7 +158,8 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
         story.read(line, verify, &stories);
         stories.insert(line.call.clone(), story);
     }
-    stories.values_mut().for_each(Story::unmark_the_unmet);
+    let carded = stories.values().flat_map(|story| story.papers.holders()).collect();
+    stories.values_mut().for_each(|story| story.unmark_the_unmet(&carded));
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories
 }
@@ -247,6 +248,9 @@ impl Story {
             }
             LogEntry::Ended => self.row(line, Happening::Ended),
         };
+        if matches!(row.event, Happening::Moved | Happening::Ended) {
+            self.stays.handle_list(row.time, []);
+        }
         self.rows.push(row);
     }
 
@@ -275,6 +279,7 @@ impl Story {
             self.names.insert(device.to_string(), (name.clone(), label));
             self.seated.insert(device.to_string());
         }
+        self.stays.handle_list(line.at.time, seats.iter().map(|(device, _)| *device));
         let people = seats.iter().chain(&absent).map(|(device, _)| *device);
         self.unbarred = people.filter(|device| !barred.contains(device)).collect();
         absent.iter().for_each(|(device, former)| self.introduce(&device.to_string(), former));
@@ -323,32 +328,20 @@ impl Story {
         }
     }
 
-    /// Cards are shown after a join. So somebody who was only ever seated for a moment is not known to be
-    /// a guest, and nor is somebody whose card has been revoked.
-    fn unmark_the_unmet(&mut self) {
-        let (mut came_at, mut is_brief) = (BTreeMap::new(), BTreeMap::new());
-        for row in self.rows.iter().filter(|row| row.mark == Some("guest")) {
-            let device = row.device.clone();
-            match row.event {
-                Happening::Joined | Happening::Returned => {
-                    _ = came_at.entry(device).or_insert(row.time)
-                }
-                Happening::Left | Happening::Dropped => {
-                    let stay = came_at.remove(&device).map(|at| row.time.duration_since(at));
-                    *is_brief.entry(device).or_insert(true) &= stay.is_some_and(|it| it < SHOWN_IN);
-                }
-                _ => {}
-            }
-        }
-        // People have acted on an urgent press, so it keeps the mark that they were shown.
-        for Row { device, mark, .. } in
-            self.rows.iter_mut().filter(|it| it.event != Happening::Urgent)
-        {
-            let is_unmet = || {
-                is_brief.get(device) == Some(&true) && !came_at.contains_key(device)
-                    || device.as_ref().is_some_and(|it| self.papers.noticed_at(it).is_some())
-            };
+    /// Cards are shown after a join. So somebody who only ever shared the call with this device for a
+    /// moment is not known to be a guest, and nor is one of the `carded`.
+    fn unmark_the_unmet(&mut self, carded: &BTreeSet<(OrgId, String)>) {
+        let Some(ours) = self.papers.organisation else { return };
+        let unmark = |mark: &mut Option<&str>, device: &String| {
+            let is_unmet =
+                || self.stays.were_brief(device) || carded.contains(&(ours, device.clone()));
             mark.take_if(|it| *it == "guest" && is_unmet());
+        };
+        // People have acted on an urgent press, so it keeps the mark that they were shown.
+        for row in self.rows.iter_mut().filter(|it| it.event != Happening::Urgent) {
+            row.device.iter().for_each(|device| unmark(&mut row.mark, device));
+            let lists = [&mut row.members, &mut row.approved_by, &mut row.upheld_by];
+            lists.into_iter().flatten().for_each(|it| unmark(&mut it.marks.mark, &it.device));
         }
     }
 
@@ -446,11 +439,17 @@ impl Story {
     }
 
     fn names_of<'a>(&self, devices: impl IntoIterator<Item = &'a DeviceId>) -> Vec<Somebody> {
-        let people = devices.into_iter().map(|device| self.who(&device.to_string()));
-        let named = |(label, it): (String, Marks)| Somebody {
-            title: title(&label, it.mark, it.callsign.as_deref()),
-            label,
+        let named = |device: String| {
+            let (label, marks) = self.who(&device);
+            Somebody { label, device, marks }
         };
-        people.map(named).collect()
+        devices.into_iter().map(|device| named(device.to_string())).collect()
+    }
+}
+
+impl Somebody {
+    /// With the mark and callsign.
+    pub fn title(&self) -> String {
+        title(&self.label, self.marks.mark, self.marks.callsign.as_deref())
     }
 }
