@@ -12,7 +12,7 @@ Alerts, texts, roll calls, positions and word of missed talk are one *note*. The
 | Choice | What it buys | What it costs |
 | --- | --- | --- |
 | The author signs the list of readers | Any reader can pass a text on after the author's death, and to nobody else | A bit for each seated reader, and 32 bytes for each who has gone |
-| Sealed afresh under the sender's newest view | No key outlives its view | After any join a waiting text cannot be spread, and goes to each reader apart |
+| Sealed afresh under the sender's newest view | No key outlives its view | A newcomer has that key too, so a waiting text needs [a salt](the-pace-of-notes.md#a-text-that-a-join-overtakes) |
 | Only the author repeats an alert to newcomers | The rule for voice holds for alerts | Whoever joins after the author has gone is not shown it |
 | The id is a hash, and order is by naming the last text | An old disk reuses no number | A text waits if an earlier one is held by nobody |
 | Each reader answers for the next, in a ring | A dead author costs each a copy or so, and not one for each reader | 1 to 6 s before it starts |

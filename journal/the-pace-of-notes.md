@@ -78,3 +78,29 @@ Each returner is owed every standing alert and each text that it missed, by as m
 
 **Still open.** Notes cost that radio a sixth of its air, and can tip it over. About half of the copies went round the ring, likely to readers who had the note already. Readers in earshot are now told of each
 latecomer. With three returners a second that showed no change in air (32 to 40%, from 34 to 37), and seven were not measured again. Having the returner say what it lacks, once and aloud, was not tried.
+
+## A text that a join overtakes
+
+A newcomer has the view's key and may not read an earlier text. So each waiting text went to each reader apart, and crossed a backhaul once for each.
+
+| Option | Verdict |
+| --- | --- |
+| Seal it under the view in which it was written | Somebody who has since been removed could open it |
+| Draw a key, and send that to each reader | A packet for each reader, for each author and join |
+| **Salt the newest view's key with a value from the earlier view** | Chosen. It costs a byte, and the newcomer lacks one part and the removed the other |
+
+Two camps of ten share 256 kbit/s, one talks, three flood, and one joins. On eight seeds 98.2% of frames are played, where it was 95.2, and 98.7 with no flood.
+
+## A trickle did not help
+
+Two talkers barely fit that link. Texts were made to cross at 50 bytes a second while two talked, which is a tenth of their pace.
+
+| Sixteen seeds | % played | Runs with a gap over 500 ms |
+| --- | --- | --- |
+| No text | 99.1 | 3 |
+| One text of 10 letters | 98.9 | 5 |
+| One of 1,000 | 95.9 | 9 |
+| A flood | 97.2 | 12 |
+| A flood, at a trickle | 97.5 | 11 |
+
+So the rate of texts is not the cause. Any burst of a few kilobytes tips that link into a jam, which voice and probes then keep up. The trickle also broke `progress`, and was taken out.

@@ -20,7 +20,7 @@ use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 
 use self::giving::Flight;
 use self::pace::Pace;
-use crate::envelope::{TAG, ViewKey, Word};
+use crate::envelope::{Audience, TAG, ViewKey, Word};
 use crate::{Board, Note, NoteId};
 
 /// How long a key outlives its view, and an envelope waits for its key.
@@ -28,6 +28,8 @@ const GRACE: Duration = ms(2_000);
 /// The most bytes of envelopes that wait, and the longest of them.
 const MAX_WAITING: usize = 256 * 1024;
 const MAX_ENVELOPE: usize = 32 * 1024;
+/// A text that has waited for more views goes to each reader apart.
+const MAX_AUDIENCES: usize = 128;
 
 /// The notes' part of one incarnation in one call.
 ///
@@ -39,6 +41,8 @@ pub struct Courier {
     newest: ViewNumber,
     /// Oldest first, each with when it is erased. Only the newest view's has no such time.
     keys: Vec<(ViewKey, Option<Time>)>,
+    /// Those of the last views whose keys we have had, oldest first.
+    audiences: VecDeque<Audience>,
     sealed: u64,
     inbox: VecDeque<Arrival>,
     contacts: BTreeMap<DeviceId, Contact>,
@@ -118,6 +122,7 @@ impl Courier {
             me,
             newest,
             keys,
+            audiences: VecDeque::new(),
             sealed,
             inbox,
             contacts,
@@ -142,7 +147,10 @@ impl Courier {
         if let Some((secret, seat)) = secret.zip(seat).filter(|_| self.awaits(view.number)) {
             // Whoever catches up has the keys of views that are over, and envelopes may wait for those.
             let until = (view.number < self.newest).then_some(now + GRACE);
-            self.keys.push((ViewKey { view: view.clone(), secret: secret.clone(), seat }, until));
+            let key = ViewKey { view: view.clone(), secret: secret.clone(), seat };
+            self.audiences.drain(..(self.audiences.len() + 1).saturating_sub(MAX_AUDIENCES));
+            self.audiences.push_back(Audience::of(&key));
+            self.keys.push((key, until));
             self.stirred = true;
         }
     }
@@ -200,6 +208,10 @@ impl Courier {
         self.keys.last().filter(|(_, until)| until.is_none()).map(|(key, _)| key)
     }
 
+    fn audience(&self, view: ViewNumber) -> Option<&Audience> {
+        self.audiences.iter().rfind(|it| it.view.number == view)
+    }
+
     /// Whether the key of this view may yet come.
     fn awaits(&self, view: ViewNumber) -> bool {
         self.keys.last().is_none_or(|(key, _)| key.view.number < view)
@@ -228,12 +240,25 @@ impl Courier {
 
     /// Seals `words` for those of `to` whom the newest view seats. Gives the envelope's length.
     fn send(&mut self, cx: &mut Scope, to: &[&Seat], delivery: Delivery, words: &[Word]) -> usize {
+        self.send_within(cx, self.newest, to, delivery, words)
+    }
+
+    /// The same, but only those can open it who were also seated in the view `audience`.
+    fn send_within(
+        &mut self,
+        cx: &mut Scope,
+        audience: ViewNumber,
+        to: &[&Seat],
+        delivery: Delivery,
+        words: &[Word],
+    ) -> usize {
         self.sealed += 1;
-        let Some(key) = self.key().filter(|_| !words.is_empty()) else { return 0 };
+        let keys = self.key().zip(self.audience(audience));
+        let Some((key, audience)) = keys.filter(|_| !words.is_empty()) else { return 0 };
         let is_seated = |it: &&&Seat| key.view.seat_of((it.device, it.incarnation)).is_some();
         let to = to.iter().filter(is_seated);
         let seats: Seats = to.clone().filter_map(|seat| key.view.index(&seat.device)).collect();
-        let envelope = key.seal(self.sealed, seats, words);
+        let envelope = key.seal(audience, self.sealed, seats, words);
         let delivery = match delivery {
             Delivery::Once | Delivery::Aloud if envelope.len() > MAX_POST => Delivery::Reliable,
             delivery => delivery,

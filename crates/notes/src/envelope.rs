@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
-use muster_base::{DeviceId, Signature, wire};
+use muster_base::{DeviceId, Digest, Signature, wire};
 use muster_consensus::{Seat, SeatIndex, Seats, View, ViewNumber};
 use muster_keys::EpochSecret;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,8 @@ pub(crate) struct Envelope<'a> {
 pub(crate) struct Header {
     tag: u8,
     pub view: ViewNumber,
+    /// That view, or an earlier one: see [`Audience`].
+    pub audience: ViewNumber,
     pub from: SeatIndex,
     /// Whoever else overhears it answers only what is new.
     pub to: Seats,
@@ -64,6 +66,22 @@ pub(crate) struct ViewKey {
     pub view: Arc<View>,
     pub secret: EpochSecret,
     pub seat: SeatIndex,
+}
+
+/// What only those know whom one view has seated. An envelope's key is made of this and of the newest
+/// view's secret, so a text can still be spread after a join. By itself it opens nothing.
+pub(crate) struct Audience {
+    pub view: Arc<View>,
+    salt: Digest,
+}
+
+impl Audience {
+    pub fn of(ViewKey { view, secret, .. }: &ViewKey) -> Self {
+        let (secret, mut salt) = (Salt::new(HKDF_SHA256, &[]).extract(&*secret.0), [0; 32]);
+        let made = secret.expand(&[b"muster audience"], HKDF_SHA256);
+        made.and_then(|it| it.fill(&mut salt)).expect("it is as long as the hash");
+        Self { view: view.clone(), salt: Digest(salt) }
+    }
 }
 
 impl Word {
@@ -84,9 +102,16 @@ impl Packed {
 }
 
 impl ViewKey {
-    pub fn seal(&self, count: u64, to: Seats, words: &[Word]) -> Vec<u8> {
-        let header = Header { tag: TAG, view: self.view.number, from: self.seat, to, count };
-        let (key, _) = self.key_of(self.seat).expect("it seats us");
+    pub fn seal(&self, audience: &Audience, count: u64, to: Seats, words: &[Word]) -> Vec<u8> {
+        let header = Header {
+            tag: TAG,
+            view: self.view.number,
+            audience: audience.view.number,
+            from: self.seat,
+            to,
+            count,
+        };
+        let (key, _) = self.key_of(audience, self.seat).expect("it seats us");
         let mut sealed = wire::encode(words);
         key.seal_in_place_append_tag(header.nonce(), header.aad(), &mut sealed)
             .expect("an envelope is short enough");
@@ -94,16 +119,20 @@ impl ViewKey {
     }
 
     /// The words, and the seat that they claim to be from. Any member could have sealed them.
-    pub fn open(&self, Envelope { header, sealed }: &Envelope) -> Option<(Arc<Seat>, Vec<Word>)> {
-        let ((key, seat), mut sealed) = (self.key_of(header.from)?, sealed.to_vec());
+    pub fn open(
+        &self,
+        audience: &Audience,
+        Envelope { header, sealed }: &Envelope,
+    ) -> Option<(Arc<Seat>, Vec<Word>)> {
+        let ((key, seat), mut sealed) = (self.key_of(audience, header.from)?, sealed.to_vec());
         let plain = key.open_in_place(header.nonce(), header.aad(), &mut sealed).ok()?;
         Some((seat.clone(), wire::decode(plain)?))
     }
 
-    fn key_of(&self, seat: SeatIndex) -> Option<(LessSafeKey, &Arc<Seat>)> {
+    fn key_of(&self, audience: &Audience, seat: SeatIndex) -> Option<(LessSafeKey, &Arc<Seat>)> {
         let (seat, hash) = (self.view.at(seat)?, self.view.hash());
         let info: [&[u8]; 3] = [b"muster notes", &hash.0, &seat.incarnation.0];
-        let secret = Salt::new(HKDF_SHA256, &[]).extract(&*self.secret.0);
+        let secret = Salt::new(HKDF_SHA256, &audience.salt.0).extract(&*self.secret.0);
         Some((LessSafeKey::new(secret.expand(&info, &AES_128_GCM).ok()?.into()), seat))
     }
 }

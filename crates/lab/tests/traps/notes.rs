@@ -36,6 +36,17 @@ fn camp_of_30() -> Incident {
     ))
 }
 
+fn two_camps() -> Incident {
+    let camp = "multicast_kbit = 6000, multicast_loss_percent = 5";
+    Incident::from_scenario(&format!(
+        "peers = 14
+        network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = 1 }}
+        media = {{ talk = 'turns', talkers = 1 }}
+        radio = [{{ name = 'a', members = '0-6', {camp} }}, {{ name = 'b', members = '7-13', {camp} }}]
+        call = [{{ name = 'ops', members = '0-13' }}]"
+    ))
+}
+
 #[test]
 fn an_alert_from_a_dead_spot_arrives_within_a_second_of_the_seat() {
     let mut call = Incident::with_members(5);
@@ -177,14 +188,7 @@ fn a_flood_is_refused_costs_voice_nothing_and_holds_up_no_alert() {
 
 #[test]
 fn a_lasting_flood_fills_no_backhaul_and_keeps_nobody_else_from_writing() {
-    let camp = "multicast_kbit = 6000, multicast_loss_percent = 5";
-    let mut call = Incident::from_scenario(&format!(
-        "peers = 14
-        network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = 1 }}
-        media = {{ talk = 'turns', talkers = 1 }}
-        radio = [{{ name = 'a', members = '0-6', {camp} }}, {{ name = 'b', members = '7-13', {camp} }}]
-        call = [{{ name = 'ops', members = '0-13' }}]"
-    ));
+    let mut call = two_camps();
     call.advance(5_000).step("do = 'radio', radio = 'a', backhaul_kbit = 320");
     for second in 0..20 {
         call.step("do = 'text', who = '1-5', count = 30, characters = 1000").advance(1_000);
@@ -195,6 +199,28 @@ fn a_lasting_flood_fills_no_backhaul_and_keeps_nobody_else_from_writing() {
     assert!(texts(&mut call, 13).iter().any(|text| text.len() < 1_000));
     let report = call.finish();
     assert!(report.timed.gap_ms.max <= Some(300.0), "{report}");
+}
+
+#[test]
+fn texts_that_a_join_overtakes_cross_a_link_once_and_the_newcomer_opens_none() {
+    let mut call = two_camps();
+    call.make("13", "leave")
+        .advance(5_000)
+        .step("do = 'text', who = 1, count = 6, characters = 1000");
+    call.make("13", "join").within(2_000, |call| call.members(1).len() == 14);
+    let crossed = Rc::new(Cell::new(0));
+    let counted = crossed.clone();
+    call.advance(500).drop_datagrams(move |from, to, bytes| {
+        let is_text = from == 1 && (7..13).contains(&to) && bytes.len() > 300;
+        counted.set(counted.get() + bytes.len() * usize::from(is_text));
+        false
+    });
+    let waiting = 6 - texts(&mut call, 7).len();
+    call.within(30_000, |call| (0..13).all(|peer| texts(call.advance(10), peer).len() == 6));
+    // With its parity. A copy for each reader would be 7,000 bytes.
+    assert!(crossed.get() < waiting * 5_500, "{} bytes for {waiting}", crossed.get());
+    assert_eq!(texts(call.advance(10_000), 13), [""; 0]);
+    call.finish();
 }
 
 #[test]

@@ -74,6 +74,12 @@ struct Due<'a> {
     flight: Flight,
 }
 
+/// A note that is due to many, and a view all of whose members may overhear it.
+struct Spread {
+    note: Arc<Note>,
+    audience: Arc<View>,
+}
+
 /// The other members who may be given anything, and since when each is in touch, if it is.
 type Members<'a> = BTreeMap<DeviceId, (&'a Seat, Option<Time>)>;
 
@@ -92,9 +98,15 @@ impl Courier {
         self.tally(cx, view, &members);
         if let Some(note) = self.position.take() {
             let to = Vec::from_iter(in_touch(&members).filter(|seat| note.is_for(&seat.device)));
-            let is_open = is_for_all(view, &members, |device| note.is_for(device));
-            let delivery = if is_open { Delivery::Aloud } else { Delivery::Once };
-            self.send_notes(cx, view, &to, delivery, &[note]);
+            let audience = self.audience_of(view, &members, |device| note.is_for(device));
+            let delivery = if audience.is_some() { Delivery::Aloud } else { Delivery::Once };
+            self.send_notes(
+                cx,
+                [view, audience.as_deref().unwrap_or(view)],
+                &to,
+                delivery,
+                &[note],
+            );
         }
     }
 
@@ -196,9 +208,12 @@ impl Courier {
         };
         // Those who do not answer must not keep the rest waiting.
         due.sort_by_key(|it| it.flight.tries);
-        let open = worth_a_spread(cx, view, members, &due);
-        let start = open.iter().position(|it| due.iter().any(|due| due.begins_in([it])));
-        let first = first_of(&open[start.unwrap_or(open.len())..]);
+        let open = self.worth_a_spread(cx, view, members, &due);
+        let start = open.chunks(1).position(|it| due.iter().any(|due| due.begins_in(it, view)));
+        let next = &open[start.unwrap_or(open.len())..];
+        let alike = next.iter().take_while(|it| it.audience.number == next[0].audience.number);
+        let alike = Vec::from_iter(alike.map(|it| it.note.clone()));
+        let first = first_of(&alike);
         if lane == ORDINARY {
             let crosses = due.iter().any(|it| it.crosses(cx));
             let load = Load { seat, spread: first.iter().map(|it| weight(it)).sum(), crosses };
@@ -208,7 +223,7 @@ impl Courier {
                 return self.wake_by(free_at);
             }
         }
-        let mut crowd = Vec::from_iter(due.extract_if(.., |it| it.begins_in(&open)));
+        let mut crowd = Vec::from_iter(due.extract_if(.., |it| it.begins_in(&open, view)));
         let (mut due, mut sent) = (due.into_iter().peekable(), Vec::new());
         let (mut bytes, mut abroad) = (0, 0);
         while let Some(it) = due.next_if(|_| lane == URGENT || bytes < ROUND_BYTES) {
@@ -218,7 +233,7 @@ impl Courier {
                 let offers = Vec::from_iter(it.flight.ids.iter().copied().map(Word::Offers));
                 self.send(cx, &[it.seat], delivery, &offers)
             } else {
-                self.send_notes(cx, view, &[it.seat], delivery, it.notes)
+                self.send_notes(cx, [view; 2], &[it.seat], delivery, it.notes)
             };
             bytes += length;
             abroad += length * usize::from(it.crosses(cx));
@@ -227,9 +242,11 @@ impl Courier {
         // Whoever is behind catches up first, or it would need a copy of its own of each later text.
         let mut spread = 0;
         if !crowd.is_empty() && (lane == URGENT || bytes < FLIGHT_BYTES) {
-            let served = Vec::from_iter(crowd.extract_if(.., |it| it.begins_in(first)));
+            let served =
+                Vec::from_iter(crowd.extract_if(.., |it| it.begins_in(&next[..first.len()], view)));
             let seats = Vec::from_iter(served.iter().map(|it| it.seat));
-            spread = self.send_notes(cx, view, &seats, Delivery::Spread, first);
+            spread =
+                self.send_notes(cx, [view, &next[0].audience], &seats, Delivery::Spread, first);
             sent.extend(served);
         }
         if !sent.is_empty() {
@@ -240,6 +257,42 @@ impl Courier {
             self.wake_by(self.pace.end(lane));
         }
         sent.into_iter().for_each(|it| self.take_off(cx, it.seat, lane, it.flight));
+    }
+
+    /// In order.
+    fn worth_a_spread(
+        &self,
+        cx: &Scope,
+        view: &View,
+        members: &Members,
+        due: &[Due],
+    ) -> Vec<Spread> {
+        let mut readers = BTreeMap::<NoteId, Vec<&Due>>::new();
+        for it in due {
+            it.flight.ids.iter().for_each(|id| readers.entry(*id).or_default().push(it));
+        }
+        let spread = |held: &Held| {
+            let readers = readers.get(&held.note.id()).filter(|it| it.len() > FEW)?;
+            let audience = self.audience_of(view, members, |device| held.is_meant_for(device))?;
+            readers.iter().filter(|it| it.is_of(&audience, view)).nth(FEW)?;
+            Some(Spread { note: held.note.clone(), audience })
+        };
+        cx.board.notes(cx.origin).filter_map(spread).collect()
+    }
+
+    /// The last view all of whose members may read a note. With none, or while `view` seats somebody
+    /// who is shut out, only links carry it.
+    fn audience_of(
+        &self,
+        view: &View,
+        members: &Members,
+        may_read: impl Fn(&DeviceId) -> bool,
+    ) -> Option<Arc<View>> {
+        let reads = |seat: &Arc<Seat>| seat.device == self.me.0 || may_read(&seat.device);
+        let mut views = self.audiences.iter().map(|it| &it.view);
+        // Newcomers sit last.
+        let found = views.rfind(|it| it.seats.iter().rev().all(reads));
+        found.filter(|_| members.len() + 1 == view.seats.len()).cloned()
     }
 
     /// The flight of `ids`, if they are to be sent now.
@@ -283,7 +336,7 @@ impl Courier {
     fn send_notes(
         &mut self,
         cx: &mut Scope,
-        view: &View,
+        [view, audience]: [&View; 2],
         to: &[&Seat],
         delivery: Delivery,
         notes: &[Arc<Note>],
@@ -291,13 +344,15 @@ impl Courier {
         for note in notes.iter().filter(|_| cx.traces) {
             let is_sealed_twice = matches!(delivery, Delivery::Reliable | Delivery::Once);
             let all = view.seats.iter().map(|seat| seat.device);
+            let all = all.filter(|device| audience.seat(device).is_some());
             let opens =
                 |device: &DeviceId| !is_sealed_twice || to.iter().any(|it| it.device == *device);
             let news =
                 News::Sealed(note.id(), view.number, view.hash(), all.filter(opens).collect());
             cx.board.tell(cx.origin, news);
         }
-        self.send(cx, to, delivery, &Vec::from_iter(notes.iter().map(|it| Word::give(view, it))))
+        let words = Vec::from_iter(notes.iter().map(|it| Word::give(view, it)));
+        self.send_within(cx, audience.number, to, delivery, &words)
     }
 
     /// Tells each author which of its notes stand here, and our person's answers, until it knows.
@@ -371,22 +426,19 @@ impl Due<'_> {
         cx.net.way(cx.now, &self.seat.incarnation).abroad
     }
 
-    fn begins_in<'a>(&self, notes: impl IntoIterator<Item = &'a Arc<Note>>) -> bool {
+    /// Whether a spread to this `audience` may serve it, in `view`. One that has missed the key of an
+    /// earlier view gets its next try by itself.
+    fn is_of(&self, audience: &View, view: &View) -> bool {
+        let was_there = || audience.seat_of((self.seat.device, self.seat.incarnation)).is_some();
         self.flight.stage == Stage::Given
-            && notes.into_iter().any(|it| it.id() == self.notes[0].id())
+            && (audience.number == view.number || self.flight.tries == 0 && was_there())
     }
-}
 
-/// The notes that are due to many, and that anybody may overhear, in order.
-fn worth_a_spread(cx: &Scope, view: &View, members: &Members, due: &[Due]) -> Vec<Arc<Note>> {
-    let mut readers = BTreeMap::<NoteId, usize>::new();
-    let given = due.iter().filter(|it| it.flight.stage == Stage::Given);
-    given.flat_map(|it| &it.flight.ids).for_each(|id| *readers.entry(*id).or_default() += 1);
-    let is_open = |held: &&Held| {
-        readers.get(&held.note.id()) > Some(&FEW)
-            && is_for_all(view, members, |device| held.is_meant_for(device))
-    };
-    cx.board.notes(cx.origin).filter(is_open).map(|held| held.note.clone()).collect()
+    fn begins_in(&self, spreads: &[Spread], view: &View) -> bool {
+        spreads
+            .iter()
+            .any(|it| it.note.id() == self.notes[0].id() && self.is_of(&it.audience, view))
+    }
 }
 
 fn weight(note: &Note) -> usize {
@@ -395,11 +447,6 @@ fn weight(note: &Note) -> usize {
 
 fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {
     members.values().filter(|(_, present)| present.is_some()).map(|(seat, _)| *seat)
-}
-
-/// Whether all who have the view's key may read a note. If not, only links carry it.
-fn is_for_all(view: &View, members: &Members, may_read: impl Fn(&DeviceId) -> bool) -> bool {
-    members.len() + 1 == view.seats.len() && members.keys().all(may_read)
 }
 
 fn ids(notes: &[Arc<Note>]) -> Vec<NoteId> {

@@ -54,7 +54,8 @@ impl Courier {
         };
         let is_overheard = !envelope.header.to.contains(key.seat);
         let key = Some(key).filter(|_| !is_overheard || arrival.from.is_none())?;
-        let ((from, words), view, seat) = (key.open(&envelope)?, key.view.clone(), key.seat);
+        let (from, words) = key.open(self.audience(envelope.header.audience)?, &envelope)?;
+        let (view, seat) = (key.view.clone(), key.seat);
         let newest = self.keys.last().and_then(|(key, _)| key.view.seat(&from.device));
         let is_believed = arrival.from.is_none_or(|link| link == from.incarnation)
             && newest.is_none_or(|seat| seat.incarnation == from.incarnation)
