@@ -805,3 +805,13 @@ The reviewer was a model that wrote none of the product. It read each commit's c
 
 `36b70366` is the judge's own change, so a second model read it. After `record_of_the_day` failed, it was made to wait until the recorder has checked the speaker's card. Every claim is unchanged, and the wait is a new one.
 The story no longer speaks as the call forms, where the manual promises no callsign.
+
+### From `9a6fb81d` on
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `b81a967d` | The model of plans gives its laggard a seat, on which no jump may land | **Stricter** |
+| `cad512e3` | A guest stays for 3.1 s before the log is read. The assertions are the same | **Looser, and justified:** after a shorter stay a guest now has no mark, since a card holder looks the same and was falsely called a guest. The manual says so, and `upgrade` gained a claim |
+| `7092284a` | The check from outside names a seat whose peer was killed before it said `started`. Its verdict had crashed | **As strict,** by a second model, since the change is the reviewer's |
+| `d735ed31` | An old disk's text may go to the view that it holds. Three rules are eased for the two new stories of turmoil alone | **Looser, and justified,** by that second model: the manual names the author's newest view |
+| Proposed | `left_call_gains_a_companion` would run on nine seeds, and excuse `time` and `progress` | **Refused:** its gaps are true breaches, so the test is not wrong |

@@ -3,8 +3,11 @@
 A majority is seldom healthy, so the rules of time do not apply.
 """
 
+import math
+import time
 
 from channels import back_up, revive
+from judges import SETTLE_S
 from notes import alert_stands, raise_alert, settle, writing
 from office import on_channel
 from peer import Peer
@@ -15,7 +18,7 @@ BOUTS = 4
 BLOWS = 14
 
 
-def strike(team: Team, stopped: set[Peer]) -> None:
+def strike(team: Team, outcast: Peer, stopped: set[Peer]) -> None:
     """Whoever is down comes back, and anybody else suffers something."""
     member = team.dice.choice(team.members)
     blow = team.dice.choice(["kill", "restart", "restart", "stop", "split", "split", "regroup"])
@@ -38,10 +41,38 @@ def strike(team: Team, stopped: set[Peer]) -> None:
     elif team.air.is_split and team.dice.random() < 0.5:
         team.air.heal()
     else:
-        team.air.split(team.sides(team.dice.randint(1, 3))[1])
+        team.air.split(team.dice.sample([*team.members, outcast], team.dice.randint(1, 4)))
 
 
-def recover(team: Team, stopped: set[Peer]) -> bool:
+def put_out(team: Team, outcast: Peer, stopped: set[Peer]) -> dict[Peer, float]:
+    """All who can vote to expel it, or two take its notice. Gives since when those have held that."""
+    awake = [member for member in team.members if member.running and member not in stopped]
+    team.scene.record.add(outcast.name, "expelling")
+    if team.office and team.dice.random() < 0.5:
+        notice = team.office.revoke(outcast)
+        return {m: time.monotonic() for m in awake[:2] if m.command("notice", notice).status == 0}
+    for member in awake:
+        member.command("expel", outcast.name)
+    return {}
+
+
+def was_unheard(scene: Scene, outcast: Peer, holder: Peer, since: float) -> None:
+    later = [entry for entry in scene.record.entries if entry.at > since]
+    starts = (e for e in later if (e.who, e.what) == (holder.name, "start"))
+    until = min((e.at for e in starts if e.data["disk"] != "intact"), default=math.inf)
+    heard = [
+        (round(entry.at - since, 1), it["recent"])
+        for entry in later
+        if (entry.who, entry.what) == (outcast.name, "hearing")
+        and since + SETTLE_S < entry.at < until
+        for it in entry.data["speakers"]
+        if it["device"] == holder.device and it["recent"]
+    ]
+    text = "a revoked tablet hears nobody who holds its notice"
+    scene.claim("secrecy", text, not heard, (holder.name, heard))
+
+
+def recover(team: Team, outcast: Peer, stopped: set[Peer]) -> bool:
     """All come back. Strangers may have left the call frozen, and then each regroups once."""
     scene, members = team.scene, team.members
     if team.air.is_split:
@@ -53,14 +84,43 @@ def recover(team: Team, stopped: set[Peer]) -> bool:
             team.restart(member)
 
     def is_in(member: Peer) -> bool:
-        return member.phase == "live" and len(member.seated) == len(members)
+        return member.phase == "live" and len(member.seated - {outcast.device}) == len(members)
 
     if not wait(lambda: all(map(is_in, members)), PROGRESS_S):
         scene.figure("it took a regroup", [(m.phase, len(m.seated)) for m in members])
         for member in members:
             if member.phase != "live":
                 scene.regroup(member)
+    time.sleep(2)
+    team.see_off(outcast)
     return team.whole("everybody is in one call after the turmoil")
+
+
+def play_bout(team: Team, number: int) -> bool:
+    """A guest is put out in the midst of it, and keeps coming back."""
+    scene = team.scene
+    scene.record.add("", "round", {"name": f"bout {number}"})
+    way_in = team.way_in(team.members[0])
+    outcast = team.guests.pop().start("join", way_in)
+    team.whole("a call admits a newcomer", [*team.members, outcast])
+    stopped: set[Peer] = set()
+    holders: dict[Peer, float] = {}
+    verdict = team.dice.randrange(BLOWS // 2)
+    for blow in range(BLOWS):
+        if blow == verdict:
+            holders = put_out(team, outcast, stopped)
+        strike(team, outcast, stopped)
+        team.pause(1.2)
+        if not outcast.running:
+            outcast.start("join", way_in)
+    is_whole = recover(team, outcast, stopped)
+    for holder, since in holders.items():
+        was_unheard(scene, outcast, holder, since)
+    if is_whole:
+        author = team.dice.choice(team.members)
+        raise_alert(scene, author)
+        alert_stands(scene, author, team.members)
+    return is_whole
 
 
 def play_turmoil(scene: Scene, is_channel: bool) -> None:
@@ -74,18 +134,9 @@ def play_turmoil(scene: Scene, is_channel: bool) -> None:
         else:
             scene.form(team.members)
         with writing(scene, team.members):
-            for bout in range(BOUTS):
-                scene.record.add("", "round", {"name": f"bout {bout}"})
-                stopped: set[Peer] = set()
-                for _ in range(BLOWS):
-                    strike(team, stopped)
-                    team.pause(1.2)
-                if not recover(team, stopped):
-                    return
-                author = team.dice.choice(team.members)
-                raise_alert(scene, author)
-                alert_stands(scene, author, team.members)
-        settle(scene)
+            is_whole = all(play_bout(team, number) for number in range(BOUTS))
+        if is_whole:
+            settle(scene)
 
 
 def ticket_turmoil(scene: Scene) -> None:
