@@ -24,6 +24,8 @@ pub struct Pressure {
     pub shared: bool,
     /// Whether packets were dear when we last sent any: there was a cap, or our own were late.
     pub thin: bool,
+    /// Whether the device has been short of processor time in the last minute.
+    pub starved: bool,
     /// How many other calls the device is in.
     pub other_calls: u32,
 }

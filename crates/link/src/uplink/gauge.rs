@@ -33,6 +33,7 @@ impl Uplink {
             filled: is_remembered(now, device.filled_at),
             shared: device.shares_air(now),
             thin: device.cap.is_some() || is_late(),
+            starved: is_remembered(now, device.processor.starved_at),
             other_calls: self.calls() - 1,
         }
     }

@@ -321,3 +321,22 @@ fn forwarders_who_lack_the_newest_view_pass_its_frames_on() {
     assert_eq!(call.gap_ms(prompt, &frames), 0);
     assert_eq!(call.heard(1, 2, &frames), 0);
 }
+
+#[test]
+fn a_talker_that_keeps_waking_late_bundles_its_frames() {
+    let (mut call, device) = (Call::silent(8, 8), muster_link::Controller::default());
+    call.peers[1].links.share(&device);
+    call.talk([1]);
+    call.run(1_000);
+    let mut packets_after = |wakes: &[u64]| {
+        wakes.iter().for_each(|&late| device.note_wake(call.now, muster_base::ms(late)));
+        let before = call.network.packets;
+        let frames = call.listen(2_000);
+        assert_eq!(call.gap_ms(0..8, &frames), 0);
+        call.network.packets - before
+    };
+    let idle = packets_after(&[1; 50]);
+    let paused = packets_after(&[5_000]);
+    let starved = packets_after(&[4; 20]);
+    assert!(paused * 10 > idle * 9 && starved * 10 < idle * 7, "{idle} {paused} {starved}");
+}

@@ -50,6 +50,10 @@ pub trait Sleeper {
         patient: bool,
         left: &dyn Fn() -> Option<Duration>,
     ) -> io::Result<Ready>;
+    /// How much too long a sleep may last on an idle machine.
+    fn grain(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// What ended a sleep. It may claim too much of the bell and the socket, but never too little.

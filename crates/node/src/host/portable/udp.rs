@@ -236,4 +236,9 @@ impl Sleeper for Sleep {
         // The library does not say whether the bell has rung.
         Ok(Ready { bell: true, socket: Urgencies { prompt, unhurried: false }, input: false })
     }
+
+    /// The tick of Windows.
+    fn grain(&self) -> Duration {
+        Duration::from_millis(16)
+    }
 }
