@@ -100,7 +100,9 @@ impl Load {
     ) -> Shape {
         let most = self.max_frames(listeners);
         let mesh = |frames| Shape { frames, width: None, repeats: false };
-        let Some(uplink) = self.uplink else { return mesh(least.min(most)) };
+        let Some(uplink) = self.uplink else {
+            return mesh(self.frames_in_packet().clamp(1, least));
+        };
         let budget = uplink as usize * PLANNED_SHARE / 100;
         let budget = budget.saturating_sub(streams * self.stream(2, true));
         let fits = |frames: &usize| listeners * self.stream(*frames, false) <= budget;

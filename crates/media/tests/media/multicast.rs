@@ -305,3 +305,20 @@ fn a_listener_who_loses_multicast_after_a_queue_misses_little_of_four_who_press_
 fn a_listener_who_loses_multicast_after_a_queue_misses_little_of_six_who_press_together() {
     press_after_a_queue(3..9);
 }
+
+#[test]
+fn a_starved_chorus_has_a_third_fewer_signatures_to_check() {
+    let mut call = Call::camped(28);
+    let devices = Vec::from_iter((0..28).map(|_| muster_link::Controller::default()));
+    call.peers.iter_mut().zip(&devices).for_each(|(peer, device)| peer.links.share(device));
+    call.talk(0..28);
+    let [idle, starved] = [0, 10].map(|late| {
+        let wakes = (0..10).flat_map(|_| &devices);
+        wakes.for_each(|device| device.note_wake(call.now, muster_base::ms(late)));
+        call.run(1_000);
+        let (frames, _) = listen(&mut call, 1_000);
+        assert_eq!(call.gap_ms(0..28, &frames), 0);
+        call.peers[0].came[1]
+    });
+    assert!(starved * 10 < idle * 7, "{idle} {starved}");
+}
