@@ -48,4 +48,4 @@ The runs did show a cost that no single call had. Sending each frame at once, wh
 and on busy hosts that went with a p99 of 1,846 ms against 1,284.
 
 By the main figure, bundles win. The patch restores them, and was not applied: with it four simulated tests fail, which there was no time to mend. They are the two of `a_split_of_33_and_27_with_a_restart`, `regrouper_and_all_move` and
-`too_many_half_on_one_radio`. Mend those and apply it, or bundle whenever a device wakes late, which would keep both gains and was not tried.
+`too_many_half_on_one_radio`. Since then, a device [bundles whenever it wakes late](a-starved-talker.md), which keeps both gains.
