@@ -11,7 +11,7 @@ mod setting;
 mod sites;
 mod watchdog;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Mutex;
 use std::thread;
 
@@ -25,8 +25,8 @@ use crate::sim::{Options, Sim};
 pub struct Search {
     /// The seeds.
     pub seeds: Range<u64>,
-    /// Seeds whose scenarios have more peers are passed over.
-    pub max_peers: usize,
+    /// Seeds whose scenarios have more or fewer peers are passed over.
+    pub peers: RangeInclusive<usize>,
     /// How many run at once.
     pub threads: usize,
     /// No more are started once this many have failed.
@@ -48,7 +48,7 @@ impl Search {
         };
         let work = || {
             while let Some(seed) = next() {
-                if scenario(seed).peers <= self.max_peers {
+                if self.peers.contains(&scenario(seed).peers) {
                     let found = play(seed);
                     let findings = &mut lock().1;
                     *findings += found;

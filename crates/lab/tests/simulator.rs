@@ -150,7 +150,7 @@ const SLOW_SEEDS: [u64; 2] = [85, 127];
 
 #[test]
 fn a_slice_of_the_fault_search_finds_nothing() {
-    let search = Search { seeds: 0..160, max_peers: 10, threads: 2, max_failures: 5 };
+    let search = Search { seeds: 0..160, peers: 0..=10, threads: 2, max_failures: 5 };
     let play = |seed| {
         if !SLOW_SEEDS.contains(&seed) {
             return search::play(seed, Options::default());

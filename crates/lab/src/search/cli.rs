@@ -38,13 +38,16 @@ pub struct SearchArgs {
     /// Pass over seeds with more peers than this, which take longer
     #[arg(long, value_name = "N")]
     max_peers: Option<usize>,
+    /// Pass over seeds with fewer peers than this
+    #[arg(long, value_name = "N")]
+    min_peers: Option<usize>,
     /// How many seeds run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u16>>,
     /// Stop after this many seeds have failed [default: 20, and no limit with --json]
     #[arg(long, value_name = "N")]
     max_failures: Option<NonZero<usize>>,
-    /// Report a seed as hung once it has used this much processor time
+    /// Report a seed as hung once it has used this much processor time, or a crowd ten times as much
     #[arg(long, value_name = "SECONDS", default_value_t = NonZero::new(120).unwrap())]
     hang_after: NonZero<u32>,
     /// Also write the findings, with every failing seed, to this file
@@ -102,7 +105,7 @@ impl SearchArgs {
         let search = Search {
             seeds: edge(share - 1)..edge(share),
             threads: self.threads.map_or(cores, |threads| threads.get().into()),
-            max_peers: self.max_peers.unwrap_or(usize::MAX),
+            peers: self.min_peers.unwrap_or(0)..=self.max_peers.unwrap_or(usize::MAX),
             max_failures: self.max_failures.map_or(usual_limit, NonZero::get),
         };
         let sabotage = self.options.sabotage.map(|name| format!("--sabotage={name:?}"));

@@ -36,6 +36,11 @@ const FIRST_FIELD_SEED: u64 = 1_000_000_000;
 /// Seeds below this draw no alerts or texts, for the same reason.
 const FIRST_NOTES_SEED: u64 = 10_000_000_000;
 
+/// Seeds below this draw no crowd, for the same reason. Of the rest, this share do, of these sizes.
+const CROWDS: (u64, f64, Range<usize>) = (1_000_000_000_000, 0.004, CROWD + 1..CROWD + 33);
+/// A call of more members shares out its work. Faults soon take one just above that back and forth.
+pub(super) const CROWD: usize = 128;
+
 /// A scenario in the making.
 pub(super) struct Sketch {
     pub dice: Dice,
@@ -109,7 +114,9 @@ pub fn invent(seed: u64) -> String {
 impl Sketch {
     fn new(seed: u64) -> Self {
         let mut dice = dice::new(seed, "invent", 0);
-        let members = weighted(&SIZES, &mut dice);
+        let is_crowd = seed >= CROWDS.0 && dice::new(seed, "crowd", 0).random_bool(CROWDS.1);
+        let members =
+            if is_crowd { dice.random_range(CROWDS.2) } else { weighted(&SIZES, &mut dice) };
         let delay = *[0, 1, 5, 10, 25, 25, 40, 70].choose(&mut dice).expect("not empty");
         let jitter = *[0, 2, 10, 25].choose(&mut dice).expect("not empty");
         let loss = *[0, 0, 1, 1, 3, 5].choose(&mut dice).expect("not empty");
@@ -117,7 +124,7 @@ impl Sketch {
             |kind, chance| seed >= FIRST_FIELD_SEED && dice::new(seed, kind, 0).random_bool(chance);
         Self {
             members,
-            on_sites: members >= 5 && draws("sites", 0.3),
+            on_sites: (5..=CROWD).contains(&members) && draws("sites", 0.3),
             deep_queues: draws("deep queues", 0.2),
             buckets: draws("buckets", 0.06),
             peers: members + dice.random_range(1..4 + members / 4),

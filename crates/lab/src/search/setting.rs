@@ -3,7 +3,7 @@
 //! Caps and radios come near to what the speech needs. They leave out only a load that no design
 //! could carry.
 
-use super::invent::Sketch;
+use super::invent::{CROWD, Sketch};
 use crate::scenario::Peers;
 
 /// One talker's frames, each in a packet of its own.
@@ -12,6 +12,8 @@ const STREAM_KBIT: usize = 52;
 const STREAMS_ON_WIFI: usize = 60;
 const WIFI: &str = "kbit = 24000, packet_us = 200";
 const HALOW: &str = "kbit = 2600, packet_us = 1500, multicast_kbit = 650";
+/// No one radio carries a crowd.
+const CAMPS: [&str; 5] = ["base", "bridge", "shelter", "depot", "clinic"];
 
 /// What the faults must know of the load.
 #[derive(Default)]
@@ -32,7 +34,9 @@ pub(super) fn write_setting(draft: &mut Sketch, has_side_call: bool) {
     // Only an open microphone can be led astray, and it takes five to expel behind a laggard's back.
     let small = if draft.channel { 7 } else { 4 };
     let all_talk = !on_radios && draft.chance(if draft.members <= small { 0.6 } else { 0.1 });
-    let listen = on_radios && draft.peers > 7 || draft.chance(0.3);
+    let is_crowd = draft.members > CROWD;
+    let all_talk = all_talk && !is_crowd;
+    let listen = is_crowd || on_radios && draft.peers > 7 || draft.chance(0.3);
     let talkers = draft.pick(&[0, 1, 1, 1, 1, 2, 2, 2, 3, 4]).max(usize::from(all_talk));
     let in_one_call = if all_talk || !listen { draft.peers } else { talkers.max(1) };
     draft.setting.talking = in_one_call + if has_side_call { in_one_call.min(4) } else { 0 };
@@ -54,6 +58,11 @@ pub(super) fn write_setting(draft: &mut Sketch, has_side_call: bool) {
     ));
     if draft.on_sites {
         write_sites(draft);
+    } else if on_radios && is_crowd {
+        for (place, name) in CAMPS.into_iter().enumerate() {
+            let members = (place..=draft.peers).step_by(CAMPS.len()).collect();
+            write_radio(draft, name, members, 20_000);
+        }
     } else if on_radios && draft.chance(0.7) {
         write_radio(draft, "camp", Peers::all(draft.peers + 1), 0);
     } else if on_radios {
@@ -107,6 +116,8 @@ fn write_radio(draft: &mut Sketch, name: &'static str, members: Peers, backhaul:
 /// An uplink in kbit/s, from 1.4 to 3 times what a peer needs if all share the forwarding.
 pub(super) fn tight_cap(draft: &mut Sketch) -> usize {
     let need = (STREAM_KBIT * (draft.setting.talking + 1)).max(90 + 4 * draft.peers);
+    // Each member of a crowd passes on its share of every commit.
+    let need = if draft.members > CROWD { need.max(12 * draft.peers) } else { need };
     need * draft.range(14..=30) / 10
 }
 

@@ -37,6 +37,7 @@ pub fn play_apart(seed: u64, flags: &[String]) -> SearchResults {
 
 /// Plays `seed` for [`play_apart`], and is killed if that takes over `seconds` of processor time.
 pub fn confine(seed: u64, options: Options, seconds: u64) -> anyhow::Result<()> {
+    let seconds = seconds * if super::scenario(seed).peers > super::invent::CROWD { 10 } else { 1 };
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
     setrlimit(Resource::RLIMIT_DATA, MOST_BYTES, MOST_BYTES)?;
     setrlimit(Resource::RLIMIT_CPU, seconds, seconds + 1)?;
