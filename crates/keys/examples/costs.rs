@@ -1,7 +1,7 @@
 //! What the key tree costs in bytes, time and memory, beside the work that its rivals would do.
 //!
 //! ```sh
-//! cargo run --release -p muster-keys --example costs
+//! cargo run --release -p muster-keys --example costs [-- warming]
 //! ```
 
 use std::hint::black_box;
@@ -14,6 +14,9 @@ use muster_base::{DeviceId, Identity, Incarnation, Random};
 use muster_keys::{Epoch, Keyring};
 
 fn main() {
+    if std::env::args().nth(1).is_some_and(|word| word == "warming") {
+        return [(60, 1), (256, 2), (512, 4)].into_iter().for_each(warming);
+    }
     for size in [8, 60, 128] {
         let mut call = Call::cold(size);
         println!("\n{size} members: {} KB of memory for each epoch", call.kilobytes_per_epoch());
@@ -23,7 +26,7 @@ fn main() {
         for (out, new) in [(0, 1), (1, 0), (1, 1), (size / 8 + 1, size / 8 + 1)] {
             call.measure("cold", out, new);
         }
-        (0..size).rev().for_each(|member| call.change(member, &[], Vec::new()));
+        (0..size).rev().for_each(|member| _ = call.change(member, &[], Vec::new()));
         call.measure("warm", 1, 1);
         for replaced in 1..=100 {
             let gone = 1 + call.random.below(size - 1);
@@ -35,6 +38,26 @@ fn main() {
         }
         rivals(size);
     }
+}
+
+/// How long the commits of a busy call would be if each were made by the neighbour in the tree of one
+/// whom it replaces, who can warm most of what that cools. Each view replaces a `batch`.
+fn warming((size, batch): (usize, usize)) {
+    let mut call = Call::cold(size);
+    let lengths = [(); 6].map(|()| {
+        let lengths = [(); 20].map(|()| {
+            let holders = call.members[0].1.holders();
+            let mut pairs = Vec::from_iter(0..size / 2);
+            call.random.shuffle(&mut pairs);
+            let leaves =
+                Vec::from_iter(pairs[..batch].iter().map(|it| 2 * it + call.random.below(2)));
+            let by = call.members.iter().position(|it| it.0 == holders[leaves[0] ^ 1].0).unwrap();
+            let joiners = (0..batch).map(|_| call.newcomer()).collect();
+            call.change(by, &Vec::from_iter(leaves.iter().map(|it| holders[*it].0)), joiners)
+        });
+        lengths.iter().sum::<usize>() / lengths.len()
+    });
+    println!("{size} members, {batch} to a view: commits of {lengths:?} B, over 20 views each");
 }
 
 /// Every member's epoch. The first is the leader's.
@@ -60,7 +83,13 @@ impl Call {
         (identity.device(), ring)
     }
 
-    fn change(&mut self, by: usize, removes: &[DeviceId], mut joiners: Vec<(DeviceId, Keyring)>) {
+    /// Gives the length of the commit.
+    fn change(
+        &mut self,
+        by: usize,
+        removes: &[DeviceId],
+        mut joiners: Vec<(DeviceId, Keyring)>,
+    ) -> usize {
         let packages: Vec<_> = joiners.iter_mut().map(|(_, ring)| ring.key_package()).collect();
         let adds: Vec<_> = packages.iter().map(Vec::as_slice).collect();
         let (committer, (next, keying)) =
@@ -74,6 +103,7 @@ impl Call {
         for (device, mut ring) in joiners {
             self.members.push((device, ring.join(&keying, &tree).unwrap()));
         }
+        keying.commit.len()
     }
 
     /// Prints the medians of one kind of change by the leader, which is then thrown away.
