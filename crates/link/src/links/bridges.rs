@@ -237,7 +237,9 @@ impl Links {
             self.say_aloud(now, &names);
         }
         // Those who have no way to answer a multicast in time are asked one by one.
-        let is_served = |search: &Search| search.need == Need::Multicast && search.round < 2;
+        let is_served = |search: &Search| {
+            search.need == Need::Multicast && (search.round < 2 || self.is_crowd())
+        };
         if lost.iter().all(|(_, search)| is_served(search)) && self.camp_mates().len() > FEW {
             return;
         }
@@ -249,6 +251,7 @@ impl Links {
         let is_for_site =
             lost.iter().any(|&(slot, search)| self.is_site_lost(now, slot, search.need));
         let count = match everybody {
+            true if self.is_crowd() => SOME[1],
             true if is_for_site => helpers.len(),
             // All who share a large site miss a talk at once, and its radio is the likely cause.
             true if self.common.has_room(now) && !self.is_at_large_site() => helpers.len(),

@@ -105,7 +105,9 @@ impl Links {
     /// Puts marks among the datagrams that are `leaving`, if any are due.
     pub(super) fn mark(&mut self, now: Time, burst: Burst, leaving: &mut VecDeque<Transmit>) {
         let marks = self.common.uplink.device().marks_for(now, burst);
-        if marks == 0 {
+        // All of a crowd carry in turn, and their radio's queue shows without marks.
+        let only_carries = self.is_crowd() && !self.voice.talking && !self.common.uplink.is_hub;
+        if marks == 0 || (only_carries && self.pressure(now).shared) {
             return;
         }
         self.choose_witnesses(now);

@@ -120,6 +120,8 @@ impl Links {
     pub(in crate::links) fn send_multicast(&mut self, now: Time, id: [u8; 8], frame: &[u8]) {
         match self.is_for_circle(id) {
             true => self.multicast_in_circle(now, frame),
+            // All of a crowd carry in turn, and leave it to talkers to test the air.
+            false if self.is_crowd() && !self.common.uplink.is_hub => self.say_aloud(now, frame),
             false => self.multicast(now, Cargo::Frames, frame),
         }
     }

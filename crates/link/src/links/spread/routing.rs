@@ -134,18 +134,19 @@ impl Links {
             true => Vec::new(),
             false => self.take_listeners(now, &mut rest),
         };
+        // The radio tries four times over to reach the dead.
+        rest.retain(|&slot| few || self.table[slot].present_since.is_some());
+        // Trees have further to go than a multicast, and so start first.
+        let crowd = self.take_crowd(now, &mut rest);
+        if !self.hand_to_crowd(now, plain, message, &crowd, repeats > 0) {
+            rest.extend(crowd);
+        }
         if let Some(group) = self.group.as_mut().filter(|_| !listeners.is_empty()) {
             if repeats > 0 {
                 group.trial.handle_use(now, true, false);
             }
             reliance.multicast = true;
             self.multicast_shards(now, plain, message, listeners.len());
-        }
-        // The radio tries four times over to reach the dead.
-        rest.retain(|&slot| few || self.table[slot].present_since.is_some());
-        let crowd = self.take_crowd(now, &mut rest);
-        if !self.hand_to_crowd(now, plain, message, &crowd, repeats > 0) {
-            rest.extend(crowd);
         }
         let mut is_dear = false;
         for set in self.crossings(&rest) {
