@@ -13,13 +13,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use muster_base::{DeviceId, Digest, Incarnation, Time};
+use muster_base::{DeviceId, Digest, Incarnation, Time, ms};
+use muster_net::CROWD;
 use muster_org::{Credential, Mark, Notice, NoticeRange, Notices, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::presence::Reach;
 use crate::tuning::{PAGE_PATIENCE, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
 
+/// A crowd has so many pairs that each member meets only one in this time. Its talkers do not wait.
+const CROWDS_TURN: Duration = ms(500);
 /// An answer with this many notices is part of a backlog.
 const BACKLOG: usize = 12;
 const SERVED_AT_ONCE: usize = 3;
@@ -114,14 +117,17 @@ impl Acquaintances {
         notices: &Notices,
     ) -> (Option<(Incarnation, Showing)>, Option<Time>) {
         let summary = notices.summary();
+        let is_crowd = others.len() > CROWD;
+        let turn = if is_crowd { CROWDS_TURN } else { 2 * SHOW_EVERY };
+        let round = if is_crowd { turn * others.len() as u32 } else { Duration::ZERO };
         let due = |seat: &&Reach| {
             let known = self.links.get(&seat.voice).filter(|_| seat.in_touch)?;
             let verified = self.verified.contains_key(&seat.device);
             let wait = match known.shown {
                 // All meet a newcomer at once, and take turns.
-                None => SHOW_AFTER + SHOW_EVERY * (known.rank % others.len() as u64) as u32 * 2,
+                None => SHOW_AFTER + turn * (known.rank % others.len() as u64) as u32,
                 // It is probably a guest, so it is asked ever less often.
-                Some((_, after)) if !verified => SHOW_AGAIN.max(4 * after),
+                Some((_, after)) if !verified => (round + SHOW_AGAIN).max(4 * after),
                 Some((shown, _)) if shown != summary && self.asking.is_none() => Duration::ZERO,
                 Some(_) => return None,
             };

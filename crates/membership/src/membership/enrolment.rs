@@ -11,16 +11,16 @@ mod twin;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Incarnation, Time};
+use muster_base::{DeviceId, Incarnation, Time, wire};
 use muster_keys::Holder;
-use muster_net::{Fact, Jam, Net, Work};
+use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
 use muster_org::{Credential, Mark, Notice, Notices};
 
 use self::twin::Twin;
 use super::Membership;
 use crate::message::Message;
-use crate::papers::{Acquaintances, Papers};
-use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_EVERY};
+use crate::papers::{Acquaintances, Papers, Showing};
+use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
 use crate::{Motion, Output, Refusal, Standing, View, ViewNumber};
 
 /// A paper is often the first word on its link, and with the proof of that counts as so many tries.
@@ -39,6 +39,8 @@ pub(super) struct Enrolment {
     due: Time,
     /// Until then the device's budget allows no paper.
     rests_until: Time,
+    /// When we last showed our credential to all at once, and the view whose members have had it so.
+    introduced: (Option<Time>, ViewNumber),
 }
 
 impl Enrolment {
@@ -53,6 +55,7 @@ impl Enrolment {
             twin,
             due,
             rests_until: due,
+            introduced: Default::default(),
         }
     }
 }
@@ -120,6 +123,7 @@ impl Membership {
                 self.enrolment.due = now + SHOW_AFTER;
                 self.tell_news(now, net, view);
                 self.expel_revoked(now, view);
+                self.introduce_ourselves(now, net, view);
                 let is_rested =
                     now >= self.enrolment.rests_until || !self.papers_can_wait(now, net, view);
                 if is_rested && self.has_voice() && net.pressure(now).jam == Jam::Clear {
@@ -136,6 +140,29 @@ impl Membership {
                 self.wake_by(self.enrolment.due);
             }
         }
+    }
+
+    /// Shows a crowd our credential while we talk, unless all who are there have been shown it that way.
+    fn introduce_ourselves(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let (at, number) = self.enrolment.introduced;
+        let is_due = view.seats.len() > CROWD
+            && net.own().voice.talking
+            && at.is_none_or(|at| now - at >= SHOW_AGAIN)
+            && view.seats.iter().any(|seat| seat.since > number);
+        let Some(card) = self.who.card.as_ref().filter(|_| is_due) else { return };
+        let showing = Showing {
+            credential: Some(card.credential().clone()),
+            summary: self.enrolment.notices.summary(),
+            newest: None,
+            misses_yours: false,
+        };
+        let others =
+            self.presence.seats().iter().filter(|it| it.in_touch && !self.revoked(&it.device));
+        let message = wire::encode(&Message::Papers(Papers::Show(showing.into())));
+        net.send(now, &Vec::from_iter(others.map(|it| it.voice)), Delivery::Aloud, &message);
+        // The newest may not have their key yet.
+        let is_settled = now - self.round.began_at >= SHOW_AGAIN;
+        self.enrolment.introduced = (Some(now), if is_settled { view.number } else { number });
     }
 
     /// Warns later comers as we were warned, since no card holder may be left to do it.
