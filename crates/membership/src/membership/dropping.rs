@@ -38,8 +38,15 @@ impl Membership {
             self.presence.has_overstayed(now, seat) && self.agenda.applied_at(seat.device).is_none()
                 || is_held && seat.status.is(Flag::Retired)
         };
+        // A crowd's silent are seldom probed, so a knock is the first sign of a heal, by a round trip.
+        let has_just_knocked = |device: &DeviceId| {
+            let applied_at = self.agenda.applied_at(*device).filter(|_| is_crowd);
+            applied_at.is_some_and(|at| now - at < 2 * trip)
+        };
         let still_silent = |device: &DeviceId| {
             let reach = view.index(device).map(|seat| self.presence.reach(seat));
+            let reach =
+                reach.filter(|it| it.standing != Standing::Sure || !has_just_knocked(device));
             reach
                 .is_some_and(|it| !it.stirring && self.presence.misses(now, it, 0) || overstays(it))
         };
@@ -105,6 +112,9 @@ impl Membership {
         asker: Incarnation,
         query: &Query,
     ) {
+        if self.is_spare_in_crowd(view, query.nonce) {
+            return;
+        }
         let suspected = |seat: &Reach| query.suspects.contains(&seat.device);
         self.presence.look_for(now, net, suspected);
         // The asker may have had its quorum back for longer than we.

@@ -34,6 +34,11 @@ impl Presence {
         self.sites.homes.get(device).copied()
     }
 
+    /// Whether `device` shares its site with more than a few.
+    pub fn is_at_large_site(&self, device: &DeviceId) -> bool {
+        self.site_of(device).is_some_and(|site| self.sites.large.contains(&site))
+    }
+
     /// Whether `device` is one of a site's several, and we are not.
     pub(super) fn is_abroad(&self, device: &DeviceId) -> bool {
         let own = self.hub.me().and_then(|me| self.site_of(&me));
