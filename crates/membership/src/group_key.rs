@@ -224,7 +224,9 @@ impl TreeKey {
         }
         let Some((view, step)) = history.get(number) else { return Progress::Lost };
         let Some(at) = self.shelf.iter().position(|shelved| shelved.digest == step.keying) else {
-            return Progress::Waiting;
+            let is_crowd = view.seats.len() > CROWD;
+            let is_hopeless = is_crowd && history.is_too_long_to_follow(number);
+            return if is_hopeless { Progress::Lost } else { Progress::Waiting };
         };
         let Shelved { keying, welcome, .. } = &self.shelf[at];
         let is_thinned = number == since && self.leaves != Leaves::default();

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use muster_base::{CallId, DeviceId, wire};
 pub(crate) use muster_consensus::Certified;
 use muster_consensus::Step;
+use muster_net::CROWD;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planning::{Leg, continues, is_endorsed};
-use crate::limits::{HISTORY_BYTES, HISTORY_VIEWS};
+use crate::limits::{HISTORY_BYTES, HISTORY_VIEWS, MAX_COMMITS_BEHIND};
 use crate::{View, ViewNumber};
 
 /// How many certificates go to a peer whose view we cannot look up. A certificate is a bare
@@ -117,6 +118,18 @@ impl History {
                 step.changes.is_empty() && step.ticket.is_none() && step.leader == before.leader
             },
         )
+    }
+
+    /// Whether the commits from that of view `first` on are so long that a new seat is quicker. Each
+    /// that removes anybody may have a secret for every member.
+    pub fn is_too_long_to_follow(&self, first: ViewNumber) -> bool {
+        let secrets = (first.0..=self.view().number.0).rev().map_while(|number| {
+            let ((view, step), before) =
+                (self.get(ViewNumber(number))?, self.at(ViewNumber(number - 1))?);
+            let removes = before.seats.len() + step.requests().count() > view.seats.len();
+            Some(view.seats.len() * usize::from(removes))
+        });
+        secrets.sum::<usize>() > MAX_COMMITS_BEHIND as usize * CROWD
     }
 
     /// The view after the last one in which `device` was seated or dropped: all that it may see
