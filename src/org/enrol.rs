@@ -20,6 +20,19 @@ const SHEET: &str = "cards.html";
 /// Every notice so far. It is read back, so a key from an old backup revives no revoked card.
 const NOTICES: &str = "revoked.notices";
 
+/// What the folder and the office have of one card.
+struct Standing {
+    /// The card in its file, if the register lacks that.
+    unrecorded: Option<Credential>,
+    is_recorded: bool,
+    is_new: bool,
+    /// Its holder has another, and is owed this one.
+    is_changed: bool,
+    is_handed: bool,
+    /// The mark of its picture, if both of its files are as they should be.
+    finished: Option<String>,
+}
+
 pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport, Failure> {
     let text = files::read(roster, Reason::BadRoster)?;
     let (register, folder) = (&office.register, office.folder());
@@ -57,45 +70,40 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         let image = check_image(out, &card, given_to(&card).is_some())?;
         let finished =
             Some(Drawn::mark(&place, &card, &image)).filter(|it| is_same && drawn.has(it));
-        Ok(((earlier, card), finished))
+        // A card's file may be gone, as the folder should be once the cards are given out.
+        let was_other = handed.differs(&card);
+        let is_changed = match &earlier {
+            Some(earlier) => earlier != card.credential() || was_other == Some(true),
+            None => was_other.unwrap_or_else(|| lacks_a_channel(&card)),
+        };
+        let is_new = earlier.is_none() && !is_changed;
+        let unrecorded = earlier.filter(|it| !register.has(it));
+        let is_recorded = unrecorded.is_none() && register.has(card.credential());
+        let is_handed = was_other == Some(false) && !is_changed;
+        Ok((card, Standing { unrecorded, is_recorded, is_new, is_changed, is_handed, finished }))
     })?;
-    let (cards, finished): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+    let (cards, standings): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+    let those = |are: fn(&Standing) -> bool| {
+        cards.iter().zip(&standings).filter(move |(_, it)| are(it)).map(|(card, _)| card)
+    };
 
     // The folder may know of cards that a restored register does not.
-    let earlier = cards.iter().filter_map(|(earlier, _)| earlier.as_ref());
+    let earlier = standings.iter().filter_map(|it| it.unrecorded.as_ref());
     earlier.for_each(|credential| office.register.record(credential));
-    // A card's file may be gone, as the folder should be once the cards are given out.
-    let is_changed = |(earlier, card): &(Option<Credential>, Card)| {
-        let was_other = handed.differs(card);
-        match earlier {
-            Some(earlier) => earlier != card.credential() || was_other == Some(true),
-            None => was_other.unwrap_or_else(|| lacks_a_channel(card)),
-        }
-    };
-    let register = &office.register;
-    let (still_valid, have_changed) = beside(
-        || leftovers(register, cards.iter().map(|(_, card)| card)),
-        || Vec::from_iter(cards.iter().map(is_changed)),
+    let (still_valid, (page, (strays, channels))) = beside(
+        || leftovers(&office.register, cards.iter()),
+        || beside(|| sheet::page(&cards), || (roster::strays(&people), head_counts(&cards))),
     );
-    let have_changed = cards.iter().zip(have_changed);
-    let new = have_changed.clone().filter(|(it, has)| it.0.is_none() && !has).count();
-    let owed = Vec::from_iter(have_changed.filter(|(_, has)| *has).map(|((_, card), _)| card));
-    let changed = Vec::from_iter(owed.iter().map(|card| CardHolder::of(card.credential())));
-    handed.owe(owed.into_iter()).map_err(|error| office.unusable(error))?;
-    let cards: Vec<_> = cards.into_iter().map(|(_, card)| card).collect();
+    let new = those(|it| it.is_new).count();
+    let changed =
+        Vec::from_iter(those(|it| it.is_changed).map(|it| CardHolder::of(it.credential())));
+    handed.owe(those(|it| it.is_changed)).map_err(|error| office.unusable(error))?;
     // A card is on record before it exists, so that every card can be revoked.
-    let record = || {
-        cards.iter().for_each(|card| office.register.record(card.credential()));
-        office.save()
-    };
-    let channels = || head_counts(&cards);
-    let overview = || beside(|| sheet::page(&cards), || (roster::strays(&people), channels()));
-    let ((page, (strays, channels)), saved) = beside(overview, record);
-    saved?;
+    those(|it| !it.is_recorded).for_each(|card| office.register.record(card.credential()));
+    office.save()?;
 
-    let due = cards.iter().zip(&finished).filter(|(_, finished)| finished.is_none());
-    let due = Vec::from_iter(due.map(|(card, _)| card));
-    let finished = finished.iter().flatten();
+    let due = Vec::from_iter(those(|it| it.finished.is_none()));
+    let finished = standings.iter().filter_map(|it| it.finished.as_ref());
     Drawn::save(office.folder(), finished.clone()).map_err(|error| office.unusable(error))?;
     let marks = try_in_parallel(&due, |card| {
         let (file, image) = (|kind| out.join(sheet::file_name(card, kind)), sheet::qr_code(card)?);
@@ -116,7 +124,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     try_in_parallel(&written, |path| files::sync_or_remove(path))?;
     files::sync(out)?;
     Drawn::save(office.folder(), finished.chain(&marks)).map_err(|error| office.unusable(error))?;
-    handed.give(&cards).map_err(|error| office.unusable(error))?;
+    handed.give(those(|it| !it.is_handed)).map_err(|error| office.unusable(error))?;
     let report = EnrolReport {
         organisation: Organisation::of(&office.register),
         people: cards.len(),

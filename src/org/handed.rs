@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use muster_node::{Card, Digest, read_setting, save_setting};
+use serde_bytes::Bytes;
 
 /// A setting in the organisation's folder. Each line has a card's digest, organisation and callsign.
 const HANDED: &str = "handed";
@@ -41,8 +42,8 @@ impl Handed {
         self.save()
     }
 
-    pub fn give(&mut self, cards: &[Card]) -> io::Result<()> {
-        self.digests.extend(cards.iter().map(|card| (callsign(card), digest(card))));
+    pub fn give<'a>(&mut self, cards: impl Iterator<Item = &'a Card>) -> io::Result<()> {
+        self.digests.extend(cards.map(|card| (callsign(card), digest(card))));
         self.save()
     }
 
@@ -63,7 +64,8 @@ impl Drawn {
     }
 
     pub fn mark(out: &Path, card: &Card, image: &[u8]) -> String {
-        Digest::of("muster drawn card", &(out.to_str(), card.credential(), image)).to_string()
+        Digest::of("muster drawn card", &(out.to_str(), card.credential(), Bytes::new(image)))
+            .to_string()
     }
 
     pub fn has(&self, mark: &str) -> bool {

@@ -18,7 +18,7 @@ use self::columns::Columns;
 pub use self::plan::{declared, plan};
 pub use self::strays::strays;
 use self::swaps::Order;
-use super::parallel::in_parallel;
+use super::parallel::{beside, in_parallel};
 
 /// What people write for nothing, in letters alone.
 const PLACEHOLDERS: [&str; 9] =
@@ -53,11 +53,13 @@ pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Vec<Person>, St
     if rows.len() > MAX_PEOPLE {
         return Err(format!("a roster can have {MAX_PEOPLE} rows at most"));
     }
-    let known = Known::new(rows.iter().map(|row| header.channels(row)), declared);
+    let (shapes, known) = beside(
+        || HashSet::<_>::from_iter(rows.iter().map(|row| shape(header.callsign(row)))),
+        || Known::new(rows.iter().map(|row| header.channels(row)), declared),
+    );
     let (mut people, mut first_use) = (Vec::new(), HashMap::new());
     let mut problems = HashMap::<String, Vec<usize>>::new();
     // Sorting a sheet can move its header down among the people.
-    let shapes = HashSet::<_>::from_iter(rows.iter().map(|row| shape(header.callsign(row))));
     let is_a_person = |row: &&Row| {
         let callsign = header.callsign(row);
         header

@@ -48,28 +48,39 @@ pub(crate) fn write(kind: &'static str, paper: &impl Serialize) -> Zeroizing<Str
     text
 }
 
-/// Every paper of that kind that starts in `text`.
-pub(crate) fn read_all<T: DeserializeOwned>(
-    kind: &'static str,
-    text: &str,
-) -> Vec<Result<T, PaperError>> {
-    // It never grows, which would leave a copy unwiped.
-    let mut letters = Zeroizing::new(String::with_capacity(text.len()));
-    letters.extend(text.split(|c: char| !c.is_ascii_alphanumeric()));
-    letters.make_ascii_uppercase();
-    let label = label(kind);
-    let papers = letters.split(&label).skip(1).filter_map(|rest| match rest.as_bytes() {
-        [VERSION, rest @ ..] => Some(decode(kind, rest).ok_or(PaperError::Damaged(kind))),
-        [b'2'..=b'9', ..] => Some(Err(PaperError::Version(kind))),
-        _ => None,
-    });
-    papers.collect()
+/// What counts of a text, in upper case.
+pub(crate) struct Letters(Zeroizing<String>);
+
+impl Letters {
+    pub fn of(text: &str) -> Self {
+        // It never grows, which would leave a copy unwiped.
+        let mut letters = Zeroizing::new(String::with_capacity(text.len()));
+        letters.extend(text.split(|c: char| !c.is_ascii_alphanumeric()));
+        letters.make_ascii_uppercase();
+        Self(letters)
+    }
+
+    /// Every paper of that kind that starts here.
+    pub fn read_all<T: DeserializeOwned>(&self, kind: &'static str) -> Vec<Result<T, PaperError>> {
+        let label = label(kind);
+        let papers = self.0.split(&label).skip(1).filter_map(|rest| match rest.as_bytes() {
+            [VERSION, rest @ ..] => Some(decode(kind, rest).ok_or(PaperError::Damaged(kind))),
+            [b'2'..=b'9', ..] => Some(Err(PaperError::Version(kind))),
+            _ => None,
+        });
+        papers.collect()
+    }
+
+    /// The first whole paper of that kind.
+    pub fn read<T: DeserializeOwned>(&self, kind: &'static str) -> Result<T, PaperError> {
+        let first = self.read_all(kind).into_iter().min_by_key(Result::is_err);
+        first.unwrap_or(Err(PaperError::Missing(kind)))
+    }
 }
 
-/// The first whole paper of that kind in `text`.
+/// The same, where `text` is read for one paper only.
 pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, PaperError> {
-    let first = read_all(kind, text).into_iter().min_by_key(Result::is_err);
-    first.unwrap_or(Err(PaperError::Missing(kind)))
+    Letters::of(text).read(kind)
 }
 
 /// Whether `line` is the start of what [`write`] gives, and not a whole paper that was damaged.

@@ -78,6 +78,10 @@ impl Authority {
         )
     }
 
+    pub(crate) fn read(letters: &armour::Letters) -> Result<Self, PaperError> {
+        letters.read(KIND).map(|(name, seed)| Self::new(name, &Zeroizing::new(seed)))
+    }
+
     /// Disowns the device of `entry`.
     pub fn revoke(&self, entry: &Entry) -> Notice {
         Notice::new(entry, &self.key)
@@ -97,6 +101,6 @@ impl FromStr for Authority {
     type Err = PaperError;
 
     fn from_str(text: &str) -> Result<Self, PaperError> {
-        armour::read(KIND, text).map(|(name, seed)| Self::new(name, &Zeroizing::new(seed)))
+        Self::read(&armour::Letters::of(text))
     }
 }

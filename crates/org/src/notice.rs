@@ -48,7 +48,7 @@ impl Notice {
 
     /// Every notice that starts in `text`, or why there is none. Signatures are not checked.
     pub fn find_all(text: &str) -> Vec<Result<Self, PaperError>> {
-        let mut found = armour::read_all(KIND, text);
+        let mut found = armour::Letters::of(text).read_all(KIND);
         found.extend(found.is_empty().then_some(Err(PaperError::Missing(KIND))));
         found
     }

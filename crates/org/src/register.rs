@@ -81,9 +81,14 @@ impl Register {
             .expect("few are revoked")
     }
 
+    /// Whether just this card is on record for its device.
+    pub fn has(&self, entry: &Entry) -> bool {
+        self.issued.get(&entry.device) == Some(entry)
+    }
+
     /// Notes that a card was given out. The device's earlier cards still open their channels.
     pub fn record(&mut self, entry: &Entry) {
-        if self.issued.get(&entry.device) == Some(entry) {
+        if self.has(entry) {
             return;
         }
         let mut entry = entry.clone();
@@ -131,13 +136,14 @@ impl Register {
 
     /// Reads all that [`Self::text`] wrote. Lists that are gone would bring revoked cards back.
     pub fn read_whole(text: &str) -> Result<Self, PaperError> {
-        let authority = text.parse()?;
-        let (issued, notices): (Vec<Entry>, Vec<Notice>) = match armour::read(KIND, text) {
+        let letters = armour::Letters::of(text);
+        let authority = Authority::read(&letters)?;
+        let (issued, notices): (Vec<Entry>, Vec<Notice>) = match letters.read(KIND) {
             Err(PaperError::Missing(kind)) => return Err(PaperError::Damaged(kind)),
             lists => lists?,
         };
         let issued = issued.into_iter().map(|entry| (entry.device, entry)).collect();
-        let plan = match armour::read(PLAN, text) {
+        let plan = match letters.read(PLAN) {
             Err(PaperError::Missing(_)) => Plan::default(),
             plan => plan?,
         };

@@ -1,12 +1,13 @@
 //! The channels' column of a roster. A wrong channel is silent: its people wait where nobody talks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use muster_node::{Channel, MAX_CHANNELS};
 use muster_session::names::as_seen;
 
 use super::spaces::{Reading, Spaces};
 use super::{is_placeholder, tidy};
+use crate::org::parallel::in_parallel;
 
 pub const DECLARE: &str = "declare the channels with `muster org channels`";
 /// With the commas and semicolons of Chinese, Japanese and Arabic keyboards.
@@ -20,7 +21,7 @@ pub const JOINERS: [&str; 6] = ["and", "but", "except", "not", "or", "to"];
 /// The organisation's channels: those that it has declared, or else all that the roster names.
 pub struct Known {
     /// In upper case.
-    names: BTreeSet<String>,
+    names: HashSet<String>,
     /// How to read a roster that stands alone. None if the channels are declared.
     spaces: Option<Spaces>,
 }
@@ -30,7 +31,8 @@ impl Known {
         if !declared.is_empty() {
             return Self { names: declared.iter().map(Channel::to_string).collect(), spaces: None };
         }
-        let cells = BTreeSet::from_iter(cells.map(|cell| parts(&cell.to_uppercase())));
+        let cells = Vec::from_iter(HashSet::<_>::from_iter(cells));
+        let cells = in_parallel(&cells, |cell| parts(&cell.to_uppercase()));
         let sure = cells.iter().flat_map(|parts| &parts[..parts.len() - shorthand(parts).len()]);
         Self { names: sure.cloned().collect(), spaces: Some(Spaces::of(&cells)) }
     }

@@ -120,7 +120,9 @@ impl Columns {
     pub fn is_repeated_in(&self, row: &Row) -> bool {
         let layout =
             |it: &Self| (it.columns.clone(), it.surname, it.half, it.more_channels.clone());
-        layout(&Self::of(self.delimiter, row)) == layout(self) && !row.has_open_quote
+        TITLES[1].contains(&letters(self.callsign(row)).trim_end_matches('s'))
+            && layout(&Self::of(self.delimiter, row)) == layout(self)
+            && !row.has_open_quote
     }
 
     /// Whether the row has only marks, of which none stands for lost letters in a cell of ours.

@@ -7,6 +7,7 @@ use muster_node::{Channel, Name, Person};
 use super::channels::{DECLARE, Known, parts};
 use super::columns::Columns;
 use super::{Row, shape};
+use crate::org::parallel::in_parallel;
 
 /// What the rows that are in no doubt say about the others.
 pub struct Order<'a> {
@@ -31,17 +32,19 @@ impl<'a> Order<'a> {
         let (sure, usual, alike, shapes) = Default::default();
         let mut order = Self { header, known, sure, usual, alike, shapes };
         let (mut numbered, mut first_on) = (Vec::new(), BTreeMap::new());
-        for (row, person) in rows {
-            let Ok(person) = person else { continue };
-            order.shapes.entry(shape(person.callsign.as_str())).or_default().0 += 1;
-            for part in parts(header.channels(row)) {
-                order.shapes.entry(shape(&part)).or_default().1 += 1;
-            }
+        let seen = in_parallel(rows, |(row, person)| {
+            let person = person.as_ref().ok()?;
+            let channels = Vec::from_iter(parts(header.channels(row)).iter().map(|it| shape(it)));
             let is_plain = order.channel_out_of_place(person).is_none();
+            Some((row, person, shape(person.callsign.as_str()), channels, is_plain))
+        });
+        for (row, person, callsign, channels, is_plain) in seen.into_iter().flatten() {
             if is_plain && person.callsign.as_str().contains(char::is_numeric) {
-                order.usual.insert(shape(person.callsign.as_str()));
+                order.usual.insert(callsign.clone());
                 numbered.push(row);
             }
+            order.shapes.entry(callsign).or_default().0 += 1;
+            channels.into_iter().for_each(|it| order.shapes.entry(it).or_default().1 += 1);
             for channel in
                 person.channels.iter().filter(|it| !order.sure.contains(*it)).collect::<Vec<_>>()
             {
@@ -52,7 +55,8 @@ impl<'a> Order<'a> {
                 }
             }
         }
-        order.alike = numbered.iter().flat_map(|row| order.like_callsigns(row)).collect();
+        let alike = in_parallel(&numbered, |row| Vec::from_iter(order.like_callsigns(row)));
+        order.alike = alike.into_iter().flatten().collect();
         order
     }
 
