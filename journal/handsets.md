@@ -58,7 +58,7 @@ The check from outside lost most of a press now and then, mostly just after the 
 
 | Cause | How it showed | Mend |
 | --- | --- | --- |
-| The socket that the page had given up lived on at the laptop. When TCP at last delivered its *release* and its end, they closed the microphone in the middle of a new press | After 4 to 6 s out of range: 0 to 4 notes of 15, and then silence | A handset's new socket ends the turn of the old one. Only an alert or a text is still taken from that |
+| The socket that the page had given up lived on at the laptop. When TCP at last delivered its *release* and its end, they closed the microphone in the middle of a new press | After 4 to 6 s out of range: 0 to 4 notes of 15, and then silence | A handset's new socket ends the turn of the old one. The page raises again any alert that has no receipt, and gives an unsent text back to its person |
 | Once Chromium has seen loss, it spends part of its fixed 20 kbit/s on copies, and the rest garbles a tone | All frames came. Of 18 presses, 11 had only 11 to 13 notes. With no copies, or with 32 kbit/s, each had 14 or 15 | 32 kbit/s, which keeps the copies. What speech gains was not measured |
 | A press waited behind any act that TCP had yet to repeat, and sound from before its arrival is dropped | By reading: the story's filter refuses packets at their sender. A test holds the socket | Acts are numbered, and repeated on the sound's own channel. Sending only presses there would let one overtake the choice of a channel |
 | If a link's first packets were lost, all its sound was dated that much too early, and each press clipped by as much | By reading, and then a unit test | RTCP's sender reports say how many there were |

@@ -18,6 +18,7 @@ const OPUS = "maxplaybackrate=16000;maxaveragebitrate=32000;cbr=1;useinbandfec=1
 const REPEATS_MS = [0, 30, 90, 200];
 /** A longer act is left to the socket. */
 const LONGEST_ACT = 200;
+const MOST_ACTS = 16;
 
 export class HandsetSound {
   #onTrouble;
@@ -86,23 +87,29 @@ export class HandsetSound {
     this.#gate();
   }
 
-  /** Takes the number of a new socket, or 0 as one closes. @param {number} number */
-  setSocket(number) {
-    this.#socket = { number, acts: number && this.#socket.acts };
-    this.#undone = [];
+  /** @param {{socket: number, done: number}} receipt */
+  handleReceipt({ socket, done }) {
+    this.#socket.number = socket;
+    this.#undone = this.#undone.filter(([number]) => number > done);
+  }
+
+  /** The socket is gone. Gives the acts that may have gone with it. */
+  handleClose() {
+    this.#socket = { number: 0, acts: 0 };
+    return this.#undone.splice(0).map(([, act]) => act);
   }
 
   /** Has an act go beside the sound too, since its socket may be seconds behind. @param {Act} act */
   hurry(act) {
     const number = ++this.#socket.acts;
     if (JSON.stringify(act).length > LONGEST_ACT) return;
-    this.#undone = [...this.#undone.slice(-15), [number, act]];
+    this.#undone.push([number, act]);
     for (const wait of REPEATS_MS) setTimeout(() => this.#repeat(), wait);
   }
 
   #repeat() {
     if (!this.#undone.length || this.#channel?.readyState !== "open") return;
-    this.#channel.send(JSON.stringify([this.#socket.number, this.#undone]));
+    this.#channel.send(JSON.stringify([this.#socket.number, this.#undone.slice(0, MOST_ACTS)]));
   }
 
   /** @param {TalkButton} button */
@@ -147,8 +154,7 @@ export class HandsetSound {
     let countedAt = -Infinity;
     channel.onmessage = async ({ data }) => {
       if (typeof data === "string") {
-        this.#undone = this.#undone.filter(([number]) => number > Number(data));
-        return;
+        return this.handleReceipt({ socket: this.#socket.number, done: Number(data) });
       }
       this.#repeat();
       clearTimeout(this.#timer);

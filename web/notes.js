@@ -202,7 +202,7 @@ export function wireNotes(send) {
         });
     },
 
-    /** The peer has refused the last act. */
+    /** The peer has refused the last act, or may never have got it. */
     handleProblem() {
       if (!input.value) input.value = unsent;
       unsent = "";

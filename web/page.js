@@ -80,6 +80,8 @@ const isRestarting = line ? wireSettings(send, showProblem) : () => false;
 let scene;
 /** Whether the last peer said why it ended. */
 let hasEnded = false;
+/** The calls in which a handset's person has raised an alert that its laptop may lack. */
+const unraised = /** @type {Set<string | null>} */ (new Set());
 let problem = "";
 let problemTimer = 0;
 let staleTimer = 0;
@@ -93,7 +95,7 @@ document.addEventListener("visibilitychange", stayAwake);
 function handle(data) {
   /** @type {Word} */
   const word = JSON.parse(String(data));
-  if ("socket" in word) return handset?.setSocket(word.socket);
+  if ("receipt" in word) return handset?.handleReceipt(word.receipt);
   if ("invitation" in word) {
     const call = scene?.calls.find(({ id }) => id === word.invitation.call);
     return call && showInvitation(word.invitation, call);
@@ -112,6 +114,10 @@ function handle(data) {
   scene = word.scene;
   draw(scene);
   handset?.draw(scene.button);
+  for (const call of unraised) {
+    send({ note: [scene.calls.some(({ id }) => id === call) ? call : null, "alert"] });
+  }
+  unraised.clear();
   if (first) {
     focusTalk();
     // Also when it is not needed yet, so that the browser does not ask in the middle of a ring.
@@ -121,7 +127,12 @@ function handle(data) {
 }
 
 function handleClose() {
-  handset?.setSocket(0);
+  for (const act of handset?.handleClose() ?? []) {
+    if (typeof act === "string") continue;
+    const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
+    if (request === "alert" || request === "urgent") unraised.add(call);
+  }
+  notes.handleProblem();
   if (!hasEnded) end(LOST);
 }
 

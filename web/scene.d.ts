@@ -154,7 +154,10 @@ export interface Invitation {
 }
 
 export type Word =
-  { socket: number } | { scene: Scene } | { invitation: Invitation } | { problem: string };
+  | { receipt: { socket: number; done: number } }
+  | { scene: Scene }
+  | { invitation: Invitation }
+  | { problem: string };
 
 export type Order = "urgent" | "invite" | "leave" | "regroup" | { expel: string };
 

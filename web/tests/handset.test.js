@@ -186,7 +186,7 @@ function stickTheSocket() {
   };
 }
 
-test("a press does not wait for a stuck socket, which later cannot end another", async (t) => {
+test("a stuck socket holds up no press, ends no later one, and loses no alert", async (t) => {
   const { lan, desk } = await laptopOnLan(t);
   const { certificate, page } = await addHandset(desk, "Hal");
   lan.install(certificate);
@@ -206,6 +206,21 @@ test("a press does not wait for a stuck socket, which later cannot end another",
   await phone.evaluate("unstick()");
   await isHeard();
   assert.equal(await phone.getAttribute("#talk", "aria-pressed"), "true");
+
+  await phone.mouse.up();
+  await phone.evaluate(stickTheSocket);
+  await phone.evaluate(() => {
+    const { send } = RTCDataChannel.prototype;
+    /** @this {RTCDataChannel} @param {unknown} data */
+    function withoutActs(data) {
+      if (typeof data !== "string") Reflect.apply(send, this, [data]);
+    }
+    Object.assign(RTCDataChannel.prototype, { send: withoutActs });
+  });
+  await button(phone, /^Alert/).press("Enter");
+  await confirm(phone, "Raise the alert");
+  await phone.evaluate("giveUp()");
+  await sees(phone, "Cancel alert");
 });
 
 test("a handset takes a card, and comes on its channel with the longest of names", async (t) => {

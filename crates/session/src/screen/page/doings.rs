@@ -7,7 +7,7 @@ use std::sync::Mutex;
 
 use super::sockets::{ToPage, words_for};
 use crate::screen::{Gesture, Screens};
-use crate::session::{CallRequest, Dial, NoteRequest, Session};
+use crate::session::{CallRequest, Dial, Session};
 use crate::sound::lock;
 
 const REPLACED: &str = "This handset is open in a newer window. Use that, or load this one again.";
@@ -30,26 +30,32 @@ pub struct Doings {
 pub struct Turn<'a> {
     doings: &'a Mutex<Doings>,
     screens: &'a Screens,
-    pub socket: u64,
+    socket: u64,
     /// How many acts have come by the socket itself.
     read: u64,
+    is_handsets: bool,
 }
 
 impl<'a> Turn<'a> {
     /// Ends that of any earlier socket.
-    pub fn begin(doings: &'a Mutex<Doings>, screens: &'a Screens) -> Self {
-        Self { socket: lock(doings).start_over(screens), doings, screens, read: 0 }
+    pub fn begin(doings: &'a Mutex<Doings>, screens: &'a Screens, is_handsets: bool) -> Self {
+        Self { socket: lock(doings).start_over(screens), doings, screens, read: 0, is_handsets }
+    }
+
+    pub fn receipt(&self) -> Option<ToPage<'static>> {
+        self.is_handsets.then_some(ToPage::Receipt { socket: self.socket, done: self.read })
     }
 
     /// Takes the socket's next act, if one has come, and gives what the page is to be told.
     pub fn take(&mut self, act: Option<Gesture>) -> Vec<ToPage<'static>> {
         let mut doings = lock(self.doings);
         if doings.socket != self.socket {
-            return Vec::from_iter(act.and_then(|act| take_late(self.screens, act)));
+            return Vec::from_iter(act.map(|_| ToPage::Problem(REPLACED.into())));
         }
         if let Some(act) = act {
             self.read += 1;
             doings.take(self.screens, self.socket, [(self.read, act)]);
+            doings.replies.extend(self.receipt());
         }
         std::mem::take(&mut doings.replies)
     }
@@ -77,7 +83,10 @@ impl Doings {
             if number == self.done + 1 {
                 self.done = number;
                 self.note(&act);
-                self.replies.extend(carry_out(screens, act));
+                self.replies.extend(match screens.act(act) {
+                    Ok(invitation) => invitation.map(ToPage::Invitation),
+                    Err(failure) => Some(ToPage::Problem(words_for(&failure))),
+                });
             }
         }
         Some(self.done)
@@ -109,26 +118,5 @@ impl Doings {
         }
         *self = Self { socket: self.socket + 1, ..Self::default() };
         self.socket
-    }
-}
-
-/// An alert or a text is better late than lost. Anything else would undo what has been done since.
-fn take_late(screens: &Screens, act: Gesture) -> Option<ToPage<'static>> {
-    match act {
-        Gesture::Note(_, NoteRequest::Alert | NoteRequest::Text(_)) => {
-            return carry_out(screens, act);
-        }
-        Gesture::Order(call, CallRequest::Urgent) => {
-            let _ = screens.act(Gesture::Note(Some(call), NoteRequest::Alert));
-        }
-        _ => {}
-    }
-    Some(ToPage::Problem(REPLACED.into()))
-}
-
-fn carry_out(screens: &Screens, act: Gesture) -> Option<ToPage<'static>> {
-    match screens.act(act) {
-        Ok(invitation) => invitation.map(ToPage::Invitation),
-        Err(failure) => Some(ToPage::Problem(words_for(&failure))),
     }
 }

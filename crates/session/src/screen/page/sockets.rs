@@ -37,8 +37,11 @@ impl<T: Read + Write> Wire for T {}
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ToPage<'a> {
-    /// The number under which a handset repeats this socket's acts.
-    Socket(u64),
+    /// This socket's number, and how many of its acts a handset need not repeat.
+    Receipt {
+        socket: u64,
+        done: u64,
+    },
     Scene(&'a Scene),
     Invitation(Invitation),
     /// Why the last act was not carried out.
@@ -65,11 +68,9 @@ impl Page {
     ) -> Result<()> {
         self.watchers.fetch_add(1, Ordering::SeqCst);
         self.watched.store(true, Ordering::SeqCst);
-        let own = Mutex::default();
-        let turn = Turn::begin(if self.tls.is_some() { &self.doings } else { &own }, screens);
-        let told =
-            self.tls.iter().try_for_each(|_| tell(&mut socket, &ToPage::Socket(turn.socket)));
-        let result = told.and_then(|()| converse(&mut socket, screens, is_paired, turn));
+        let (own, is_handset) = (Mutex::default(), self.tls.is_some());
+        let turn = Turn::begin(if is_handset { &self.doings } else { &own }, screens, is_handset);
+        let result = converse(&mut socket, screens, is_paired, turn);
         self.watchers.fetch_sub(1, Ordering::SeqCst);
         result
     }
@@ -81,6 +82,7 @@ fn converse(
     is_paired: &dyn Fn() -> bool,
     mut turn: Turn,
 ) -> Result<()> {
+    turn.receipt().iter().try_for_each(|receipt| tell(socket, receipt))?;
     let (mut shown, mut shown_at) = (None, Instant::now());
     loop {
         shown.take_if(|_| shown_at.elapsed() >= PULSE);
