@@ -31,3 +31,7 @@ The target of 2 s is missed. `org revoke`, which only reads and writes the regis
 A timeline of the rerun then showed two thirds of it on one core: reading the register's armour a letter at a time, checking rows, drawing up the sheet, and freeing memory.
 With those side by side or cheaper, three alternated runs on eight cores of a busy machine took 2.9, 2.4 and 2.9 s, against 4.0, 3.3 and 3.1.
 Two small parallel passes spent their time waiting for the allocator, and are now serial.
+
+A second timeline found the register's letters sifted three times, every row tried as a header, 60,000 cells sorted for no reason, and each card looked up four times on one core.
+Alternated runs on a busy machine then took 1.8, 1.9 and 1.7 s on eight cores, against 2.1, 2.2 and 2.3. On four they took 2.2 to 2.5, against 2.6 to 2.7. The first two changes alone showed no gain beyond the noise.
+Deriving and signing each card is now the largest part, at a fifth of the processor's time.
