@@ -11,8 +11,8 @@ seven begin in a second, so half of all requests wait. The p99 was 316 ms, and i
 
 | | What it does | Patch, against `b18a16a3` |
 | --- | --- | --- |
-| Counting | Each voter copies its vote to the entrants and talkers, who make the certificate themselves. That saves a trip | [counting-at-the-entrant.patch](counting-at-the-entrant.patch) |
-| Counting and voting ahead | The leader also proposes seats on top of the view in flight, two deep at most | [voting-ahead.patch](voting-ahead.patch) |
+| Counting | Each voter copies its vote to the entrants and talkers, who make the certificate themselves. That saves a trip | `counting-at-the-entrant.patch` |
+| Counting and voting ahead | The leader also proposes seats on top of the view in flight, two deep at most | `voting-ahead.patch` |
 
 Both cost packets, so they act only while one of the proposer's last eight quorums came as promptly as on a wire.
 The figures are from `lab sim --computing 1` on seeds 101 to 104, in ms. The p50 is the runs' median, and the others are pooled.

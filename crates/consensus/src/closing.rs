@@ -18,7 +18,9 @@ use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
-use crate::{Absentee, Change, Content, Legacy, MAX_LEFT, Seat, SeatKey, Step, View, ViewNumber};
+use crate::{
+    Absentee, Change, Content, Legacy, MAX_AHEAD, MAX_LEFT, Seat, SeatKey, Step, View, ViewNumber,
+};
 
 /// A proposal to close one view. Its hash begins the successor's id, so no id has two first views.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,15 +100,15 @@ pub struct SignedClosing {
 /// One incarnation's part in closings. It need not be saved: no later incarnation is sure.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Signer {
-    /// The newest view whose closing it has signed.
+    /// The newest view that may have been chosen, unknown to all, when it signed a closing.
     closed: Option<ViewNumber>,
 }
 
 impl Signer {
-    /// Whether it must not vote in `view`: it has signed for that view or the one before, which its
-    /// last vote may have ended. A view after those shows that the call has gone on regardless.
+    /// Whether it must not vote in `view`: it has signed for that view, or the unfinished votes may have
+    /// led there. A view after those shows that the call has gone on regardless.
     pub fn is_retired(&self, view: &View) -> bool {
-        self.closed.is_some_and(|closed| view.number <= closed.next())
+        self.closed.is_some_and(|closed| view.number <= closed)
     }
 
     /// Signs and retires, if the closing is valid in our newest `view` and lists us as we are now.
@@ -125,7 +127,10 @@ impl Signer {
             && (listed.memory == now.memory || has_retired)
             && (listed.place == now.place || listed.place == SignerSeat::Withheld);
         (is_true && closing.is_valid(view)).then(|| {
-            self.closed = self.closed.max(Some(view.number));
+            let mut unfinished = closing.steps.iter().filter_map(|step| step.apply(view));
+            let ahead = if unfinished.any(|next| next.allows_ahead()) { MAX_AHEAD } else { 0 };
+            let last = (0..=ahead).fold(view.number, |number, _| number.next());
+            self.closed = self.closed.max(Some(last));
             identity.sign("muster closing", &closing.hash())
         })
     }
@@ -194,7 +199,8 @@ impl Closing {
     }
 
     /// Whether every majority of `next` has a seat that some signer answers for. If that list had
-    /// decided anything, the signer would know.
+    /// decided anything, the signer would know. Or it has only voted [ahead](crate::Ahead), so the same
+    /// must hold of any list that such votes can make.
     fn rules_out(&self, view: &View, next: &View) -> bool {
         let answers_for = |entry: &RollEntry, seat: &Seat| {
             let is_kept = view.seat_of((seat.device, seat.incarnation)).is_some();
@@ -204,7 +210,7 @@ impl Closing {
         let is_unanswered = |seat: &&Arc<Seat>| {
             self.entry(&seat.device).is_none_or(|entry| !answers_for(entry, seat))
         };
-        next.seats.iter().filter(is_unanswered).count() < next.majority()
+        next.seats.iter().filter(is_unanswered).count() + next.changes_ahead() < next.majority()
     }
 
     /// The line of `device`.

@@ -6,6 +6,7 @@
 //! seat key, and signs only what the rules allow. A [`Chosen`] comes only from a quorum's votes.
 
 mod acceptor;
+mod ahead;
 mod ballot;
 mod canvass;
 mod certificate;
@@ -24,6 +25,7 @@ mod voter;
 mod voucher;
 
 pub use acceptor::*;
+pub use ahead::{Ahead, MAX_AHEAD, VotesAhead};
 pub use ballot::Ballot;
 pub use canvass::{BallotPromise, Canvass, Promises};
 pub use certificate::{Certificate, Certified, Chosen, Tally, Vote};

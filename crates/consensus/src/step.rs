@@ -41,6 +41,8 @@ pub enum Change {
     Drop(Silence),
     /// A device is barred.
     Expel(Mandate),
+    /// Changes nothing, and comes last. Only a step that says so gets votes [ahead](crate::Ahead).
+    Ahead,
 }
 
 impl Step {
@@ -103,6 +105,7 @@ impl Step {
             Change::Act(signed) => signed.is_signed(view.call()),
             Change::Drop(silence) => silence.is_signed(view),
             Change::Expel(mandate) => mandate.is_signed(view),
+            Change::Ahead => true,
         })
     }
 
@@ -129,7 +132,7 @@ impl Change {
         match self {
             Change::Seat(request, _) => vec![request.claim.device],
             Change::Act(SignedAct { device, act: Act::Leave(_), .. }) => vec![*device],
-            Change::Act(_) => vec![],
+            Change::Act(_) | Change::Ahead => vec![],
             Change::Drop(silence) => silence.dropped(view),
             Change::Expel(mandate) => vec![mandate.question.subject],
         }
@@ -181,6 +184,7 @@ impl Change {
                 next.absent.retain(|gone| gone.device != *subject);
                 Arc::make_mut(&mut next.barred).push(*subject);
             }
+            Change::Ahead => {}
             Change::Act(_) | Change::Expel(_) => return None,
         }
         if self.cancels_tickets() {

@@ -14,8 +14,9 @@ use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
 use crate::seat_key::SeatSecret;
 use crate::{
-    Accepted, Acceptor, Ballot, BallotPromise, Handover, Proposal, Query, SeatIndex, SeatKey,
-    Seats, Step, Testimony, View, ViewNumber, Vote, Warrant, Warranted,
+    Accepted, Acceptor, Ahead, Ballot, BallotPromise, Handover, MAX_AHEAD, Proposal, Query,
+    SeatIndex, SeatKey, Seats, Step, Testimony, View, ViewNumber, Vote, VotesAhead, Warrant,
+    Warranted,
 };
 
 /// Promises, votes and proposes in one view at a time, and never goes back to one that it has left.
@@ -27,6 +28,7 @@ pub struct Voter {
     secret: SeatSecret,
     view: Option<Arc<View>>,
     acceptor: Acceptor,
+    ahead: VotesAhead,
     /// The highest ballot that it has proposed in, or given away.
     spent: Option<Ballot>,
     /// The last view that it has left after signing in it.
@@ -36,8 +38,8 @@ pub struct Voter {
 impl Voter {
     /// Draws a seat key for a new incarnation of a device.
     pub fn new(device: DeviceId, random: &mut Random) -> Self {
-        let (view, acceptor, spent, left) = Default::default();
-        Self { device, secret: SeatSecret::new(random), view, acceptor, spent, left }
+        let (view, acceptor, ahead, spent, left) = Default::default();
+        Self { device, secret: SeatSecret::new(random), view, acceptor, ahead, spent, left }
     }
 
     /// What its seat will list.
@@ -50,23 +52,42 @@ impl Voter {
         &self.acceptor
     }
 
+    /// What it has voted for beyond that.
+    pub fn ahead(&self) -> &VotesAhead {
+        &self.ahead
+    }
+
+    /// Whether its last vote here and all its votes ahead are for the views with these hashes, in order.
+    pub fn has_voted_for(&self, views: impl IntoIterator<Item = Digest>) -> bool {
+        self.acceptor.accepted().into_iter().chain(self.ahead.iter()).map(|it| it.view).eq(views)
+    }
+
     /// Moves on to the vote that `view` holds.
     pub fn enter(&mut self, view: &Arc<View>) {
         let Some(old) = self.view.replace(view.clone()).filter(|old| old.hash() != view.hash())
         else {
             return;
         };
-        if self.spent.take().or(std::mem::take(&mut self.acceptor).promised()).is_some() {
+        let ahead = self.ahead.0.len() as u32;
+        let before = std::mem::replace(&mut self.acceptor, self.ahead.enter(view));
+        if self.spent.take().or(before.promised()).is_some() {
+            // Unless we take our votes ahead along, or have seen their views lose, we never vote in those.
+            let is_settled = view.previous == old.hash() || self.acceptor.accepted().is_some();
+            let last =
+                if is_settled { view.number.0 - 1 } else { old.number.0.saturating_add(ahead) };
             let same_call = self.left.filter(|(call, _)| *call == old.call());
-            self.left = same_call.max(Some((old.call(), old.number)));
+            self.left = same_call.max(Some((old.call(), ViewNumber(last))));
         }
+        // A vote that we take along may be for a proposal of our own.
+        let is_ours = |ballot: &Ballot| view.index(&self.device) == Some(ballot.proposer);
+        self.spent = self.acceptor.promised().filter(is_ours);
     }
 
     /// Starts in `view` with what an earlier incarnation saved there. Its last vote can then be
     /// shown again, but is never reported as this one's.
-    pub fn recall(&mut self, view: &Arc<View>, saved: Acceptor) {
+    pub fn recall(&mut self, view: &Arc<View>, saved: Acceptor, ahead: VotesAhead) {
         if self.view.is_none() {
-            (self.view, self.acceptor) = (Some(view.clone()), saved);
+            (self.view, self.acceptor, self.ahead) = (Some(view.clone()), saved, ahead);
         }
     }
 
@@ -109,6 +130,35 @@ impl Voter {
         let vote = Vote(self.answer(view, seat, vote_topic(next, *ballot), ()));
         let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
         self.acceptor.accept(accepted).then_some(vote)
+    }
+
+    /// Votes in `within`, which our last vote is for, before that is known to be chosen.
+    pub fn vote_ahead(&mut self, within: &View, Ahead { proposal, open }: &Ahead) -> Option<Vote> {
+        let Warranted { ballot, step, next } = proposal;
+        let follows = next.previous == within.hash()
+            && open.last() == Some(&within.hash())
+            && open.len() <= MAX_AHEAD
+            && self.has_voted_for(open.iter().copied());
+        let seat = self.place().and(within.index(&self.device)).filter(|_| follows)?;
+        (within.seats[usize::from(seat)].key == self.secret.key).then_some(())?;
+        let vote = Vote(self.answer(within, seat, vote_topic(next, *ballot), ()));
+        let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
+        self.ahead.0.push((within.hash(), accepted));
+        Some(vote)
+    }
+
+    /// Makes the one proposal of round 0 in the last of the `open` views, which we lead. Our vote for
+    /// it is what keeps us from making another.
+    pub fn propose_ahead(
+        &mut self,
+        open: &[(&View, &Step)],
+        step: Arc<Step>,
+    ) -> Option<(Proposal, Vote)> {
+        let (within, _) = open.last().filter(|(view, _)| view.leader == self.device)?;
+        let (ballot, next) = (Ballot::zero(within.index(&self.device)?), step.apply(within)?);
+        let proposal = Proposal::new(&self.secret, (ballot, Warrant::Leader), step.clone(), &next);
+        let ahead = Ahead::new(open, Warranted { ballot, step, next: Arc::new(next) })?;
+        Some((proposal, self.vote_ahead(within, &ahead)?))
     }
 
     /// Whether `ballot` is ours, and unused. Only a seated incarnation has any, because only it

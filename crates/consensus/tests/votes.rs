@@ -183,3 +183,21 @@ fn a_view_that_breaks_a_rule_is_neither_made_nor_read() {
         assert_eq!(View::check(content), Err(flaw));
     }
 }
+
+#[test]
+fn votes_ahead_need_a_long_list_few_views_and_few_changes() {
+    let leave = |view: &View, seat: u8| {
+        let identity = Identity::from_seed(&[seat; 32]);
+        Change::Act(SignedAct::new(view.call(), Act::Leave(ViewNumber(1)), &identity))
+    };
+    let allows = |members: u8, depth: usize, leaves: u8| {
+        let (first, _) = call(members);
+        let rekey = step(&first, Vec::new());
+        let views = std::iter::successors(rekey.apply(&first), |view| rekey.apply(view));
+        let views = Vec::from_iter(views.take(depth));
+        let open = Vec::from_iter(views.iter().map(|view| (view, &*rekey)));
+        Ahead::allows(&open, &Vec::from_iter((1..=leaves).map(|seat| leave(&first, seat))))
+    };
+    assert!(allows(17, 2, 2));
+    assert_eq!([allows(16, 2, 2), allows(17, 3, 2), allows(17, 2, 3)], [false; 3]);
+}

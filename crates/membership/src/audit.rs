@@ -136,7 +136,7 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
         Change::Seat(request, _) if known(&request.claim.device) => (Fate::Returned, None),
         Change::Seat(_, mandate) => (Fate::Joined, mandate.as_ref()),
         Change::Act(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
-        Change::Act(_) => return Vec::new(),
+        Change::Act(_) | Change::Ahead => return Vec::new(),
         Change::Drop(_) => (Fate::Dropped, None),
         Change::Expel(mandate) => (Fate::Expelled(mandate.question.cause), Some(mandate)),
     };

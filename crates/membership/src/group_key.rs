@@ -31,9 +31,9 @@ pub(crate) struct TreeKey {
     current: Option<(ViewNumber, Epoch)>,
     /// Since when a newer view has been certified, and no commit has brought us closer to its key.
     stalled_since: Option<Time>,
-    /// Epochs of proposals for the next view, by its hash. Our own are among them, because a
+    /// Epochs of proposals for the next views, by number and hash. Our own are among them, because a
     /// member cannot process its own commit if somebody else finishes the ballot.
-    staged: Vec<(Digest, Epoch)>,
+    staged: Vec<(ViewNumber, Digest, Epoch)>,
     /// Public material of recent and proposed views, oldest first.
     shelf: VecDeque<Shelved>,
     /// The leaves of the last tree that we had when we asked for a seat, or lost the key.
@@ -103,7 +103,7 @@ impl TreeKey {
     ) -> Option<(Epoch, Keying)> {
         let others = entrants.iter().filter(|entrant| entrant.request.claim.device != self.me.0);
         let adds: Vec<&[u8]> = others.map(|entrant| entrant.key_package.as_slice()).collect();
-        match self.epoch_of(view.number) {
+        match self.staged(view).or(self.epoch_of(view.number)) {
             Some(epoch) => {
                 let stay = BTreeSet::from_iter(stay);
                 let gone = epoch.holders().into_iter().filter(|holder| !stay.contains(holder));
@@ -162,7 +162,7 @@ impl TreeKey {
 
     fn keep_staged(&mut self, next: &View, epoch: Epoch) {
         self.staged.drain(..self.staged.len().saturating_sub(MAX_STAGED - 1));
-        self.staged.push((next.hash(), epoch));
+        self.staged.push((next.number, next.hash(), epoch));
     }
 
     /// Notes the leaves of our tree, which the next Welcome may then leave out.
@@ -178,17 +178,18 @@ impl TreeKey {
     }
 
     fn staged(&self, next: &View) -> Option<&Epoch> {
-        self.staged.iter().find(|(hash, _)| *hash == next.hash()).map(|(_, epoch)| epoch)
+        self.staged.iter().find(|(_, hash, _)| *hash == next.hash()).map(|(.., epoch)| epoch)
     }
 
     /// Takes a certified view. Gives its secret if it was staged, and wipes the losers.
     pub fn handle_view(&mut self, view: &View) -> Option<EpochSecret> {
         self.room = KEYING_BYTES * view.seats.len().div_ceil(CROWD);
-        let winner = self.staged.drain(..).find(|(hash, _)| *hash == view.hash());
+        let decided = Vec::from_iter(self.staged.extract_if(.., |it| it.0 <= view.number));
+        let winner = decided.into_iter().find(|(_, hash, _)| *hash == view.hash());
         if view.seat_of(self.me).is_none() {
             self.forget();
         }
-        winner.map(|(_, epoch)| self.adopt(view, epoch))
+        winner.map(|(.., epoch)| self.adopt(view, epoch))
     }
 
     /// The secret of `view`, if we have it, sealed for the borrower that owns `public`.

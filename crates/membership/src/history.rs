@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, wire};
 pub(crate) use muster_consensus::Certified;
-use muster_consensus::Step;
+use muster_consensus::{MAX_AHEAD, Step};
 use muster_net::CROWD;
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,7 @@ impl History {
     pub fn push(&mut self, view: Arc<View>, made_by: Arc<Certified>) {
         self.append(view, made_by);
         while self.entries.len() > HISTORY_VIEWS
-            || (self.bytes > HISTORY_BYTES && self.entries.len() > BLIND_STEPS)
+            || (self.bytes > HISTORY_BYTES && self.entries.len() > BLIND_STEPS + MAX_AHEAD)
         {
             self.bytes -= self.entries.pop_front().expect("never empty").bytes;
         }

@@ -54,24 +54,24 @@ pub(crate) enum Call {
     ForgeProposals(Id, Ballot, Vec<Id>, Option<Id>),
 }
 
-struct Shelf<T> {
+pub(crate) struct Shelf<T> {
     items: Vec<T>,
     ids: HashMap<Vec<u8>, Id>,
 }
 
 impl<T> Shelf<T> {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { items: Vec::new(), ids: HashMap::default() }
     }
 
-    fn put(&mut self, name: Vec<u8>, item: T) -> Id {
+    pub(crate) fn put(&mut self, name: Vec<u8>, item: T) -> Id {
         *self.ids.entry(name).or_insert_with(|| {
             self.items.push(item);
             (self.items.len() - 1).try_into().expect("the model is small")
         })
     }
 
-    fn get(&self, id: Id) -> &T {
+    pub(crate) fn get(&self, id: Id) -> &T {
         &self.items[usize::from(id)]
     }
 }
@@ -80,11 +80,11 @@ fn identity(seat: u8) -> Identity {
     Identity::from_seed(&[seat; 32])
 }
 
-fn new_voter(seat: u8, life: u8) -> Voter {
+pub(crate) fn new_voter(seat: u8, life: u8) -> Voter {
     Voter::new(identity(seat).device(), &mut Random::from_seed(Digest::of("life", &(seat, life)).0))
 }
 
-fn first_view(members: u8) -> View {
+pub(crate) fn first_view(members: u8) -> View {
     let name = || "model".parse().expect("a name");
     let seat = |seat| Seat {
         device: identity(seat).device(),
@@ -101,7 +101,7 @@ fn first_view(members: u8) -> View {
     View::check(first).expect("a sound view")
 }
 
-fn step(view: &View, wish: Wish, mark: u8) -> Arc<Step> {
+pub(crate) fn step(view: &View, wish: Wish, mark: u8) -> Arc<Step> {
     let (mut changes, mut leader) = (Vec::new(), view.leader);
     if let Wish::Expel(out) = wish {
         let subject = &view.seats[usize::from(out)];
@@ -176,7 +176,7 @@ impl Cast {
                 let saved = disk.map(|disk| self.voters.get(disk).2.acceptor().clone());
                 let mut voter =
                     new_voter(seat, if self.rule == Rule::SeatKeyOnDisk { 0 } else { life });
-                voter.recall(&view, saved.unwrap_or_default());
+                voter.recall(&view, saved.unwrap_or_default(), Default::default());
                 vec![(self.keep((seat, life, voter)), 0)]
             }
             Call::Promise(id, ballot) => self.act(id, |cast, voter| {

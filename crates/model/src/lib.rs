@@ -8,13 +8,16 @@
 //! in hostile hands, and so is the running program of whomever that successor expels.
 //!
 //! `journal/seat-keys.md` says what the model leaves out, and why that hides no fork.
+//! [`Pipeline::check`] does the same for votes ahead, which span several views.
 
 #![cfg(feature = "sabotage")]
 
+mod ahead;
 mod cast;
 mod search;
 mod state;
 
+pub use ahead::{Findings, Flaw, Pipeline};
 pub use search::Report;
 pub use state::Act;
 

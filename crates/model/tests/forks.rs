@@ -1,6 +1,6 @@
 //! The quick slice of the model check. `examples/table.rs` runs larger bounds.
 
-use muster_model::{Model, Rule, Wish};
+use muster_model::{Flaw, Model, Pipeline, Rule, Wish};
 
 /// Whether the model forks. If not, it must at least have certified something.
 fn forks(model: &Model) -> bool {
@@ -47,4 +47,19 @@ fn each_safeguard_is_needed() {
     ] {
         assert!(forks(&Model { rule, ..model }), "{rule:?}");
     }
+}
+
+#[test]
+fn votes_ahead_hold_through_a_takeover_and_a_restart() {
+    for (views, rival_at) in [(2, 0), (2, 1), (3, 2), (4, 4)] {
+        let found = Pipeline { views, rival_at, forgets: false }.check();
+        println!("{views} views, rival at {rival_at}: {found:?}");
+        assert!(found.flaws.is_empty());
+        assert_eq!(found.deepest, views.min(3) as usize);
+    }
+}
+
+#[test]
+fn a_vote_ahead_must_be_taken_along() {
+    assert!(Pipeline { views: 2, rival_at: 1, forgets: true }.check().flaws.contains(&Flaw::Fork));
 }

@@ -94,6 +94,8 @@ pub enum Fact<'a> {
     Gates(&'a [CallId]),
     /// Whether the others beat to us, which gives us a larger share of a crowded radio.
     Hub(bool),
+    /// Whether an entrant waits for the last member to get what we spread, and all have room for spares.
+    Awaited(bool),
     /// We have sent messages that nobody asked for, which count as so many tries.
     Tried(u8),
     /// The circle that we have convened is over.
@@ -124,6 +126,10 @@ pub enum Fact<'a> {
     Voice(Incarnation, Voice),
     /// It has knocked, here or at a member. So it is worth sending to, however long it was silent.
     Knocked(Incarnation),
+    /// A proposal says that it is at this address. Unlike a hint, that draws no probe.
+    Expected(Incarnation, SocketAddr),
+    /// Its device has proven this address in an earlier life, so one download may go there at once.
+    Home(Incarnation, SocketAddr),
     /// The hub has seen it move to this address.
     Moved(Incarnation, SocketAddr),
     /// It lacks our key, and cannot open what we multicast just now.

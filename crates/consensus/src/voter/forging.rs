@@ -11,8 +11,8 @@ impl Voter {
     /// A copy that has forgotten all that it said: what somebody has who took the seat key out of a
     /// running member.
     pub fn stolen(&self) -> Self {
-        let (view, acceptor, spent, left) = Default::default();
-        Self { view, acceptor, spent, left, ..self.clone() }
+        let (view, acceptor, ahead, spent, left) = Default::default();
+        Self { view, acceptor, ahead, spent, left, ..self.clone() }
     }
 
     /// The highest ballot that it has used. With its acceptor, that is all that it remembers.

@@ -95,6 +95,7 @@ impl Net for Links {
             Fact::Status(status) => self.set_status(status),
             Fact::Gates(gates) => self.set_gates(gates),
             Fact::Hub(hub) => self.common.uplink.is_hub = hub,
+            Fact::Awaited(awaited) => self.spreading.is_awaited = awaited,
             Fact::Tried(tries) => self.common.uplink.device().spend(now, tries.into()),
             Fact::Adjourned => self.adjourn(),
             Fact::Call(call, identity) => self.join_group(now, call, identity),
@@ -111,6 +112,15 @@ impl Net for Links {
             Fact::Voice(peer, voice) => self.set_voice_of(&peer, voice),
             Fact::Knocked(peer) => {
                 self.table.find(&peer).inspect(|slot| self.table[*slot].handle_knocked(now));
+            }
+            Fact::Expected(peer, address) => {
+                let slot = self.table.find(&peer);
+                if let Some(slot) = slot.filter(|it| self.table[*it].paths.address().is_none()) {
+                    self.table[slot].paths.set_hint(address, &mut self.common.random);
+                }
+            }
+            Fact::Home(peer, address) => {
+                self.table.find(&peer).inspect(|slot| self.table[*slot].paths.give_credit(address));
             }
             Fact::Moved(peer, address) => self.hear_of_move(now, &peer, address),
             Fact::Keyless(peer) => self.spare_multicast(now, &peer),

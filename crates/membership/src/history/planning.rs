@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use muster_base::wire;
+use muster_consensus::MAX_AHEAD;
 use muster_keys::Holder;
 use serde::{Deserialize, Serialize};
 
@@ -82,12 +83,18 @@ pub(crate) fn continues(later: &View, known: &View) -> bool {
 
 /// Whether a majority of `known` has voted on top of `base` in the first of `steps`. Anybody can make
 /// a chain among keys of their own, so only a certificate that claims a new voter of ours is checked.
+/// The first few may have been cast [ahead](muster_consensus::Ahead), with `base` not yet chosen.
 pub(crate) fn is_endorsed(base: &View, steps: &[Arc<Certified>], known: &View) -> bool {
     let (mut reached, mut voters) = (None, Seats::NONE);
-    for certified in steps.iter().take(BATCH_STEPS).take_while(|_| continues(base, known)) {
+    let ahead = steps.iter().take(MAX_AHEAD).take_while(|it| it.step.is_ahead()).count();
+    let steps = steps.iter().take(BATCH_STEPS).take_while(|_| continues(base, known));
+    for (at, certified) in steps.enumerate() {
         let view = reached.as_ref().unwrap_or(base);
         let Some(next) = certified.step.apply(view) else { break };
-        let new = certified.certificate.endorsers(view, known) - voters;
+        let new = match at < ahead {
+            true => Seats::NONE,
+            false => certified.certificate.endorsers(view, known) - voters,
+        };
         if !new.is_empty() && !certified.certificate.certifies(view, &next) {
             break;
         }
@@ -143,7 +150,8 @@ impl History {
         until: ViewNumber,
     ) -> Option<Chain> {
         let end = self.position(until)?;
-        let proof = if believed { 0 } else { BLIND_STEPS };
+        let ahead = self.steps_ahead(end.saturating_sub(BLIND_STEPS));
+        let proof = if believed { 0 } else { BLIND_STEPS + ahead };
         let start = self.last_base(needed, end).min(end.saturating_sub(proof));
         Some(self.chain(start, self.batch_end(start, end), true))
     }
@@ -164,7 +172,7 @@ impl History {
     }
 
     /// The last few steps after `start` whose voters are a majority of `known`: the positions of the
-    /// view before them, which seats none of `askers`, and of the view that they lead to.
+    /// view that they prove, which seats none of `askers`, and of the view that they lead to.
     fn furthest_proof(
         &self,
         askers: &[Holder],
@@ -196,10 +204,17 @@ impl History {
             });
             let is_seated = |asker: &Holder| self.entries[base].view.seat_of(*asker).is_some();
             if let Some(steps) = enough.filter(|_| !askers.iter().any(is_seated)) {
-                return Some((base, base + steps + 1));
+                let proven = base.checked_sub(self.steps_ahead(base)).filter(|it| *it >= start);
+                return proven.zip(Some(base + steps + 1));
             }
         }
         None
+    }
+
+    /// How far before position `at` the newest view is that votes there show to be chosen.
+    fn steps_ahead(&self, at: usize) -> usize {
+        let made = self.entries.iter().take(at + 2).rev().take(MAX_AHEAD);
+        made.take_while(|it| it.made_by.as_ref().is_some_and(|it| it.step.is_ahead())).count()
     }
 
     /// The last position from which steps lead through every view from `needed` on.
@@ -214,5 +229,38 @@ impl History {
 
     fn bytes_between(&self, start: usize, end: usize) -> usize {
         self.entries.range(start..=end).skip(1).map(|entry| entry.bytes).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_consensus::{Change, Step, Tally, Warrant};
+
+    use super::*;
+    use crate::Ballot;
+    use crate::tests::room::Room;
+
+    #[test]
+    fn votes_that_may_have_been_cast_ahead_prove_no_jump() {
+        let mut room = Room::of(3);
+        let base = room.newest();
+        for (marks, fewest) in [([0, 1, 1], 1), ([1, 0, 1], 2), ([1, 1, 1], 3)] {
+            let mut history = History::new(base.clone());
+            for mark in marks {
+                let view = history.view().clone();
+                let (changes, leader) = (vec![Change::Ahead; mark], view.leader);
+                let step = Arc::new(Step { changes, leader, ticket: None, keying: view.step });
+                let mut voters = [0, 1].map(|peer| room.at(peer).stolen_voter(&view));
+                let proposal = voters[0].propose(Ballot::zero(0), Warrant::Leader, step.clone());
+                let proposal = proposal.unwrap().check(&view).unwrap();
+                let mut tally = Tally::new(view, Ballot::zero(0), step).unwrap();
+                let chosen =
+                    voters.iter_mut().find_map(|it| tally.add(it.vote(&proposal)?)).unwrap();
+                history.push(chosen.view().clone(), chosen.certified().clone());
+            }
+            let steps = history.whole().steps;
+            assert_eq!((1..=3).find(|it| is_endorsed(&base, &steps[..*it], &base)), Some(fewest));
+            assert!(history.steps_ahead(fewest - 1) < fewest);
+        }
     }
 }

@@ -254,7 +254,7 @@ impl Membership {
             if !legs.is_empty() {
                 self.handle_legs(now, net, sender, legs.clone(), hints.clone());
             }
-            self.handle_seating(now, net, sender, *view, step.clone(), addresses.clone());
+            self.handle_seating(now, net, sender, *view, vec![step.clone()], addresses.clone());
             self.handle_welcome(now, &sender.0, view.next(), welcome.clone());
         }
     }

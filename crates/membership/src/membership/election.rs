@@ -11,7 +11,7 @@ use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
 use crate::telling::TELL_BY;
-use crate::tuning::{LULL, PROBE_EVERY};
+use crate::tuning::PROBE_EVERY;
 use crate::{Motion, SeatIndex, Standing, View};
 
 /// How the leadership looks from here.
@@ -81,8 +81,7 @@ impl Membership {
         let trip = self.presence.round_trip();
         // One member alone may be at fault itself. A stand-in comes forward when two miss the leader.
         let replaced = self.presence.hub().is_some_and(|hub| hub != view.leader);
-        let heard_at = self.presence.reach(leader).heard_at;
-        let unheard = heard_at.is_none_or(|at| now - at > LULL + PROBE_EVERY);
+        let unheard = !self.presence.has_just_heard(now, net, self.presence.reach(leader));
         let open_for = self.open_for(now);
         let uncertified = open_for > trip + PROBE_EVERY;
         let overdue =

@@ -167,5 +167,5 @@ fn propose(voter: &mut Voter, view: &Arc<View>, step: &Arc<Step>) -> Option<(Pax
     let proposal =
         voter.propose(Ballot::zero(view.index(&step.leader)?), Warrant::Leader, step.clone())?;
     let vote = voter.vote(&proposal.check(view)?)?;
-    Some((Paxos::Propose(Arc::new(Proposed { proposal, keying: None, addresses: vec![] })), vote))
+    Some((Paxos::Propose(Arc::new(Proposed::bare(proposal))), vote))
 }

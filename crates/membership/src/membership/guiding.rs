@@ -5,16 +5,17 @@
 //! views that it lacks and, when a proposal seats it, that step, its Welcome and the key tree, while
 //! the members vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Digest, Time, wire};
-use muster_consensus::Step;
+use muster_consensus::{MAX_AHEAD, Step};
 use muster_keys::{Holder, LeafPrints};
 use muster_net::{Delivery, Fact, Net, Past};
 
 use super::Membership;
+use super::ahead::Later;
 use crate::limits::MAX_GUESTS;
 use crate::message::{Addresses, Answer, Application, Fetch, Flag, Guide, Message, Paxos};
 use crate::presence::Reach;
@@ -158,7 +159,11 @@ impl Membership {
     /// Takes an `answer`'s word on who deals with our knock.
     pub(super) fn await_guide(&mut self, now: Time, net: &mut dyn Net, answer: &Answer) {
         let trip = self.fetch_trip(now, net);
-        let leader = self.view().and_then(|view| view.seat(&view.leader)).cloned();
+        if let Some(kept) = self.catch_up.kept.clone().filter(|_| self.view().is_none()) {
+            self.meet_voters(now, net, &kept);
+        }
+        let known = self.view().or(self.catch_up.kept.as_ref().filter(|it| it.allows_ahead()));
+        let leader = known.and_then(|view| view.seat(&view.leader)).cloned();
         match answer.guide.filter(|_| answer.view > self.number()) {
             Some(Guide::Answerer) => self.catch_up.expect(answer.incarnation, now),
             Some(Guide::Leader | Guide::LeaderAt(_)) => {
@@ -190,7 +195,13 @@ impl Membership {
         if !self.inbox.is_empty() || self.round.unstaged.is_some() {
             return;
         }
-        for (knocker, lacks) in std::mem::take(&mut self.catch_up.wards.due) {
+        // In a large call the commits are too long to send to one whom the vote is about to drop.
+        let next = self.round.proposals.first().filter(|_| self.presence.is_large());
+        let next = next.filter(|_| self.has_spare_voters()).map(|(next, _)| next.clone());
+        let is_due = |(knocker, _): &mut (Holder, Fetch)| {
+            view.seat_of(*knocker).is_none() || next.iter().all(|it| !it.dropped(&knocker.0))
+        };
+        for (knocker, lacks) in Vec::from_iter(self.catch_up.wards.due.extract_if(.., is_due)) {
             self.meet_at_home(now, net, view, knocker);
             let is_seated = view.seat_of(knocker).is_some();
             // It may be dropped by the vote that is under way, and be seated by the next.
@@ -198,9 +209,22 @@ impl Membership {
                 self.guide(now, net, view, knocker, &lacks.leaves);
             }
             self.answer_fetch(now, net, view, knocker, lacks);
-            // Without the proposal it would be behind again at once.
-            if let Some(proposal) = self.own_proposal().filter(|_| is_seated) {
+            // Without the proposals it would be behind again at once.
+            for proposal in self.own_proposals().into_iter().filter(|_| is_seated) {
                 self.send(now, net, knocker.1, proposal);
+            }
+        }
+    }
+
+    /// Passes a ballot's message to the members whom we have just brought level. No broadcast reaches
+    /// them until they are in touch again.
+    pub(super) fn keep_level(&self, now: Time, net: &mut dyn Net, message: &[u8]) {
+        let Some(view) = self.view().filter(|_| self.has_room_to_hurry(now, net)) else { return };
+        for (who, (at, taken)) in &self.catch_up.wards.decided {
+            let seat = view.seat_of(*who).and(view.index(&who.0));
+            let is_left_out = seat.is_some_and(|seat| !self.presence.reach(seat).in_touch);
+            if *taken && is_left_out && now - *at < REPEAT_EVERY {
+                net.send(now, &[who.1], Delivery::Reliable, message);
             }
         }
     }
@@ -212,6 +236,9 @@ impl Membership {
         if let Some(home) = home.or(self.catch_up.wards.homes.get(&knocker.0).copied()) {
             let hint = self.address_of(net, &knocker.1).unwrap_or(home);
             self.presence.meet(now, net, knocker, Some(hint));
+            if self.presence.is_large() {
+                net.note(now, Fact::Home(knocker.1, home));
+            }
         }
         // A large call seldom probes the silent.
         if self.presence.is_large() {
@@ -238,6 +265,7 @@ impl Membership {
         entrant: Holder,
         leaves: &LeafPrints,
     ) -> Option<(Message, Message)> {
+        let open = self.open_views().0;
         let wards = &mut self.catch_up.wards.waiting;
         wards.retain(|_, ward| now < ward.until);
         if wards.len() >= MAX_GUESTS && !wards.contains_key(&entrant) {
@@ -245,13 +273,13 @@ impl Membership {
         }
         let ward = wards.entry(entrant).or_default();
         (ward.view, ward.leaves, ward.until) = (view.number, leaves.clone(), now + GUEST_LIFE);
-        let (next, step) = self.round.proposals.first().filter(|(next, _)| {
-            is_entrant(next, entrant, view.number) && Some(next.hash()) != ward.welcomed
-        })?;
+        let last = open.iter().position(|(next, _)| is_entrant(next, entrant, view.number))?;
+        let (next, step) = Some(&open[last]).filter(|it| Some(it.0.hash()) != ward.welcomed)?;
         let keys = Message::Welcome(next.number, self.key.welcome(next, step, leaves)?);
         ward.welcomed = Some(next.hash());
-        let addresses = self.hints(net, next, |seat| seat.since == next.number);
-        Some((Message::Seating(view.number, step.clone(), addresses), keys))
+        let addresses = self.hints(net, next, |seat| seat.since > view.number);
+        let steps = open[..=last].iter().map(|(_, step)| step.clone()).collect();
+        Some((Message::Seating(view.number, steps, addresses), keys))
     }
 
     /// Lets the entrants of a proposed view fetch, and serves those whom we guide.
@@ -278,8 +306,9 @@ impl Membership {
         }
     }
 
-    /// Tells those whom we guide that `view` seats them.
+    /// Tells those whom we guide that `view` seats them, or leads to their seats.
     pub(super) fn update_wards(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        self.lead_wards_on(now, net, view);
         let Wards { waiting, decided, .. } = &mut self.catch_up.wards;
         let seated = waiting.extract_if(.., |who, ward| is_entrant(view, *who, ward.view));
         let seated = Vec::from_iter(seated);
@@ -301,27 +330,53 @@ impl Membership {
         }
     }
 
-    /// Keeps a step that would seat us, for its certificate. Nothing else is done on its word.
+    /// Sends the certificate of `view` to those who have had its step on the way to their seats.
+    fn lead_wards_on(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let (before, open) = (ViewNumber(view.number.0 - 1), self.open_views().0);
+        let last = open.first().and_then(|_| self.certificate_after(before, self.me));
+        let Some(message) = last.map(|it| wire::encode(&Message::Paxos(before, it))) else {
+            return;
+        };
+        for (who, ward) in &mut self.catch_up.wards.waiting {
+            if ward.view == before && open.iter().any(|it| Some(it.0.hash()) == ward.welcomed) {
+                ward.view = view.number;
+                net.send(now, &[who.1], Delivery::Reliable, &message);
+            }
+        }
+    }
+
+    /// Keeps the steps that would seat us, for their certificates. Nothing else is done on their word.
     pub(super) fn handle_seating(
         &mut self,
         now: Time,
         net: &mut dyn Net,
         guide: Holder,
         number: ViewNumber,
-        step: Arc<Step>,
+        steps: Vec<Arc<Step>>,
         addresses: Addresses,
     ) {
         let Some(view) = self.view().cloned().filter(|view| view.number >= number) else {
-            return self.park(now, guide, number, Message::Seating(number, step, addresses));
+            return self.park(now, guide, number, Message::Seating(number, steps, addresses));
         };
-        let waits = view.number == number && view.seat_of(self.me).is_none();
-        let next = (waits && self.may_know_better(&guide.0)).then(|| step.apply(&view)).flatten();
-        if let Some(next) = next.filter(|next| next.seat_of(self.me).is_some()) {
-            self.note_addresses(&next, &addresses);
-            self.note_proposal(&Arc::new(next), &step);
-            self.round.unstaged = Some(now);
-            self.try_certificate(now, net, &view);
+        let waits = view.seat_of(self.me).is_none() && self.may_know_better(&guide.0);
+        let steps = steps.into_iter().skip((view.number.0 - number.0) as usize);
+        let mut open = VecDeque::<Later>::new();
+        for step in steps.take(1 + MAX_AHEAD).filter(|_| waits) {
+            let Some(next) = step.apply(open.back().map_or(&view, |it| &it.view)) else { return };
+            open.push_back(Later { view: Arc::new(next), step, ours: None });
         }
+        let Some(last) = open.back().filter(|it| it.view.seat_of(self.me).is_some()) else {
+            return;
+        };
+        self.note_addresses(&last.view, &addresses);
+        let is_news = self.open_views().0.iter().all(|it| it.0.hash() != last.view.hash());
+        let first = open.pop_front().expect("it has a last");
+        self.note_proposal(&first.view, &first.step);
+        if is_news {
+            self.pipeline.later = open;
+        }
+        self.round.unstaged = Some(now);
+        self.try_certificate(now, net, &view);
     }
 
     /// Asks the other members whom we have met for the certificate of a step that would seat us, if

@@ -75,11 +75,16 @@ impl Membership {
             self.round.unstaged = Some(since);
             return self.wake_by(due);
         }
-        let Some((next, step)) = self.round.proposals.first().cloned() else { return };
-        self.stage(now, net, &next, &step);
-        self.key.stage_entry(&next, &step);
-        self.send_convoys(now, net, &next, &step);
-        self.welcome(now, net, &next, &step);
+        for (next, step) in self.open_views().0 {
+            self.stage(now, net, &next, &step);
+            self.key.stage_entry(&next, &step);
+            if next.number == self.number().next() {
+                self.send_convoys(now, net, &next, &step);
+            } else if !self.key.is_staged(&next) {
+                continue;
+            }
+            self.welcome(now, net, &next, &step);
+        }
     }
 
     /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.

@@ -57,9 +57,8 @@ impl Membership {
             self.stirred = true;
         }
         let (Some(record), Some(history)) = (self.disk.record(), &self.history) else { return };
-        let write = record.poll_write(now, || {
-            Restored::items(history, self.voter.acceptor(), &self.notes, &self.trail)
-        });
+        let write = record
+            .poll_write(now, || Restored::items(history, &self.voter, &self.notes, &self.trail));
         #[cfg(feature = "sabotage")]
         let released =
             self.who.probe.breaks(crate::Sabotage::ReportSaveEarly).then(|| record.release_early());

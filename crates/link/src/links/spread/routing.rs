@@ -250,12 +250,14 @@ impl Links {
         let Some(body) = cut.body(message) else { return };
         let (count, usual) = (body.shape.count, self.usual_loss(to));
         let is_short = self.pressure(now).past == Past::Short;
+        let is_waited_for = self.spreading.is_awaited && self.pressure(now).is_roomy();
         for spares in [false, true] {
             for &slot in to {
                 // One link's short history is believed only where it stands out.
                 let loss = usual.max(self.table[slot].loss() - 0.05);
                 let is_bare = is_short && loss < RISK_ON_RADIO;
                 let shards = if is_bare { count } else { enough(body.shape, loss, to.len(), 1) };
+                let shards = body.shape.total.min(shards + usize::from(is_waited_for));
                 for index in if spares { count..shards } else { 0..count } {
                     self.queue_shard(now, slot, cut.shard(&body, index, shards - 1 - index), &[]);
                 }

@@ -54,6 +54,7 @@ impl Membership {
         let bytes = wire::encode(message);
         if message.proves_its_origin() {
             net.send(now, &to, Delivery::Spread, &bytes);
+            self.keep_level(now, net, &bytes);
         } else if to.len() <= FEW {
             net.send(now, &to, Delivery::Reliable, &bytes);
         } else {

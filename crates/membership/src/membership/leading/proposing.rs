@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use muster_base::Time;
-use muster_consensus::{Chosen, Step, Tally, Warrant};
-use muster_net::Net;
+use muster_consensus::{Chosen, Proposal, Step, Tally, Warrant};
+use muster_net::{Fact, Net};
 
 use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;
 use crate::message::{Message, Paxos, Proposed};
-use crate::{Ballot, Seats, Trace, View, Vote};
+use crate::{Ballot, Seats, Trace, View, ViewNumber, Vote};
 
 impl Membership {
     pub(super) fn propose(
@@ -28,20 +28,36 @@ impl Membership {
             return;
         };
         self.trace(Trace::Proposed(next.clone()));
-        let proposed = Arc::new(Proposed {
-            proposal,
-            keying: self.key.keying(&step),
-            addresses: self.hints(net, &next, |seat| seat.since == next.number),
-        });
+        let proposed = Arc::new(self.dress(now, net, proposal, &next));
         let message = Message::Paxos(self.number(), Paxos::Propose(proposed.clone()));
         self.broadcast(now, net, message);
         self.round.campaign = Campaign::Proposing(Effort::new(now, ballot), proposed, tally);
     }
 
-    /// Our proposal, while it is being voted on.
-    pub(in crate::membership) fn own_proposal(&self) -> Option<Message> {
-        let Campaign::Proposing(_, proposed, _) = &self.round.campaign else { return None };
-        Some(Message::Paxos(self.number(), Paxos::Propose(proposed.clone())))
+    /// Adds what members need to act on a `proposal` of `next`.
+    pub(super) fn dress(
+        &self,
+        now: Time,
+        net: &mut dyn Net,
+        proposal: Proposal,
+        next: &View,
+    ) -> Proposed {
+        let counters = self.counters(now, net, next);
+        net.note(now, Fact::Awaited(counters.len() > 1));
+        Proposed {
+            keying: self.key.keying(proposal.step()),
+            addresses: self.hints(net, next, |seat| seat.since == next.number),
+            counters,
+            ..Proposed::bare(proposal)
+        }
+    }
+
+    /// Our proposals, while they are being voted on.
+    pub(in crate::membership) fn own_proposals(&self) -> Vec<Message> {
+        let Campaign::Proposing(_, first, _) = &self.round.campaign else { return Vec::new() };
+        let later = self.pipeline.later.iter().map_while(|it| Some(&it.ours.as_ref()?.0));
+        let all = [first].into_iter().chain(later).cloned().zip(self.number().0..);
+        all.map(|(it, number)| Message::Paxos(ViewNumber(number), Paxos::Propose(it))).collect()
     }
 
     pub(in crate::membership) fn count_vote(

@@ -80,7 +80,7 @@ impl Membership {
         {
             let address = self.notes.addresses.get(&claim.device).copied();
             self.presence.meet(now, net, (claim.device, claim.incarnation), address);
-            let seating = Message::Seating(view.number, step.clone(), Vec::new());
+            let seating = Message::Seating(view.number, vec![step.clone()], Vec::new());
             // A vote that overtook its step could not be counted.
             let both = Vec::from_iter([seating].into_iter().chain(self.saved_vote(view)));
             self.send_parcel(now, net, claim.incarnation, &both);
