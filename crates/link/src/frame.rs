@@ -85,12 +85,7 @@ pub(crate) enum LinkFrame<'a> {
     /// The same: this member has begun to talk too.
     Talks(Prefix),
     Lost(Lost),
-    /// The sender is a way to this member. If it has just had its multicast, it can repeat that, and
-    /// says how far the counter has come.
-    Reaches {
-        name: Prefix,
-        multicasts: Option<u64>,
-    },
+    Reaches(Offer),
     /// The receiver is to repeat all multicast for a while. This member's has been missed.
     Lease(Prefix),
     /// By multicast: the sender does, and says whether its lease is running out.
@@ -118,6 +113,20 @@ pub(crate) struct Lost {
     pub blind: bool,
     /// Only one member may be a bridge, so none should leave it to the others.
     pub everybody: bool,
+    /// Earlier rounds have found nobody, so a way through two relays will do.
+    pub far: bool,
+}
+
+/// A member to whom the sender is a way.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub name: Prefix,
+    /// Whether it has lost the receiver. Otherwise this answers the receiver's own round.
+    pub seeks: bool,
+    /// How far the counter of its multicast has come, if the sender can repeat that.
+    pub multicasts: Option<u64>,
+    /// Where the sender sees it, if it has just moved.
+    pub moved_to: Option<SocketAddr>,
 }
 
 /// The reply to a mark. Times are in microseconds.

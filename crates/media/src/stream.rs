@@ -43,8 +43,8 @@ pub struct Stream {
     pub began: Time,
     /// Whose multicast last brought its frames, if anybody's did.
     pub multicast_by: Option<Incarnation>,
-    /// Whether they came from the speaker itself.
-    pub first_hand: bool,
+    /// Who passed them on, unless they came from the speaker itself.
+    pub passed_by: Option<Incarnation>,
     pub heard_at: Time,
     pub reported_at: Time,
     played: Window,
@@ -76,7 +76,7 @@ impl Stream {
             talk,
             began,
             multicast_by,
-            first_hand: true,
+            passed_by: None,
             heard_at,
             reported_at,
             played,

@@ -3,10 +3,13 @@
 //! A third member's word only ever has a relay tried. The route changes for what has come from the
 //! peer itself: through a relay while it was lost, or second hand again and again.
 
-use muster_base::Time;
-use muster_net::{Jam, Pressure};
+use std::net::SocketAddr;
+use std::time::Duration;
 
-use super::{Common, FEW, Link, Path, STALL};
+use muster_base::Time;
+use muster_net::Alias;
+
+use super::{Common, Link, Path, STALL};
 use crate::table::Slot;
 
 impl Link {
@@ -15,6 +18,9 @@ impl Link {
         if let Some((_, until)) = common.repeater {
             self.paths.repeated_until = until;
         }
+        self.ventured_at = Default::default();
+        let answered_by = now + self.round_trip(common).timeout();
+        self.doubt.iter_mut().for_each(|doubt| doubt.restart_search(answered_by));
         // What we last told it has likely not arrived.
         self.reception.receipted = None;
         if self.beats() {
@@ -28,10 +34,20 @@ impl Link {
         self.paths.relay().is_some() && now < self.paths.repeated_until
     }
 
-    /// Whether a relay has lately been its route, and nothing has come directly.
-    pub fn was_relayed(&self, now: Time) -> bool {
-        self.relayed_at.is_some_and(|at| now - at < 4 * STALL)
-            && now - self.seen_directly_at > 8 * STALL
+    /// A third member has just seen the peer at `address`. If that is news, a challenge and copies of
+    /// our audio go there. Returns whether they have yet to show what they can.
+    pub fn try_address(&mut self, now: Time, address: SocketAddr, common: &mut Common) -> bool {
+        if self.paths.address() == Some(address) || Alias::at(address).is_some() {
+            return false;
+        }
+        let since = self.paths.tried_since(address).unwrap_or_else(|| {
+            self.paths.saw(now, address, self.window.next(), 0, &mut common.random);
+            self.ventured_at = Default::default();
+            common.note_detour(now, self.peer);
+            self.add_errand(Path::Direct(address), None);
+            now
+        });
+        now - since < self.round_trip(common).timeout()
     }
 
     /// Challenges the peer through whoever bridges another link.
@@ -49,59 +65,72 @@ impl Link {
         }
     }
 
-    /// Sends our audio through `relay` as well, until it is clear which way works.
-    pub(super) fn copy_through(&mut self, now: Time, relay: Slot, common: &mut Common) {
-        let Pressure { jam, thin, .. } = common.uplink.pressure(now);
-        // Round trips seem erratic for long after a slow spell, and a small call's copies are few.
-        let is_poor = common.is_lossy() || (common.is_poor() && common.uplink.links > FEW);
-        if !is_poor && jam == Jam::Clear && !thin && self.paths.add_spare(now, relay) {
+    /// Whether the peer cannot yet have shown that our relay reaches it.
+    pub(super) fn has_new_relay(&self, now: Time, common: &Common) -> bool {
+        let trip = 2 * self.round_trip(common).timeout().min(common.round_trip().timeout());
+        self.paths.relay().is_some() && now - self.paths.relayed_since < trip
+    }
+
+    /// Sends our talk through `relay` on a guess. If the direct way works, its echo soon undoes that.
+    pub(super) fn divert(&mut self, now: Time, relay: Slot, common: &mut Common) -> bool {
+        if !common.may_guess(now) {
+            return false;
+        }
+        // An earlier guess may be from before the cut.
+        let is_stale = self.paths.is_guessing() && now - self.paths.relayed_since > 2 * STALL;
+        if self.paths.relay() != Some(relay)
+            && (is_stale || !self.has_new_relay(now, common))
+            && !self.has_left_relay(now, common)
+        {
+            self.take_relay(now, relay, common);
+            self.paths.add_guess(relay);
             common.note_detour(now, self.peer);
+        } else if self.paths.is_guessing() && self.seen_directly_at + 4 * STALL > now {
+            // The cut is one way, so some who hear the peer do not reach it.
+            self.paths.add_guess(relay);
+        }
+        true
+    }
+
+    fn has_left_relay(&self, now: Time, common: &Common) -> bool {
+        self.paths.left_relay_at.is_some_and(|at| now - at < self.round_trip(common).timeout())
+    }
+
+    /// The peer seems to have lost us, and the member in `bridge` to reach both.
+    pub fn handle_offer(&mut self, now: Time, bridge: Slot, common: &mut Common) {
+        let talks =
+            now - common.talked_at < 2 * STALL && (self.has_streamed(now) || self.is_cut(now));
+        let is_tried = self.tried_relay_at.is_some_and(|at| now - at < STALL / 2);
+        let is_diverted = talks && self.divert(now, bridge, common);
+        if !is_diverted && !is_tried {
+            self.add_errand(Path::Relay(bridge), None);
+            if self.has_streamed(now) {
+                self.probe(now, common);
+            }
         }
     }
 
-    /// Has `relay` become the route, unless the route answers first. Audio takes both until then.
-    pub fn race(&mut self, now: Time, relay: Slot, common: &Common) {
-        self.raced_at = now;
-        self.paths.spare = None;
-        self.paths.add_spare(now, relay);
-        self.add_errand(Path::Relay(relay), None);
-        self.ask();
-        self.expect_reply(now, common);
-    }
-
-    /// The member in `bridge` says that the peer has lost us, and that it reaches both.
-    pub fn handle_offer(&mut self, now: Time, bridge: Slot, common: &mut Common) {
-        self.add_errand(Path::Relay(bridge), None);
-        let trip = self.round_trip(common).mean;
-        // One that was taken just before a parting may be on the wrong side of it.
-        let is_new = self.paths.relay().is_some()
-            && now - self.paths.relayed_since < 2 * trip
-            && common.parted_at.is_none_or(|at| now - at > STALL);
-        // An envoy gets only some of our bundles.
-        let is_envoy =
-            !common.is_chorus(now) && self.streamed_at.is_some_and(|at| now - at < 4 * STALL);
-        let is_due = is_envoy || self.is_streaming(now);
-        if is_due && !is_new && self.paths.relay() != Some(bridge) {
-            self.copy_through(now, bridge, common);
-            match self.paths.spare {
-                Some(_) => self.ask(),
-                None => self.probe(now, common),
-            }
+    /// We have lost the peer, and the member in `bridge` says that it has heard it since.
+    pub fn handle_answer(&mut self, now: Time, bridge: Slot, common: &mut Common) {
+        if !self.has_new_relay(now, common) && self.paths.relay() != Some(bridge) {
+            self.handle_bridged(now, bridge, common);
+            self.paths.new_relay = None;
+            self.paths.add_guess(bridge);
+            common.note_detour(now, self.peer);
         }
     }
 
     /// The peer was lost, and has written through `relay`. The first to bring word is kept.
     pub(super) fn handle_bridged(&mut self, now: Time, relay: Slot, common: &mut Common) {
-        let trip = 2 * self.round_trip(common).timeout();
-        let is_new = self.paths.relay().is_some() && now - self.paths.relayed_since < trip;
-        if is_new || self.paths.relay() == Some(relay) {
+        if (self.has_new_relay(now, common) && !self.paths.is_guessing())
+            || self.paths.relay() == Some(relay)
+        {
             return;
         }
-        self.take_relay(now, relay, common);
-        self.paths.new_relay = self.is_cut(now).then_some(relay);
         // It may still hear us directly, so our challenges must tell it to come this way.
         self.lack_route(now, common);
-        self.doubt.iter_mut().for_each(|doubt| doubt.restart_search(now + trip));
+        self.take_relay(now, relay, common);
+        self.paths.new_relay = self.is_cut(now).then_some(relay);
         self.ask();
     }
 
@@ -110,11 +139,11 @@ impl Link {
     pub fn follow_relay(&mut self, now: Time, relay: Slot, common: &mut Common) {
         let trip = 2 * self.round_trip(common).timeout();
         let has_just_left = self.paths.left_relay_at.is_some_and(|at| now - at < trip);
-        // We still hear a listener who is behind a one-way cut.
-        let is_urgent = self.is_streaming(now) && !common.is_queued(now) && !common.is_chorus(now);
         let follows = match self.paths.relay() {
-            None => (self.is_cut(now) || is_urgent) && !common.is_poor() && !has_just_left,
-            Some(ours) => ours != relay && common.repeater(now) == Some(relay),
+            None => self.is_cut(now) && !common.is_poor() && !has_just_left,
+            Some(ours) => {
+                ours != relay && (self.paths.is_guessing() || common.repeater(now) == Some(relay))
+            }
         };
         if follows && self.is_member() {
             self.take_relay(now, relay, common);
@@ -124,16 +153,27 @@ impl Link {
 
     /// Something has come by this direct `path`, so it may soon work both ways.
     pub(super) fn try_way_back(&mut self, now: Time, path: Path) {
-        let gap = ((now - self.paths.relayed_since) / 8).clamp(STALL, 8 * STALL);
-        if self.paths.relay().is_some() && now - self.tried_aside_at >= gap {
-            self.tried_aside_at = now;
+        if self.paths.relay().is_some() && now - self.came_back_at >= self.way_back_gap(now) {
+            self.came_back_at = now;
             self.add_errand(path, None);
         }
     }
 
+    /// Whether the way back from a relay is tried on the off chance.
+    pub(super) fn poll_way_back(&mut self, now: Time) -> bool {
+        let is_due = self.tried_aside_at <= self.paths.relayed_since && self.tried_aside_at < now
+            || now - self.tried_aside_at >= self.way_back_gap(now);
+        self.tried_aside_at = if is_due { now } else { self.tried_aside_at };
+        is_due
+    }
+
+    fn way_back_gap(&self, now: Time) -> Duration {
+        ((now - self.paths.relayed_since) / 8).clamp(STALL, 8 * STALL)
+    }
+
     /// The peer's site is back, so what it has left unanswered says nothing of its route.
     pub fn forgive(&mut self, now: Time, common: &Common) {
-        let is_awaited = self.search_timeout().is_some() || self.paths.relay().is_some();
+        let is_awaited = self.search_timeout(common).is_some() || self.paths.relay().is_some();
         (self.missed, self.ventured_at) = Default::default();
         if self.doubt.take().is_some() {
             self.outbox.resume(self.conditions(common));

@@ -58,7 +58,11 @@ impl Search {
         let is_cheap =
             self.need == Need::Talk && common.uplink.links <= FEW && common.has_room(now);
         let doublings = self.round.saturating_sub(1 + u32::from(is_cheap)).min(4);
-        let gap = (common.round_trip().mean + GAP[0] / 2).max(GAP[0]) * (1 << doublings);
+        let gap = (common.round_trip().mean
+            / if self.need == Need::Talk && self.round < 2 { 2 } else { 1 }
+            + GAP[0] / 2)
+            .max(GAP[0])
+            * (1 << doublings);
         (self.at, self.round) = (now + gap.min(GAP[1]), self.round + 1);
     }
 }
@@ -82,12 +86,6 @@ impl Link {
         self.missed.is_some_and(|search| search.need == Need::Site && now < search.until)
     }
 
-    /// Whether it has only just been lost.
-    pub fn is_newly_lost(&self) -> bool {
-        let mut searches = self.missed.iter().chain(self.doubt.as_ref().map(|doubt| &doubt.search));
-        searches.next().is_some_and(|search| (1..=2).contains(&search.round))
-    }
-
     /// Behind a queue, or where every path is poor, a bridge is no way round anything.
     pub fn is_search_futile(&self, now: Time, common: &Common) -> bool {
         common.is_queued(now) || self.is_no_worse_than_others(now, common)
@@ -97,11 +95,13 @@ impl Link {
     pub fn poll_search(&mut self, now: Time, common: &Common) -> Option<Search> {
         let is_sought = self.is_sought();
         self.missed.take_if(|search| now >= search.until);
-        let is_futile = self.search_timeout().is_some() && self.is_search_futile(now, common);
+        let is_futile = self.search_timeout(common).is_some() && self.is_search_futile(now, common);
         let doubted = self.doubt.as_mut().map(|doubt| &mut doubt.search);
         let due = self.missed.iter_mut().chain(doubted).filter_map(|search| {
             let before = *search;
-            search.timeout().filter(|at| is_sought && *at <= now + TOGETHER)?;
+            search
+                .timeout()
+                .filter(|at| is_sought && (*at).max(common.round_at) <= now + TOGETHER)?;
             if is_futile {
                 search.at = now + STALL;
                 return None;
@@ -112,8 +112,12 @@ impl Link {
         due.reduce(|first, _| first).inspect(|_| self.try_carrier(now, common))
     }
 
-    pub(super) fn search_timeout(&self) -> Option<Time> {
+    pub(super) fn search_timeout(&self, common: &Common) -> Option<Time> {
         let searches = self.missed.iter().chain(self.doubt.as_ref().map(|doubt| &doubt.search));
-        searches.filter_map(Search::timeout).min().filter(|_| self.is_sought())
+        searches
+            .filter_map(Search::timeout)
+            .min()
+            .filter(|_| self.is_sought())
+            .map(|at| at.max(common.round_at))
     }
 }

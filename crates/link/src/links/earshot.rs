@@ -37,7 +37,7 @@ impl Links {
         let link = &self.table[slot];
         self.is_camp_mate(slot)
             && !link.reception.is_deaf(now)
-            && (link.paths.relay().is_none() || self.is_bridged(now))
+            && link.paths.relay().is_none_or(|it| self.is_bridged(now) && self.is_camp_mate(it))
     }
 
     /// What goes with our next multicast of media: the talks that have begun beside ours, and a call
@@ -99,7 +99,7 @@ impl Links {
         let Some(link) = self.member_named(&name).map(|slot| &self.table[slot]) else { return };
         if now - link.last_heard() > PAUSE && !self.is_locked_out(now, &link.peer) {
             let peer = link.peer;
-            self.miss_talk(now + JUST_NOW, &peer, true);
+            self.miss_talk(now + JUST_NOW, &peer, true, true);
         }
     }
 

@@ -192,7 +192,11 @@ impl Links {
         let reception = &self.table[sender].reception;
         let is_needed =
             reception.second_hand >= STREAK && now - reception.first_hand_at > LEASE[0] / 2;
-        if is_needed && self.repeating.expiring.extract_if(.., |it| *it == bridge).count() > 0 {
+        let is_settled = now - self.table[sender].paths.relayed_since > ANNOUNCE;
+        if is_needed
+            && is_settled
+            && self.repeating.expiring.extract_if(.., |it| *it == bridge).count() > 0
+        {
             self.repeating.leased_at = None;
             self.lease(now, bridge, sender);
         }

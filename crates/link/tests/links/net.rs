@@ -247,7 +247,7 @@ impl Net {
         let last = recent.find(|it| matches!(it.1, LinkEvent::Media(from, _) if from == id));
         if last.is_some_and(|(at, _)| self.now - *at >= ms(60)) {
             peer.links.send_media(self.now, &id, b"complaint");
-            peer.links.miss_talk(self.now, &id, false);
+            peer.links.miss_talk(self.now, &id, false, false);
             self.drain(listener);
         }
     }

@@ -88,15 +88,16 @@ impl Listening {
             return;
         }
         let now = cx.now;
+        let is_few = self.talkers <= super::SEVERAL && !cx.links.pressure(now).filled;
         for (speaker, stream) in self.streams.iter_mut() {
             let source = stream.multicast_by;
             // Anybody can forge a multicast that we cannot open, and none explains a stall of unicast.
             if stream.poll_lapse(now)
-                && stream.first_hand
+                && stream.passed_by.is_none_or(|it| is_few && cx.links.is_near(&it))
                 && !self.on_hook
                 && !source.is_some_and(|it| cx.links.is_locked_out(now, &it))
             {
-                cx.links.miss_talk(now, speaker, source.is_some());
+                cx.links.miss_talk(now, speaker, source.is_some(), stream.talk.repeats);
             }
         }
         let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
@@ -153,7 +154,7 @@ impl Listening {
         for speaker in still.collect::<Vec<_>>() {
             self.complain(cx, speaker, ListenerReport { poor: true, ..NOTHING });
             if !cx.links.is_locked_out(cx.now, speaker) {
-                cx.links.miss_talk(cx.now, speaker, cx.links.in_earshot(cx.now, speaker));
+                cx.links.miss_talk(cx.now, speaker, cx.links.in_earshot(cx.now, speaker), true);
             }
         }
         self.complaints = (self.complaints - 2.0).max(0.0);

@@ -52,7 +52,7 @@ impl Listening {
             // The key is just behind its certificate, and then the bundle is tried again.
             came.passed = served;
         }
-        far.iter().for_each(|peer| cx.links.send_media(cx.now, peer, &packet));
+        far.iter().for_each(|peer| cx.links.pass_media(cx.now, peer, &packet));
         if served == ViewNumber::default() {
             cx.send(&came.from, &Item::Passed);
         }

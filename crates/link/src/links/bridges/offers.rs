@@ -13,7 +13,7 @@
 use muster_base::{Time, ms, wire};
 
 use super::{RECENT, SOME, STAGGER};
-use crate::frame::{LinkFrame, Lost, Prefix};
+use crate::frame::{LinkFrame, Lost, Offer};
 use crate::link::{Link, Need, STALL, Search};
 use crate::links::Links;
 use crate::links::earshot::FLOWING;
@@ -44,6 +44,7 @@ impl Links {
             && !self.common.is_queued(now)
             && (!aloud || self.search.answers.level(now) > 0);
         let (mut unheard, mut has_offered, mut misses_talk) = (Vec::new(), false, false);
+        let mut replies = Vec::new();
         for it in lost {
             if it.name == me {
                 self.table[from].show_ourselves();
@@ -52,13 +53,19 @@ impl Links {
             }
             let Some(slot) = self.member_named(&it.name) else { continue };
             let link = &mut self.table[slot];
+            self.search.fellows.retain(|it| now - it.2 < 4 * STALL && (it.0, it.1) != (from, slot));
+            self.search.fellows.push((from, slot, now));
             // Its round stands for ours.
             let is_same = |ours: &&mut Search| {
                 aloud && ours.need == Need::Multicast && (ours.round > 0) == everybody
             };
             link.missed.iter_mut().filter(is_same).for_each(|ours| ours.advance(now, &self.common));
+            let link = &self.table[slot];
             let is_direct = link.paths.relay().is_none();
-            if !answers || link.is_lost(now) || !(is_direct || everybody) {
+            if !answers
+                || (link.is_lost(now) && link.paths.moved_to(now).is_none())
+                || !(is_direct || everybody)
+            {
                 continue;
             }
             let least = if it.blind { 1 } else { BEHIND };
@@ -70,15 +77,27 @@ impl Links {
                 // One offer is enough, since a bridge repeats everything.
                 if !std::mem::replace(&mut has_offered, true) {
                     self.search.answers.take(now, 1);
-                    self.introduce(now, from, slot);
+                    self.introduce(now, from, slot, false);
                 }
-            } else if self.table[slot].seen_at.is_some_and(is_newer) {
-                let (to, other) = if is_direct { (slot, from) } else { (from, slot) };
-                self.introduce(now, to, other);
+            } else if is_newer(link.seen_at.unwrap_or_default().max(link.reception.first_hand_at)) {
+                self.introduce(now, slot, from, true);
+                if is_direct || it.far {
+                    replies.extend(wire::encode(&self.offer(now, slot, false)));
+                }
+            } else if link.passed_at.is_some_and(is_newer) && (everybody || !aloud) {
+                if !aloud || it.far || self.common.random.below(self.table.len()) < SOME[1] {
+                    self.introduce(now, slot, from, true);
+                }
             } else if it.blind && is_direct && (!aloud || (everybody && self.is_talking(now, from)))
             {
                 unheard.push(slot);
             }
+        }
+        if !replies.is_empty()
+            && self.common.may_guess(now)
+            && self.table[from].paths.relay().is_none()
+        {
+            self.send_encoded(now, from, &replies);
         }
         // One who can say that aloud is in earshot, but its path may pass nothing long.
         if aloud && misses_talk && self.voice.talking {
@@ -87,11 +106,11 @@ impl Links {
         if aloud && !unheard.is_empty() {
             // One multicast reaches them all, and is not tried four times over for the dead.
             self.search.answers.take(now, 1);
-            let offer = self.offer(now, from);
+            let offer = self.offer(now, from, true);
             self.say_aloud(now, &wire::encode(&offer));
         } else if !unheard.is_empty() {
             let slot = unheard[self.common.random.below(unheard.len())];
-            self.introduce(now, slot, from);
+            self.introduce(now, slot, from, true);
         }
     }
 
@@ -102,14 +121,14 @@ impl Links {
         if let Some(hub) = hub.filter(|_| self.table[slot].is_member())
             && self.search.long_shots.take(now, 1)
         {
-            self.introduce(now, hub, slot);
+            self.introduce(now, hub, slot, true);
         }
     }
 
     /// Tells the member in `to` that we are a way to the one in `other`.
-    fn introduce(&mut self, now: Time, to: Slot, other: Slot) {
+    fn introduce(&mut self, now: Time, to: Slot, other: Slot, seeks: bool) {
         if self.table[to].paths.relay().is_none() {
-            self.send_frame(now, to, self.offer(now, other));
+            self.send_frame(now, to, self.offer(now, other, seeks));
         }
     }
 
@@ -117,22 +136,32 @@ impl Links {
         now - self.table[slot].reception.media_at < FLOWING
     }
 
-    fn offer(&self, now: Time, slot: Slot) -> LinkFrame<'static> {
+    fn offer(&self, now: Time, slot: Slot, seeks: bool) -> LinkFrame<'static> {
         let link = &self.table[slot];
         let is_fresh = now - link.reception.heard_at < RECENT && self.may_repeat(now);
         let multicasts = is_fresh.then(|| link.reception.heard.next());
-        LinkFrame::Reaches { name: link.prefix(), multicasts }
+        let has_moved = link.paths.moved_at.is_some_and(|at| now - at < 2 * RECENT);
+        let moved_to = link.paths.moved_to(now).or(link.paths.address().filter(|_| has_moved));
+        LinkFrame::Reaches(Offer { name: link.prefix(), seeks, multicasts, moved_to })
     }
 
-    /// The member in `bridge` reaches the one of this `name`, and has had so many of its `multicasts`.
+    /// Takes an offer of the member in `bridge`.
     pub(in crate::links) fn handle_reaches(
         &mut self,
         now: Time,
-        (bridge, came): (Slot, Came),
-        name: Prefix,
-        multicasts: Option<u64>,
+        bridge: Slot,
+        came: Came,
+        offer: Offer,
     ) {
+        let Offer { name, seeks, multicasts, moved_to } = offer;
         let Some(slot) = self.member_named(&name).filter(|slot| *slot != bridge) else { return };
+        // Two who have moved together lack only an address, unless a NAT is in the way.
+        if moved_to.is_some_and(|it| self.table[slot].try_address(now, it, &mut self.common))
+            && self.common.nat_since.is_none()
+            && (self.common.has_sites || !self.common.has_room(now))
+        {
+            return self.settle(now, slot);
+        }
         let is_near = self.is_near(&self.table[slot].peer);
         // What came while we were away, or had no key, was not missed for want of a bridge.
         let misses_talk = self.table[slot].missed.is_some_and(|it| it.need == Need::Multicast);
@@ -140,8 +169,7 @@ impl Links {
         let is_locked_out = self.is_locked_out(now, &self.table[slot].peer)
             || self.search.unopened_at.is_some_and(|at| now - at < lately)
             || self.is_outside();
-        let is_jammed = self.common.is_queued(now) || self.is_blamed(now);
-        let is_chance = self.has_just_complained(now, slot);
+        let is_jammed = self.common.is_queued(now);
         let link = &mut self.table[slot];
         let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
         if is_near
@@ -151,26 +179,24 @@ impl Links {
         {
             self.lease(now, bridge, slot);
         } else if came == Came::Sealed
-            && (link.missed.is_none_or(|it| it.need != Need::Multicast) || multicasts.is_none())
+            && !is_jammed
+            && (link.missed.is_none_or(|it| it.need != Need::Multicast)
+                || multicasts.is_none()
+                || !is_near)
         {
-            let last = self.search.offered.filter(|it| it.0 == bridge);
-            if is_jammed || is_chance || !(last.is_some() || self.search.offers.take(now, 1)) {
-                return;
-            }
-            self.search.offered = Some((bridge, slot, now));
-            link.handle_offer(now, bridge, &mut self.common);
-            // Two who have lost each other are no chance, and its word of the others may go astray.
-            // Nor are two listeners who come by one bridge, and the rest have yet to find it.
-            let is_second =
-                last.is_some_and(|(_, other, at)| other != slot && now - at < 4 * STALL);
-            let is_parted =
-                is_second && (self.common.has_room(now) || self.search.partings.take(now, 8));
-            self.common.parted_at = is_parted.then_some(now).or(self.common.parted_at);
-            let is_cut = is_parted || (link.is_lost(now) && link.missed.is_some());
-            if is_cut && self.common.note_cut(now, bridge) {
+            if seeks {
+                link.handle_offer(now, bridge, &mut self.common);
+                // Two listeners who come by one bridge are no chance, and the rest have yet to find it.
+                let last = self.search.offered.replace((bridge, slot, now));
+                if last.is_some_and(|(by, other, at)| {
+                    by == bridge && other != slot && now - at < 4 * STALL
+                }) {
+                    self.try_for_all(now, bridge);
+                }
+            } else if link.is_lost(now) && self.common.may_guess(now) {
+                link.handle_answer(now, bridge, &mut self.common);
                 self.try_for_all(now, bridge);
             }
-            self.note_way(now, slot, bridge);
         }
         self.settle(now, slot);
     }
@@ -178,17 +204,33 @@ impl Links {
     /// If the link in `slot` has just found a new bridge, every link that is lost tries it at once.
     pub(in crate::links) fn note_relay(&mut self, now: Time, slot: Slot) {
         let Some(relay) = self.table[slot].paths.new_relay.take() else { return };
-        if self.common.note_cut(now, relay) {
-            self.try_for_all(now, relay);
-        }
-        if let Some(old) = self.table[slot].paths.replaced.take() {
-            self.replace_relay(now, old, relay);
+        self.try_for_all(now, relay);
+        // It is better than a guess. And if the last has fallen silent, so have all who are behind that.
+        let old = self.table[slot].paths.replaced.take();
+        let is_silent =
+            |old: &Slot| self.table.get(*old).is_some_and(|it| now - it.last_heard() > 2 * STALL);
+        let old = old.filter(is_silent);
+        let is_astray = |(slot, link): &(Slot, &Link)| {
+            link.paths
+                .relay()
+                .is_some_and(|it| it != relay && (Some(it) == old || link.paths.is_guessing()))
+                && *slot != relay
+        };
+        for slot in Vec::from_iter(self.links().filter(is_astray).map(|it| it.0)) {
+            self.table[slot].paths.take_relay(now, relay);
+            self.common.note_detour(now, self.table[slot].peer);
         }
     }
 
+    /// The member in `bridge` spans a cut. If that is news, it is tried for all who are lost.
     fn try_for_all(&mut self, now: Time, bridge: Slot) {
+        if !self.common.note_cut(now, bridge) {
+            return;
+        }
         let is_lost = |link: &Link| link.is_sought() && link.is_lost(now);
-        for slot in Vec::from_iter(self.links().filter(|it| is_lost(it.1)).map(|it| it.0)) {
+        for slot in
+            Vec::from_iter(self.links().filter(|it| is_lost(it.1) && it.0 != bridge).map(|it| it.0))
+        {
             self.table[slot].handle_offer(now, bridge, &mut self.common);
             self.settle(now, slot);
         }
