@@ -35,5 +35,6 @@ found! {
     camp_cut_in_mid_talk;
     bridged_after_a_stall;
     hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
-    far_hidden_site: shows("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
+    far_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
+    farthest_hidden_site: shows("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
 }

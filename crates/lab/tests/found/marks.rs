@@ -83,12 +83,12 @@ fn moments(detail: &str) -> impl Iterator<Item = f64> {
 
 #[test]
 fn a_mark_excuses_its_own_violation_and_no_other() {
-    let report = crate::play(crate::load("co_movers_lose_their_third", None));
+    let report = crate::play(crate::load("co_movers_unseated_third_2", None));
     let gap = &report.violations[0];
-    assert!(shows("", &[Symptom::Gap], 7.0..=11.0).excuses(gap), "{gap:?}");
-    assert!(!shows("", &[Symptom::Gap], 0.0..=8.0).excuses(gap), "it ends later");
-    assert!(!shows("", &[Symptom::Gap], 8.0..=11.0).excuses(gap), "it begins earlier");
-    assert!(!shows("", &[Symptom::BridgedGap, Symptom::Deaf], 7.0..=11.0).excuses(gap));
+    assert!(shows("", &[Symptom::Gap], 4.0..=8.0).excuses(gap), "{gap:?}");
+    assert!(!shows("", &[Symptom::Gap], 0.0..=5.0).excuses(gap), "it ends later");
+    assert!(!shows("", &[Symptom::Gap], 5.0..=8.0).excuses(gap), "it begins earlier");
+    assert!(!shows("", &[Symptom::BridgedGap, Symptom::Deaf], 4.0..=8.0).excuses(gap));
     let leak = Violation { promise: Promise::Secrecy, ..gap.clone() };
-    assert!(!shows("", &[Symptom::Gap], 7.0..=11.0).excuses(&leak));
+    assert!(!shows("", &[Symptom::Gap], 4.0..=8.0).excuses(&leak));
 }

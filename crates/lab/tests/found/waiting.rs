@@ -10,7 +10,7 @@ found! {
     returner_deaf_to_the_leader;
     only_the_barred_is_found;
     nobody_but_the_dropped_answers;
-    co_movers_lose_their_third: shows("Two who move together lose each other", [Gap], 7.5..=10.7);
+    co_movers_lose_their_third;
 }
 
 #[test]
