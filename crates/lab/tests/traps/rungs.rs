@@ -15,7 +15,8 @@ fn rung(call: &mut Incident, speaker: usize) -> usize {
 #[test]
 fn four_who_fit_only_on_a_lower_rung_are_all_heard_and_step_up_when_there_is_room() {
     let mut call = call(12, "network.uplink_kbit = 230");
-    call.talk("1-4", true).advance(4_000).take_events();
+    // The lab is still muting those who spoke as the call formed.
+    call.advance(200).talk("1-4", true).advance(4_000).take_events();
     for _ in 0..10 {
         call.advance(500);
         assert!((1..=4).all(|speaker| rung(&mut call, speaker) < 80 && call.hears(9, speaker)));
