@@ -7,14 +7,17 @@ use muster_base::Time;
 use crate::View;
 use crate::message::Message;
 use crate::record::Record;
+use crate::tuning::WRITE_RETRY;
 
 #[derive(Default)]
 pub(crate) struct Disk {
     /// `None` until a view lists this device: a newcomer who never gets in leaves nothing there.
     record: Option<Record>,
     saved: Option<Arc<View>>,
-    /// A relative has found so.
+    /// A relative has found so, or a trial write.
     has_failed: bool,
+    /// When the last of those was asked for.
+    tried_at: Option<Time>,
 }
 
 impl Disk {
@@ -46,13 +49,25 @@ impl Disk {
         self.record.as_ref().is_none_or(Record::is_writable)
     }
 
-    /// The opposite, but until we write it goes by what a relative has found.
+    /// The opposite, but until a view is saved it goes by what a relative or a trial has found.
     pub fn seems_full(&self) -> bool {
-        !self.is_writable() || self.has_failed && !self.has_record()
+        !self.is_writable() || self.has_failed && self.saved.is_none()
     }
 
     pub fn learn_from(&mut self, relative: &Self) {
         self.has_failed = relative.seems_full();
+    }
+
+    /// Whether a newcomer is due to try a write: once, and again for as long as that fails.
+    pub fn poll_trial(&mut self, now: Time) -> bool {
+        let is_due = |at: Time| self.has_failed && now - at >= WRITE_RETRY;
+        let is_due = !self.has_record() && self.tried_at.is_none_or(is_due);
+        self.tried_at = if is_due { Some(now) } else { self.tried_at };
+        is_due
+    }
+
+    pub fn handle_trial(&mut self, written: bool) {
+        self.has_failed = !written;
     }
 
     pub fn is_troubled(&self, now: Time) -> bool {

@@ -20,6 +20,8 @@ pub enum Output {
     Key(KeyEvent),
     /// For the disk. [`crate::Membership::handle_saved`] must follow.
     Write(Write),
+    /// For the disk. [`crate::Membership::handle_disk_tried`] should follow.
+    TryDisk,
     /// For a file of its own, which needs no sync and no reply.
     Archive(crate::Pages),
     /// For the device's other calls and its disk: a member has passed this on, and it is genuine.

@@ -172,7 +172,11 @@ impl<S: Sink> Recorder<S> {
     pub fn action(&mut self, now: Time, action: &Action) {
         let call = match action {
             Action::Send(transmit) => return self.sent(now, transmit),
-            Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
+            Action::Groups(_)
+            | Action::Archive(..)
+            | Action::Keep(_)
+            | Action::TryDisk
+            | Action::Ring(_) => return,
             Action::SaveNotes(Write::Append(page) | Write::Replace(page)) => {
                 return self.page.clone_from(page);
             }
@@ -193,6 +197,7 @@ impl<S: Sink> Recorder<S> {
             | Action::Groups(_)
             | Action::Archive(..)
             | Action::Keep(_)
+            | Action::TryDisk
             | Action::SaveNotes(_)
             | Action::Note(..)
             | Action::Ring(_) => {}

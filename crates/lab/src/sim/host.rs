@@ -215,6 +215,8 @@ impl SimHost {
                     } else if let DiskJob::SaveNotes(_) = write {
                         actor.handle_notes_saved(now, saved);
                         peer.handle_notes_saved(now, saved);
+                    } else if let DiskJob::TryDisk = write {
+                        peer.handle_disk_tried(saved);
                     }
                 }
                 actor.handle_timeout(now, peer);
@@ -250,13 +252,18 @@ impl SimHost {
             Action::SaveNotes(write @ Write::Replace(_)) => (2, DiskJob::SaveNotes(write)),
             Action::Forget(call) => (1, DiskJob::Forget(call)),
             Action::Archive(call, pages) => (0, DiskJob::Archive(call, pages)),
+            Action::TryDisk => return self.start_job(now, Duration::ZERO, DiskJob::TryDisk),
             Action::Keep(notices) => (2, DiskJob::Keep(notices)),
             _ => return,
         };
-        let Some(process) = &mut self.process else { return };
         let sync = self.sync.max(Duration::from_micros(self.dice.random_range(QUICK_SYNC_US)));
+        self.start_job(now, sync * syncs, write);
+    }
+
+    fn start_job(&mut self, now: Time, takes: Duration, job: DiskJob) {
+        let Some(process) = &mut self.process else { return };
         let starts = process.writes.back().map_or(now, |&(ends, ..)| now.max(ends));
-        process.writes.push_back((starts + sync * syncs, write));
+        process.writes.push_back((starts + takes, job));
     }
 
     /// Gives the time of the next wake, if that is sooner than the one already set.
@@ -312,6 +319,7 @@ fn carry_out(store: &mut Store<SimDisk>, change: &DiskJob) -> bool {
         DiskJob::SaveNotes(write) => store.save_notes(write).is_ok(),
         DiskJob::Forget(call) => store.forget(*call).is_ok(),
         DiskJob::Archive(call, pages) => store.archive(*call, pages).is_ok(),
+        DiskJob::TryDisk => store.try_disk().is_ok(),
         DiskJob::Keep(notices) => store.keep(notices).is_ok(),
     }
 }

@@ -103,7 +103,11 @@ impl Timeline {
         }
         let (detail, call, what) = match action {
             Action::Send(_) | Action::Event(_, Event::Committed(_)) => return,
-            Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
+            Action::Groups(_)
+            | Action::Archive(..)
+            | Action::Keep(_)
+            | Action::TryDisk
+            | Action::Ring(_) => return,
             Action::SaveNotes(_) => return,
             Action::Note(_, news) => return self.note(now, peer, news),
             Action::Play(..) | Action::Sealed(..) if !self.tells(Detail::Packets) => return,

@@ -321,9 +321,23 @@ fn with_a_newcomer_whose_disk_is_full() -> (Incident, Ticket) {
 fn two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two() {
     let (mut call, ticket) = with_a_newcomer_whose_disk_is_full();
     call.join("3", &ticket).advance(4_000).join("4", &ticket).advance(12_000);
-    muster_known::issue("Calls stay stuck or apart", "the newcomer has no seat", || {
-        assert!(call.members(0).contains(&4), "the newcomer has no seat");
-    });
+    assert!(call.members(0).contains(&4), "the newcomer has no seat");
+}
+
+#[test]
+fn the_second_of_them_is_told_and_gets_in_once_it_has_room() {
+    let (mut call, ticket) = with_a_newcomer_whose_disk_is_full();
+    call.join("3", &ticket).advance(2_000);
+    assert_eq!(call.status(3).unwrap().refusal, Some(muster_node::Refusal::FullDisk));
+    call.step("do = 'disk', who = '3', full = false").becomes_call_of("0-3", 2_000);
+}
+
+#[test]
+fn nor_do_many_who_come_at_once() {
+    let mut call = call_by_hand(3);
+    let ticket = call.invite(0);
+    call.step("do = 'disk', who = '3-7', full = true").join("3-7", &ticket).advance(4_000);
+    call.join("8", &ticket).within(1_000, |call| call.members(0).contains(&8));
 }
 
 #[test]

@@ -52,6 +52,9 @@ impl Membership {
             self.save_notes();
         }
         self.save_expulsions();
+        if self.tried_from.is_none() && !self.is_stand_in() && self.disk.poll_trial(now) {
+            self.outputs.push_back(Output::TryDisk);
+        }
         if self.disk.record().is_some_and(|record| record.watch(now)) {
             self.emit(Event::Writable(false));
             self.stirred = true;
@@ -82,6 +85,12 @@ impl Membership {
             self.emit(Event::Writable(saved));
         }
         self.release(now, net, released);
+    }
+
+    /// Takes the result of an [`Output::TryDisk`].
+    pub fn handle_disk_tried(&mut self, written: bool) {
+        self.stirred |= self.disk.seems_full() == written;
+        self.disk.handle_trial(written);
     }
 
     fn release(&mut self, now: Time, net: &mut dyn Net, released: VecDeque<AfterWrite>) {

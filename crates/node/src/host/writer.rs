@@ -83,6 +83,10 @@ impl<D: Disk, A: App> Writer<D, A> {
                     cx.peer.handle_notes_saved(cx.now, result.is_ok());
                 });
             }
+            Job::Store(DiskJob::TryDisk) => {
+                let written = self.store.try_disk().is_ok();
+                self.driver.post(move |_, cx| cx.peer.handle_disk_tried(written));
+            }
             // Other members hand on what is lost.
             Job::Store(DiskJob::Archive(call, pages)) => _ = self.store.archive(call, &pages),
             Job::Store(DiskJob::Keep(kept)) => _ = self.store.keep(&kept),

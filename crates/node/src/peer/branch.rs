@@ -130,7 +130,7 @@ impl Branch {
         let (id, status) = (self.id(), self.membership.status(now));
         let view = status.saved_view().cloned();
         let events = view.map(Event::View).into_iter().chain([Event::Phase(status.phase)]);
-        events.map(move |event| Action::Event(id, event))
+        events.chain(status.refusal.map(Event::Refused)).map(move |it| Action::Event(id, it))
     }
 
     /// The branch as which to play `speaker`, if at all.
@@ -347,6 +347,7 @@ impl Branch {
                 self.writing = true;
                 actions.push_back(Action::Save(self.id(), write));
             }
+            Output::TryDisk => actions.push_back(Action::TryDisk),
             Output::Archive(pages) => actions.push_back(Action::Archive(self.id(), pages)),
             Output::Notice(notice) => self.learnt.push(notice),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
@@ -367,6 +368,15 @@ impl Branch {
     /// Ends a call that the person has moved on from.
     pub fn close(&mut self, actions: &mut VecDeque<Action>) {
         self.end(Ending::Moved, actions);
+    }
+
+    /// The same, unless we have tried to go back. It may then have given us a seat, and count on our vote.
+    pub fn let_go(&mut self, actions: &mut VecDeque<Action>) {
+        if self.membership.is_retired() {
+            return self.close(actions);
+        }
+        actions.push_back(Action::Event(self.id(), Event::Ended(Ending::Moved)));
+        self.role = Role::Tried(None);
     }
 
     fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {

@@ -99,6 +99,7 @@ impl Onlooker {
             | Action::Groups(_)
             | Action::Archive(..)
             | Action::Keep(_)
+            | Action::TryDisk
             | Action::SaveNotes(_)
             | Action::Note(..)
             | Action::Ring(_) => {}

@@ -1,8 +1,9 @@
-//! Keeping a returner whose disk is full from taking the call's quorum.
+//! Keeping an entrant whose disk is full from taking the call's quorum.
 //!
-//! Its seat would never vote and never be dropped. So where the list would need that vote, the
-//! returner first shows that it can save the newest view. One who follows a regroup has nobody else to
-//! talk to, and is seated all the same: last, and together with all who then wait.
+//! Its seat would never vote and never be dropped. So where the list would need that vote, a returner
+//! first shows that it can save the newest view, and a newcomer that a trial write has not failed. One
+//! who follows a regroup, or comes to a call of one, has nobody else to talk to. It is seated all the
+//! same, and a follower last, together with all who then wait.
 
 use std::time::Duration;
 
@@ -73,8 +74,15 @@ impl Membership {
         // Those who asked first may enter in the same view.
         let turn = |device: DeviceId| (self.agenda.applied_at(device), device);
         let applicants = self.agenda.applications().map(|it| it.request.claim.device);
-        let ahead = applicants.filter(|it| view.dropped(it) && turn(*it) < turn(contact.device));
-        if !self.must_save(view, &contact.device, ahead.count(), is_proven) {
+        let ahead = applicants.filter(|it| view.seat(it).is_none());
+        let ahead = ahead.filter(|it| turn(*it) < turn(contact.device));
+        if !view.dropped(&contact.device) {
+            let is_full = |status: Status| status.is(Flag::Unwritable);
+            // With no full disk among them, the old members are a majority of any new list.
+            return (is_full(contact.status) || contact.status == Status::default())
+                && self.presence.seats().iter().any(|seat| is_full(seat.status))
+                && self.must_save(view, &contact.device, ahead.count(), |_| true);
+        } else if !self.must_save(view, &contact.device, ahead.count(), is_proven) {
             return false;
         }
         let mut claims = self.agenda.applications().map(|it| &it.request.claim);
@@ -87,7 +95,7 @@ impl Membership {
         contact.status.is(Flag::Unwritable) || was_behind && !has_saved && is_writing
     }
 
-    /// Whether `device` was dropped, and a list with it and so many `ahead` of it would have no
+    /// Whether `device` can be kept waiting, and a list with it and so many `ahead` of it would have no
     /// majority of other sound disks.
     fn must_save(
         &self,
@@ -98,7 +106,8 @@ impl Membership {
     ) -> bool {
         let sound =
             self.presence.seats().iter().filter(|it| !it.status.is(Flag::Unwritable) && counts(it));
-        self.returns(view, device) && 2 * sound.count() <= view.seats.len() + ahead + 1
+        let is_new = view.seats.len() > 1 && view.seat(device).is_none() && !view.dropped(device);
+        (is_new || self.returns(view, device)) && 2 * sound.count() <= view.seats.len() + ahead + 1
     }
 
     /// One who follows a regroup was dropped by none, and has asked for this call whatever comes of it.
