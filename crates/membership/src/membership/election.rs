@@ -11,7 +11,7 @@ use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
 use crate::telling::TELL_BY;
-use crate::tuning::PROBE_EVERY;
+use crate::tuning::{FEW, PROBE_EVERY};
 use crate::{Motion, SeatIndex, Standing, View};
 
 /// How the leadership looks from here.
@@ -115,8 +115,11 @@ impl Membership {
             (reach.in_touch || *seat == me) && if *seat == leader { !suspected } else { heard }
         };
         let mut candidates: Vec<_> = (0..view.seats.len() as SeatIndex).filter(present).collect();
+        let senior = self.first_in_line(view, leader);
         candidates.sort_by_key(|seat| {
-            (Handicap::of(self.presence.reach(*seat), &expelled), *seat != leader)
+            let reach = self.presence.reach(*seat);
+            let is_passed = *seat < senior || senior > 0 && !reach.has_taken_seat;
+            (Handicap::of(reach, &expelled), *seat != leader, is_passed)
         });
 
         let sure = |seat| self.presence.reach(seat).standing == Standing::Sure;
@@ -137,6 +140,15 @@ impl Membership {
             None => (me == leader && self.presence.is_quorate()).then_some(now),
         };
         Election { candidates, contested, overdue, unheard, expels_leader, our_turn }
+    }
+
+    /// The senior. But a shift goes off in the order in which it came, and each heir would hang up before it
+    /// had recorded a leave. So if the `leader` leaves just after others, the line starts in the middle.
+    fn first_in_line(&self, view: &View, leader: SeatIndex) -> SeatIndex {
+        let is_shift = view.seats.len() > FEW
+            && self.presence.reach(leader).status.is(Flag::Leaving)
+            && view.absent.iter().any(|gone| !gone.dropped && gone.since == view.number);
+        if is_shift { view.seats.len() as SeatIndex / 2 } else { 0 }
     }
 
     pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {
