@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use muster_base::{Time, ms};
 
-use crate::Refusal;
 use crate::message::Verdict;
+use crate::{Phase, Refusal};
 
 /// Whoever has been outside for so long is told, and a call that has kept a request so long is stalled.
 pub const TELL_BY: Duration = ms(2_500);
@@ -23,6 +23,9 @@ pub(crate) struct Telling {
     is_voted_on: bool,
     /// What the person is shown, and since when.
     shown: Option<(Refusal, Time)>,
+    /// Their phase, and whether they have been told of it since. That reads as the end of the wait.
+    phase: Option<Phase>,
+    is_overtaken: bool,
 }
 
 impl Telling {
@@ -33,13 +36,9 @@ impl Telling {
         self.outside_since.map(|since| since + TELL_BY).filter(|due| now < *due)
     }
 
-    pub fn outside_since(&self) -> Option<Time> {
-        self.outside_since
-    }
-
     /// Goes on with the clock of the branch at which the person asked before.
-    pub fn carry_on(&mut self, since: Option<Time>) {
-        self.outside_since = since.or(self.outside_since);
+    pub fn carry_on(&mut self, old: &Self) {
+        self.outside_since = old.outside_since.or(self.outside_since);
     }
 
     pub fn is_overdue(&self, now: Time) -> bool {
@@ -76,11 +75,17 @@ impl Telling {
         self.shown.filter(|(shown, _)| *shown == reason).map(|(_, since)| now - since)
     }
 
+    pub fn handle_phase(&mut self, phase: Option<Phase>) {
+        self.is_overtaken = std::mem::replace(&mut self.phase, phase) != phase
+            && matches!(phase, Some(Phase::CutOff | Phase::Returning));
+    }
+
     /// Shows the best `reason` known, or that there is none. Gives what is news to the person.
     pub fn show(&mut self, now: Time, reason: Option<Refusal>) -> Option<Refusal> {
         let reason = reason.or(self.is_overdue(now).then_some(Refusal::Stalled));
+        let is_overtaken = std::mem::take(&mut self.is_overtaken);
         if reason == self.shown() {
-            return None;
+            return reason.filter(|_| is_overtaken);
         }
         self.shown = reason.map(|reason| (reason, now));
         reason
@@ -103,5 +108,15 @@ mod tests {
         telling.watch(at(10_000), false);
         telling.show(at(10_000), None);
         assert_eq!(telling.shown(), None);
+    }
+
+    #[test]
+    fn a_reason_that_outlasts_a_phase_is_told_anew() {
+        let (mut telling, now) = (Telling::default(), Time::default());
+        let news = [Phase::CutOff, Phase::CutOff, Phase::Returning, Phase::Returning].map(|it| {
+            telling.handle_phase(Some(it));
+            telling.show(now, Some(Refusal::CutOff)).is_some()
+        });
+        assert_eq!(news, [true, false, true, false]);
     }
 }

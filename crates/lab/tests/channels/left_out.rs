@@ -428,15 +428,11 @@ fn a_large_side_that_has_regrouped_is_back_soon_after_the_heal() {
     });
 }
 
-/// The bounds in its file allow nobody any time to act. Its people take a second to regroup, and the
-/// others a second to follow.
 #[test]
-fn teams_adrift_are_mute_for_no_longer_than_their_bounds_and_two_taps() {
+fn teams_adrift_are_mute_for_no_longer_than_their_bounds() {
     for_seeds(1..3, |seed| {
         let text = include_str!("../../../../scenarios/teams_adrift.toml")
-            .replace("seed = 1", &format!("seed = {seed}"))
-            .replace("p99\" = 3000", "p99\" = 5000")
-            .replace("max\" = 5000", "max\" = 7000");
+            .replace("seed = 1", &format!("seed = {seed}"));
         let report = play(&text, None);
         assert_eq!(report.exit_status(), 0, "{report}");
     });

@@ -15,6 +15,7 @@ found! {
     invalid_roll;
     left_out_by_a_regroup;
     thief_keeps_a_seat;
+    thief_passes_for_a_restart;
     all_move_twice;
     takeover_that_nobody_joins;
     newcomers_have_no_view;
@@ -29,8 +30,7 @@ found! {
     six_regroups_at_once:
         may_show("Calls stay stuck or apart", [NoSeat, Unheard], 33.0..=41.0),
         may_show("A radio can fill itself", [LateKey], 18.0..=42.0);
-    blank_beside_a_thief: may_show("Calls stay stuck or apart", [NoSeat], 13.5..=19.5);
-    no_chain_beside_a_thief: may_show("Calls stay stuck or apart", [Gap], 24.5..=27.5);
-    strangers_beside_a_thief:
-        may_show("Calls stay stuck or apart", [Unheard, LeftOutAtTheEnd], 3.1..=3.3);
+    blank_beside_a_thief;
+    no_chain_beside_a_thief;
+    strangers_beside_a_thief;
 }

@@ -165,12 +165,10 @@ impl Membership {
             {
                 self.take_back_leave()
             }
-            (Intent::Rejoining, Some(_)) if self.is_indispensable(&self.me.0) => {
-                self.take_back_leave()
-            }
-            // On a full radio a leave can wait for many views, above all that of somebody who must lead.
+            // A leave waits for a full disk, and on a full radio for many views, above all a leader's.
             (Intent::Rejoining, Some(_))
                 if self.leave_dropped_at.is_some()
+                    || self.is_indispensable(&self.me.0)
                     || self.telling.is_overdue(now) && net.pressure(now).past == Past::Short =>
             {
                 self.acts.withdraw(|_| true);

@@ -157,12 +157,14 @@ impl Membership {
             self.wake_by(due);
         }
         if self.presence.is_quorate() || !self.intent.is_in() {
-            self.left_out = LeftOut::default();
+            let met_at = (has_voice && self.is_losing_quorum(now, net)).then_some(now);
+            self.left_out = LeftOut { met_at, ..LeftOut::default() };
         }
         if has_voice && !self.seeker.is_knocking() {
             self.telling.heed(None);
         }
         let reason = self.reason(now, net);
+        self.telling.handle_phase(self.phase);
         if let Some(news) = self.telling.show(now, reason) {
             self.emit(Event::Refused(news));
         }
@@ -190,7 +192,9 @@ impl Membership {
             Some(verdict) => return Some(verdict),
             None => {}
         }
-        if is_quorate {
+        if is_quorate && self.left_out.met_at.is_some() {
+            return Some(Refusal::CutOff);
+        } else if is_quorate {
             let is_stalled = self.knows_of_outsider(now, net) || self.is_said_to_keep_out();
             return is_stalled.then_some(Refusal::Stalled);
         }
@@ -206,6 +210,17 @@ impl Membership {
             let silence = if self.post.is_some() { Refusal::NoCall } else { Refusal::Unreachable };
             (is_unheard && !is_seated && !self.sights_a_call(now)).then_some(silence)
         }
+    }
+
+    /// Whether somebody waits for a seat, and a member whose vote that takes has stopped answering. By the
+    /// time that a person has acted on this, the quorum is back or known to be gone.
+    pub(super) fn is_losing_quorum(&self, now: Time, net: &dyn Net) -> bool {
+        let mut requests = self.agenda.applications().map(|it| &it.request);
+        let is_telling =
+            !(self.agenda.is_empty() || self.presence.is_large() || net.pressure(now).filled);
+        is_telling
+            && !self.presence.has_quorum(|seat| !self.presence.has_fallen_silent(now, seat))
+            && self.view().is_some_and(|view| requests.any(|it| self.is_admitted(view, it)))
     }
 
     /// Whether we have knocked for long enough to say that nobody answers.
@@ -225,13 +240,18 @@ impl Membership {
             return self.is_unheard(now, net);
         }
         let unhelped_for = self.seeker.unhelped_for(now);
-        let is_told =
-            self.telling.shown_for(now, Refusal::CutOff).is_some_and(|it| it <= unhelped_for);
+        let shown_for = self.telling.shown_for(now, Refusal::CutOff);
+        // A member has waited for the silent since before it first knocked, unless a queue hides them.
+        let has_waited = self.has_voice()
+            && !net.pressure(now).filled
+            && !self.seeker.is_sponsored(now)
+            && self.presence.seats().iter().any(|seat| !seat.in_touch);
+        let is_told = shown_for.is_some_and(|it| has_waited || it <= unhelped_for);
         let may_close = now < self.may_close_by(now, net);
         if may_close && !(is_told && (self.left_out.whole.is_none() || self.offers.any())) {
             return false;
         }
-        let is_in_vain = self.is_stranded(now) && unhelped_for > TELL_AFTER;
+        let is_in_vain = self.is_stranded(now) && (has_waited || unhelped_for > TELL_AFTER);
         is_told || self.is_gainsaid(now, net) || is_in_vain && !self.is_said_to_be_live()
     }
 

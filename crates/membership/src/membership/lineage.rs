@@ -23,6 +23,14 @@ impl Membership {
         self.view().is_some_and(|view| descends_from(view, &ancestor))
     }
 
+    /// Whether this branch comes of a closing of `parent`, which has not gone on since.
+    pub fn closes(&self, parent: &Self) -> bool {
+        self.trail.closings().any(|it| it.charter().call == parent.call)
+            && self
+                .ancestors()
+                .any(|(call, at)| *call == parent.call && at.number >= parent.number())
+    }
+
     /// Notes that this device has, or has had, a record of `relative`.
     pub fn note_relative(&mut self, relative: CallId) {
         let relatives = &mut self.notes.relatives;

@@ -74,6 +74,15 @@ impl Call {
         self.follow_or_found(cx, id, Cause::Regroup)
     }
 
+    /// Ends the wait of a Regroup that a ticket for `relative` would otherwise undo.
+    pub(super) fn finish_regroup(&mut self, cx: &mut Context, relative: CallId) {
+        let is_undone = |it: &Crossing| ![it.from, it.to].contains(&relative);
+        if let Some(it) = self.crossing().filter(|it| it.cause == Cause::Regroup && is_undone(it)) {
+            self.give_up(it, cx.now);
+            _ = self.regroup(cx, it.from);
+        }
+    }
+
     pub(super) fn follow_or_found(
         &mut self,
         cx: &mut Context,
@@ -274,7 +283,8 @@ impl Call {
         if let Some(own) = self.own().map(Branch::id)
             && self.needs_ticket.replace(relative) != Some(relative)
         {
-            cx.actions.push_back(Action::Event(own, Event::Refused(why)));
+            let trace = cx.who.probe.trace.then_some(Action::Trace(own, Trace::Scouts(relative)));
+            cx.actions.extend(trace.into_iter().chain([Action::Event(own, Event::Refused(why))]));
         }
     }
 }

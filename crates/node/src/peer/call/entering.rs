@@ -26,7 +26,7 @@ impl Call {
     }
 
     /// A restart in the middle of a move finds the records of both branches. The peer forgets one from
-    /// which it had retired. Or else it goes on in the one with more regroups behind it, and leaves
+    /// which it had retired, or that it had closed. Or else it goes on in the one with more regroups behind it, and leaves
     /// the other, whose vote it keeps until then.
     pub fn restore(&mut self, cx: &mut Context, newborn: Newborn) {
         let old = self.own().filter(|it| it.is_shown() && it.membership.is_off_hook());
@@ -45,7 +45,8 @@ impl Call {
         };
         let (kept, given_up) = if keeps_old { (old, new) } else { (new, old) };
         given_up.role = Role::Tried(None);
-        if given_up.membership.was_retired() {
+        kept.membership.inherit_addresses(&given_up.membership);
+        if given_up.membership.was_retired() || kept.membership.closes(&given_up.membership) {
             given_up.close(cx.actions);
         } else if given_up.membership.awaits_press() {
             kept.membership.set_awaits_press(true);
@@ -57,6 +58,7 @@ impl Call {
     /// See [`crate::Peer::join`].
     pub fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
         let to = ticket.call();
+        self.finish_regroup(cx, to);
         let own = self.own().filter(|it| it.is_shown() && it.membership.wants_in());
         let own = own.map(|it| (it.id(), it.membership.is_off_hook() && it.membership.is_member()));
         match own {
@@ -66,6 +68,7 @@ impl Call {
                 self.branch_mut(own).expect("it is our own").membership.keep_for_merge(ticket);
                 self.cross(cx, own, ticket, Cause::Ticket);
             }
+            Some(_) if self.own().is_some_and(|it| it.membership.was_led_by(cx.now, ticket)) => {}
             Some((own, _)) if own != to => self.redirect(cx, own, ticket, true),
             Some(_) => _ = self.enter(cx, ticket),
             None => self.ask_at(cx, ticket),
@@ -113,7 +116,7 @@ impl Call {
         for branch in self.branches.iter_mut().filter(|it| it.heard_as() == Some(id)) {
             match branch.role {
                 Role::Own => branch.membership.leave(cx.now),
-                _ => branch.close(cx.actions),
+                _ => branch.let_go(cx.actions),
             }
         }
     }
@@ -156,7 +159,7 @@ impl Call {
     ) {
         let old = self.branch_mut(own).expect("it is our own");
         let given = verified && !old.membership.awaits_press();
-        let (post, clock) = (old.membership.post(), old.membership.clock());
+        let post = old.membership.post();
         cx.actions.push_back(Action::Event(own, Event::Moved { successor: ticket.call() }));
         if old.membership.is_off_hook() {
             old.close(cx.actions);
@@ -166,9 +169,9 @@ impl Call {
             old.role = Role::Tried(None);
         }
         self.ask_at(cx, ticket);
-        let entered = self.branch_mut(ticket.call()).expect("it was just entered");
+        let [old, entered] = self.pair(own, ticket.call()).expect("it was just entered");
         entered.lend(|it, net| it.take_over_post(cx.now, net, post));
-        entered.membership.wait_on(clock);
+        entered.membership.wait_on(&old.membership);
         if !given {
             entered.membership.set_awaits_press(true);
             self.shared.consent.revoke();

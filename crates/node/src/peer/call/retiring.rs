@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use muster_base::{CallId, ms};
-use muster_membership::{Ending, Event, Keepsakes};
+use muster_membership::{Event, Keepsakes};
 
 use super::crossing::{Cause, Crossing, PATIENCE};
 use super::{Call, Context, Place};
@@ -83,7 +83,7 @@ impl Call {
         };
         let is_free = crossing.is_none() && self.own().is_some_and(|own| own.id() == successor);
         let Some([old, next]) = self.pair(id, successor).filter(|[_, next]| next.is_shown()) else {
-            self.branches[at].close(cx.actions);
+            self.branches[at].let_go(cx.actions);
             return true;
         };
         // A guest may be warned only after the move.
@@ -110,12 +110,8 @@ impl Call {
         old.given_up_at = (!is_due).then_some(due);
         if is_sought {
             return false;
-        } else if is_due && !old.membership.is_retired() {
-            // We have tried to go back, and it may have given us a seat, and count on our vote.
-            cx.actions.push_back(Action::Event(id, Event::Ended(Ending::Moved)));
-            old.role = Role::Tried(None);
         } else if is_due {
-            old.close(cx.actions);
+            old.let_go(cx.actions);
         } else if old.membership.has_outlived_closing()
             && !old.is_forsaken
             && is_free
