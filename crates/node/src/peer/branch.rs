@@ -52,7 +52,8 @@ pub(super) struct Branch {
     /// Whether the person was last told that they are held back.
     held: bool,
     writing: bool,
-    over: bool,
+    /// How it has ended.
+    pub ending: Option<Ending>,
     changing_until: Time,
 }
 
@@ -103,7 +104,7 @@ impl Branch {
             audience: Audience::default(),
             held: false,
             writing: false,
-            over: false,
+            ending: None,
             changing_until: Time::default(),
         }
     }
@@ -122,7 +123,7 @@ impl Branch {
     }
 
     pub fn is_shown(&self) -> bool {
-        matches!(self.role, Role::Own) && !self.over
+        matches!(self.role, Role::Own) && !self.is_over()
     }
 
     /// What the person has not been told of this branch while it was not theirs.
@@ -172,7 +173,7 @@ impl Branch {
     ) -> Result<(), Stale> {
         self.work(now, shared, actions);
         let fresh = self.audience.admits(began);
-        if !self.over && self.membership.is_off_hook() && !self.membership.awaits_press() {
+        if !self.is_over() && self.membership.is_off_hook() && !self.membership.awaits_press() {
             self.shut_out(now);
             let links = &mut self.links;
             let stale = fresh.is_err().then(|| self.audience.view_at(began));
@@ -242,7 +243,7 @@ impl Branch {
             }
         }
         self.take_in(now, shared, actions);
-        while !self.over
+        while !self.is_over()
             && let Some(output) = self.membership.poll_output(now, &mut self.links)
         {
             self.changing_until = now + CHANGE;
@@ -261,7 +262,7 @@ impl Branch {
     }
 
     fn pass_events(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
-        while !self.over {
+        while !self.is_over() {
             if let Some(event) = self.links.poll_event() {
                 match event {
                     LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
@@ -379,12 +380,12 @@ impl Branch {
         self.role = Role::Tried(None);
     }
 
-    fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
+    pub fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
         if self.held && self.heard_as() != Some(self.id()) {
             // The call that the person sees goes on, and its button must not stay busy.
             self.tell_held(false, actions);
         }
-        self.over = true;
+        self.ending = Some(ending);
         actions.push_back(Action::Forget(self.id()));
         if !matches!(self.role, Role::Tried(_)) {
             actions.push_back(Action::Event(self.id(), Event::Ended(ending)));
@@ -392,7 +393,7 @@ impl Branch {
     }
 
     pub fn is_over(&self) -> bool {
-        self.over
+        self.ending.is_some()
     }
 
     pub fn is_writing(&self) -> bool {

@@ -257,6 +257,11 @@ impl Call {
     fn report_refusal(&mut self, cx: &mut Context, Crossing { from, to, cause, .. }: Crossing) {
         let is_news = self.needs_ticket != Some(to);
         let Some([own, trial]) = self.pair(from, to) else { return };
+        // To try again would only take the seat back from the twin.
+        let gives_way = Ending::Refused(Refusal::Twin);
+        if cause == Cause::Person && trial.ending == Some(gives_way) {
+            return own.end(gives_way, cx.actions);
+        }
         let refusal = trial.membership.refusal();
         let Some(refusal) = refusal.filter(|it| trial.is_over() || *it == Refusal::Unproven) else {
             return;
