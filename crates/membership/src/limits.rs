@@ -29,3 +29,5 @@ pub(crate) const BATCH_BYTES: usize = 96 * 1024;
 pub(crate) const KEYING_BYTES: usize = 512 * 1024;
 /// A record is rewritten once this much has been appended to it.
 pub(crate) const RECORD_BYTES: usize = 1024 * 1024;
+/// How much of the archive is read for one answer. Audio waits meanwhile.
+pub const FAR_VIEWS: u32 = 128;

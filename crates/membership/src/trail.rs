@@ -12,10 +12,11 @@ use muster_base::{CallId, DeviceId, wire};
 use muster_consensus::{Legacy, MAX_ANCESTORS};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::stretch::Stretch;
+pub(crate) use self::stretch::{Stage, Stretch};
 pub(crate) use self::tracker::{Progress, Tracker};
-use crate::View;
+use crate::archive::Archive;
 use crate::limits::BATCH_BYTES;
+use crate::{View, ViewNumber};
 
 /// A trail keeps more stretches than a view has ancestors, up to so many and so many bytes in all.
 /// In a call of two each restart is a closing.
@@ -34,6 +35,11 @@ pub(crate) struct Trail {
 impl Trail {
     pub fn closings(&self) -> impl Iterator<Item = &Stretch> {
         self.stretches.iter().filter(|it| it.deed().is_some())
+    }
+
+    /// Whether one of those is of `branch`.
+    pub fn closes(&self, branch: CallId) -> bool {
+        self.closings().any(|it| it.charter().call == branch)
     }
 
     /// The branches for which knocks are answered, newest first.
@@ -83,18 +89,26 @@ impl Trail {
         (belongs || is_behind || roll.any(|entry| entry.seat.device == *asker)).then_some(stretch)
     }
 
-    /// `first`, and the closings after it that `asker` may see and that fit in one message.
-    pub fn onward(&self, first: Stretch, asker: &DeviceId, view: &View) -> Vec<Stretch> {
-        let later = self.stretches.iter().skip_while(|it| it.charter() != first.charter()).skip(1);
+    /// The way on from view `have` of `branch`, through as many closings as `asker` may see and one
+    /// message holds.
+    pub fn way_from(
+        &self,
+        archive: &Archive,
+        (branch, have): (CallId, ViewNumber),
+        asker: &DeviceId,
+        view: &View,
+    ) -> Option<Vec<Stage>> {
+        let stretch = self.end_of(branch, asker, view)?;
+        let first = stretch.from(have).or_else(|| stretch.approach(archive, have))?;
         let mut bytes = wire::encode(&first).len();
-        let later = later.take_while(|it| {
-            bytes += wire::encode(it).len();
-            it.deed().is_some()
-                && bytes < 2 * BATCH_BYTES
-                && self.end_of(it.charter().call, asker, view).is_some()
+        let later = self.closings().skip_while(|it| it.charter().call != branch).skip(1);
+        let later = later.filter(|_| first.deed.is_some()).map_while(|it| {
+            let stage = self.end_of(it.charter().call, asker, view)?.from(ViewNumber(1))?;
+            bytes += wire::encode(&stage).len();
+            (bytes < 2 * BATCH_BYTES).then_some(stage)
         });
-        let later = Vec::from_iter(later.cloned());
-        [vec![first], later].concat()
+        let later = Vec::from_iter(later);
+        Some([vec![first], later].concat())
     }
 
     fn trim(&mut self) {

@@ -25,7 +25,7 @@ impl Membership {
 
     /// Whether this branch comes of a closing of `parent`, which has not gone on since.
     pub fn closes(&self, parent: &Self) -> bool {
-        self.trail.closings().any(|it| it.charter().call == parent.call)
+        self.trail.closes(parent.call)
             && self
                 .ancestors()
                 .any(|(call, at)| *call == parent.call && at.number >= parent.number())

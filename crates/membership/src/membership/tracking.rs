@@ -8,12 +8,10 @@ use muster_consensus::{Request, SignedClosing};
 use muster_keys::Holder;
 use muster_net::{Door, Net, Work};
 
-use super::serving::FAR_VIEWS;
 use super::{Close, Membership};
-use crate::history::Leg;
 use crate::message::{Answer, Message};
 use crate::record::RecordItem;
-use crate::trail::{Progress, Stretch, Tracker};
+use crate::trail::{Progress, Stage, Stretch, Tracker};
 use crate::{Absentee, Ending, Lead, Output, Trace, View, ViewNumber};
 
 impl Membership {
@@ -98,24 +96,14 @@ impl Membership {
         have: ViewNumber,
     ) {
         let device = self.stragglers.get(&asker.1).unwrap_or(&asker.0);
-        let Some(stretch) = self.trail.end_of(call, device, view) else { return };
-        if stretch.deed().is_none() {
-            let legs = stretch.from(have).map(|rest| vec![Leg::Chain(rest.chain())]);
-            let views = legs.map(|legs| Message::Legs(legs, Vec::new()));
-            return views.into_iter().for_each(|views| self.send(now, net, asker.1, views));
-        }
-        let piece = match stretch.from(have) {
-            Some(first) => Some(Close::Trail(self.trail.onward(first, device, view))),
-            None => self.legs_to(stretch, have).map(|legs| Close::Approach(call, legs)),
+        let way = self.trail.way_from(&self.keeper.archive, (call, have), device, view);
+        let message = match way {
+            Some(way) if self.trail.closes(call) => Message::Close(Close::Way(call, way)),
+            // A vote to merge is a view of the asker's own branch.
+            Some(mut way) => Message::Legs(way.remove(0).legs, Vec::new()),
+            None => return,
         };
-        piece.into_iter().for_each(|piece| self.send(now, net, asker.1, Message::Close(piece)));
-    }
-
-    /// Part of the way from view `have` to where `stretch` begins.
-    fn legs_to(&self, stretch: &Stretch, have: ViewNumber) -> Option<Vec<Leg>> {
-        let views = self.keeper.archive.closed(stretch.charter().call)?.read(have, FAR_VIEWS)?;
-        let legs = views.plan(&[], views.at(have)?, None, stretch.after().min(views.view().number));
-        Some(legs).filter(|legs| !legs.is_empty())
+        self.send(now, net, asker.1, message);
     }
 
     /// Takes an answer from a successor, and follows if a trail has led there. False if only the
@@ -175,64 +163,38 @@ impl Membership {
         self.send(now, net, guide, Message::Close(Close::Whither(call, have)));
     }
 
-    pub(super) fn handle_trail(
+    /// Follows as much as is proven of a `way` that begins in `call`, if we have asked for one.
+    pub(super) fn handle_way(
         &mut self,
         now: Time,
         net: &mut dyn Net,
         view: &Arc<View>,
         guide: Incarnation,
-        trail: Vec<Stretch>,
+        (call, way): (CallId, &[Stage]),
     ) {
-        let Some(start) = self.reached(view) else { return };
-        if let [only] = &trail[..]
-            && let Some(deed) = only.deed()
+        let start = self.tracker.as_ref().map(|it| it.reached(view).clone());
+        let Some(start) = start.filter(|it| it.call() == call) else { return };
+        if let [Stage { deed: Some(deed), .. }] = way
             && self.handle_done(now, net, deed.closing.hash(), deed.signatures.clone())
         {
             return;
         }
-        // A later stretch may not reach back to its call's first view, and is then asked for.
-        let firsts = trail.iter().scan(start, |view, stretch| {
-            *view = stretch.follow(view.clone())?;
+        let proven = way.iter().scan(start.clone(), |view, stage| {
+            *view = stage.follow(view.clone())?;
             Some(view.clone())
         });
-        let Some(first) = firsts.last() else { return };
-        self.trace(Trace::Rare("trail"));
-        if first.barred.contains(&self.me.0) {
-            self.end(Ending::Expelled);
-        } else if !self.intent.wants_in() {
-            self.end(Ending::Left);
-        } else {
+        let Some(reached) = proven.last().filter(|it| *it != start) else { return };
+        if reached.call() != call {
+            self.trace(Trace::Rare("trail"));
+            if reached.barred.contains(&self.me.0) {
+                return self.end(Ending::Expelled);
+            } else if !self.intent.wants_in() {
+                return self.end(Ending::Left);
+            }
             self.seeker.start_over();
-            self.go_on_from(now, net, guide, first);
         }
-    }
-
-    pub(super) fn handle_approach(
-        &mut self,
-        now: Time,
-        net: &mut dyn Net,
-        view: &Arc<View>,
-        guide: Incarnation,
-        call: CallId,
-        legs: &[Leg],
-    ) {
-        let needs = legs.first().and_then(Leg::needs);
-        let start = self.reached(view).filter(|it| (it.call(), Some(it.number)) == (call, needs));
-        let last = start.and_then(|start| legs.iter().try_fold(start, |it, leg| leg.follow(&it)));
-        if let Some(last) = last.filter(|last| Some(last.number) > needs) {
-            self.go_on_from(now, net, guide, last);
-        }
-    }
-
-    /// How far a trail has led from our `view`, if we are asking for one.
-    fn reached(&self, view: &Arc<View>) -> Option<Arc<View>> {
-        Some(self.tracker.as_ref()?.reached(view).clone())
-    }
-
-    fn go_on_from(&mut self, now: Time, net: &mut dyn Net, guide: Incarnation, reached: Arc<View>) {
-        if let Some(tracker) = &mut self.tracker {
-            tracker.handle_proven(now, self.presence.round_trip(), reached);
-        }
+        let trip = self.presence.round_trip();
+        self.tracker.iter_mut().for_each(|it| it.handle_proven(now, trip, reached.clone()));
         self.ask_the_way(now, net, guide);
     }
 

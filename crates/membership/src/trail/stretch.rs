@@ -8,7 +8,8 @@ use muster_consensus::SignedClosing;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
-use crate::history::{Certified, Chain, History};
+use crate::history::{Certified, Chain, History, Leg};
+use crate::limits::FAR_VIEWS;
 use crate::{Charter, View, ViewNumber};
 
 /// The most bytes of steps that a record keeps of one closed call. The archive has the earlier ones.
@@ -23,6 +24,13 @@ pub(crate) struct Stretch {
     steps: Vec<Arc<Certified>>,
     /// Without one, the last view has voted where to go.
     deed: Option<SignedClosing>,
+}
+
+/// A way through one branch, as a straggler is shown it. With a deed, it ends in the successor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stage {
+    pub legs: Vec<Leg>,
+    pub deed: Option<SignedClosing>,
 }
 
 impl Stretch {
@@ -63,23 +71,27 @@ impl Stretch {
         self.deed.as_ref()
     }
 
-    /// The part that a peer with view `have` needs, unless it needs earlier steps too.
-    pub fn from(&self, have: ViewNumber) -> Option<Self> {
+    /// The rest of it for a peer with view `have`, unless that needs earlier steps too.
+    pub fn from(&self, have: ViewNumber) -> Option<Stage> {
         // A signer may have learned of one more view than was closed.
         let passed = (have.0.checked_sub(self.after.0)? as usize).min(self.steps.len());
-        Some(Self { after: have, steps: self.steps[passed..].to_vec(), ..self.clone() })
+        let rest = Chain { after: have, base: None, steps: self.steps[passed..].to_vec() };
+        Some(Stage { legs: vec![Leg::Chain(rest)], deed: self.deed.clone() })
     }
 
-    /// Its steps, as views of the receiver's own branch.
-    pub fn chain(self) -> Chain {
-        Chain { after: self.after, base: None, steps: self.steps }
+    /// Part of the way from view `have` to where it begins.
+    pub fn approach(&self, archive: &Archive, have: ViewNumber) -> Option<Stage> {
+        let views = archive.closed(self.charter.call)?.read(have, FAR_VIEWS)?;
+        let legs = views.plan(&[], views.at(have)?, None, self.after.min(views.view().number));
+        (!legs.is_empty()).then_some(Stage { legs, deed: None })
     }
+}
 
-    /// The successor's first view, if this leads there from `view`.
+impl Stage {
+    /// The view that this proves to a peer that believes `view`.
     pub fn follow(&self, view: Arc<View>) -> Option<Arc<View>> {
-        let passed = view.number.0.checked_sub(self.after.0)? as usize;
-        let mut steps = self.steps.iter().skip(passed);
-        let last = steps.try_fold(view, |view, step| Some(step.check(&view)?.view().clone()))?;
-        self.deed.as_ref()?.verify(&last).map(Arc::new)
+        let fits = self.legs.first()?.needs() == Some(view.number);
+        let last = self.legs.iter().try_fold(fits.then_some(view)?, |it, leg| leg.follow(&it))?;
+        self.deed.as_ref().map_or(Some(last.clone()), |deed| deed.verify(&last).map(Arc::new))
     }
 }
