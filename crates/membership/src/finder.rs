@@ -2,25 +2,15 @@
 //!
 //! Anybody can knock or answer, so nothing here is proof. It only paces who is tried and who is told.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Time, ms};
-use muster_net::{Net, Strangers};
+use muster_base::{CallId, Time, ms};
 
-use crate::lookout::{Lookout, Prospects, Sighting};
-use crate::message::Flag;
-use crate::presence::Presence;
+use crate::Ticket;
+use crate::lookout::Lookout;
 use crate::tuning::{DROP_AFTER, REPEAT_EVERY};
-use crate::{Ticket, View};
 
-/// The time between any two knocks of a whole successor.
-const SCOUTING_GAP: Duration = ms(70);
-/// The same where little is to be expected: at the neighbours, and of the original.
-const IDLE_GAP: Duration = ms(500);
-/// The least time between two of a member's knocks at one neighbour.
-const NEIGHBOURS_REST: Duration = ms(4_000);
 /// For how long a relative is heard of only from strangers, before the person is told.
 const UNVOUCHED_FOR: Duration = ms(3_000);
 /// How seldom their word can change which relative that is.
@@ -33,7 +23,10 @@ const COMES_WITHIN: Duration = ms(3_000);
 #[derive(Default)]
 pub(crate) struct Finder {
     began_at: Option<Time>,
-    lookout: Lookout,
+    /// It alone knocks where nobody is known to be.
+    pub lookout: Lookout,
+    /// This is not the person's own branch, which looks for the whole call.
+    pub is_idle: bool,
     /// Until when packets that waited through a sleep may make it seem that we have a quorum.
     rests_until: Time,
     /// Where a relative's knock, or else a datagram that we could not open, came from.
@@ -50,72 +43,10 @@ pub(crate) struct Finder {
     given: Option<Ticket>,
 }
 
-/// What is known of where people are.
-pub(crate) struct Whereabouts<'a> {
-    pub presence: &'a Presence,
-    pub addresses: &'a BTreeMap<DeviceId, SocketAddr>,
-    pub neighbours: &'a [SocketAddr],
-    /// We ask for a seat, and so knock at the neighbours already.
-    pub is_seeking: bool,
-}
-
 impl Finder {
-    /// Knocks at the original's gate: where anybody who is not with us was, and at the neighbours.
-    ///
-    /// The original itself gives way to nobody. It only shows the dropped where it is now, in case
-    /// all whom they knew have moved or left.
-    pub fn knock(
-        &mut self,
-        now: Time,
-        net: &mut dyn Net,
-        view: &View,
-        known: Whereabouts,
-        enquiry: &[u8],
-    ) {
-        let Whereabouts { presence, addresses, neighbours, is_seeking } = known;
-        if !self.lookout.is_due(now) {
-            return;
-        }
-        let is_successor = !view.charter.ancestors.is_empty();
-        // A large call has entrants all the time, and each would begin with a knock at the dead.
-        let age = now - *self.began_at.get_or_insert(now);
-        if !is_successor && presence.is_large() && age < IDLE_GAP * view.seats.len() as u32 {
-            return;
-        }
-        if is_successor && let Some(stray) = net.strangers(now, Strangers::LatestStray).pop() {
-            self.caller.get_or_insert(stray);
-            self.lookout.handle_knock(now, stray);
-        }
-        self.caller.take_if(|_| is_successor && !is_seeking);
-        let in_touch = presence.seats().iter().filter(|seat| seat.in_touch);
-        let company = in_touch.clone().count() as u32;
-        // One who has only tried this branch, and given up, may have founded another.
-        let here = in_touch.filter(|seat| !seat.status.is(Flag::Leaving));
-        let is_sought = |device: &DeviceId| match is_successor {
-            true => here.clone().all(|seat| seat.device != *device),
-            false => view.dropped(device),
-        };
-        let missing = addresses.iter().filter(|(device, _)| is_sought(device));
-        let given = self.given.iter().flat_map(Ticket::addresses).filter(|_| is_successor);
-        let others = if is_successor && !is_seeking { neighbours } else { &[] };
-        let field = Prospects {
-            likely: missing.map(|(_, address)| *address).chain(given).collect(),
-            others,
-            ours: here.clone().filter_map(|seat| net.health(&seat.voice)?.address).collect(),
-            spared: Default::default(),
-            gap: match is_successor {
-                true => (SCOUTING_GAP * company).max(ms(200)),
-                false => IDLE_GAP * view.seats.len() as u32,
-            },
-            rests: [Duration::ZERO, NEIGHBOURS_REST.max(IDLE_GAP * company * others.len() as u32)],
-            greets: false,
-            offset: net.own().incarnation.0[0].into(),
-        };
-        self.lookout.knock(now, net, field, (view.charter.root(), enquiry));
-    }
-
-    pub fn inherit(&mut self, relative: &Self) {
-        self.lookout.inherit(&relative.lookout);
+    /// For how long we have been looking.
+    pub fn age(&mut self, now: Time) -> Duration {
+        now - *self.began_at.get_or_insert(now)
     }
 
     pub fn given(&self) -> Option<&Ticket> {
@@ -126,21 +57,13 @@ impl Finder {
         self.given = Some(ticket);
     }
 
-    /// Takes a relative's knock, which is returned if we `may_give_way`.
-    pub fn handle_knock(&mut self, now: Time, from: SocketAddr, may_give_way: bool) {
+    pub fn note_caller(&mut self, from: SocketAddr) {
         self.caller = Some(from);
-        if may_give_way {
-            self.lookout.handle_knock(now, from);
-        }
     }
 
     /// Where the last came from. That can be forged, so it earns one of a seeker's knocks.
     pub fn take_caller(&mut self) -> Option<SocketAddr> {
         self.caller.take()
-    }
-
-    pub fn handle_answer(&mut self, now: Time, from: SocketAddr, device: DeviceId) {
-        self.lookout.handle_sighting(from, Sighting { device, at: now, on_air: 0, opens: false });
     }
 
     pub fn handle_sleep(&mut self, now: Time) {

@@ -53,16 +53,6 @@ fn one_who_was_led_to_a_frozen_branch_still_finds_that_of_its_ticket() {
 }
 
 #[test]
-fn a_ticket_does_not_undo_a_regroup() {
-    let (mut call, old) = closed_once();
-    call.make("2", "kill").restart("1", "intact").advance(3_000);
-    call.command(0, Peer::regroup).unwrap();
-    call.within(1_000, |call| call.status(1).unwrap().regroup_offer.is_some());
-    call.make("0", "kill").command(1, Peer::regroup).unwrap();
-    call.advance(500).join("1", &old).becomes_call_of("1", 3_000);
-}
-
-#[test]
 fn whoever_asks_at_a_branch_that_was_tried_in_vain_is_told_so() {
     let (mut call, _) = closed_once();
     call.step("do = 'snapshot', who = '2'").advance(100);

@@ -2,24 +2,19 @@
 
 use std::net::SocketAddr;
 
-use muster_base::{DeviceId, wire};
+use muster_base::DeviceId;
 use muster_net::{Net, is_link_local};
 
 use super::Membership;
-use crate::message::{Application, Flag};
+use crate::message::Flag;
 use crate::presence::Reach;
 use crate::{Neighbours, Route, View};
 
 impl Membership {
-    /// The payload of a knock that asks only whether the call is there.
-    pub fn enquiry() -> Vec<u8> {
-        wire::encode(&None::<Application>)
-    }
-
     /// Sets where to knock besides the addresses that the call itself knows.
     pub fn set_neighbours(&mut self, neighbours: &Neighbours) {
         self.neighbours = neighbours.clone();
-        self.post.iter_mut().for_each(|post| post.lookout.stir());
+        self.finder.lookout.stir();
         self.stirred = true;
     }
 

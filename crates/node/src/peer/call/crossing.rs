@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Time, ms};
 use muster_membership::{
-    Bars, CommandError, Event, Lead, Phase, Refusal, Regrouping, TELL_BY, Ticket, Trace,
+    Bars, CommandError, Ending, Event, Lead, Phase, Refusal, Regrouping, TELL_BY, Ticket, Trace,
 };
 use muster_net::Past;
 
@@ -72,15 +72,6 @@ impl Call {
     /// See [`crate::Peer::regroup`].
     pub fn regroup(&mut self, cx: &mut Context, id: CallId) -> Result<CallId, CommandError> {
         self.follow_or_found(cx, id, Cause::Regroup)
-    }
-
-    /// Ends the wait of a Regroup that a ticket for `relative` would otherwise undo.
-    pub(super) fn finish_regroup(&mut self, cx: &mut Context, relative: CallId) {
-        let is_undone = |it: &Crossing| ![it.from, it.to].contains(&relative);
-        if let Some(it) = self.crossing().filter(|it| it.cause == Cause::Regroup && is_undone(it)) {
-            self.give_up(it, cx.now);
-            _ = self.regroup(cx, it.from);
-        }
     }
 
     pub(super) fn follow_or_found(

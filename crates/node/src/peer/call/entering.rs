@@ -58,7 +58,6 @@ impl Call {
     /// See [`crate::Peer::join`].
     pub fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
         let to = ticket.call();
-        self.finish_regroup(cx, to);
         let own = self.own().filter(|it| it.is_shown() && it.membership.wants_in());
         let own = own.map(|it| (it.id(), it.membership.is_off_hook() && it.membership.is_member()));
         match own {
@@ -170,8 +169,8 @@ impl Call {
         }
         self.ask_at(cx, ticket);
         let [old, entered] = self.pair(own, ticket.call()).expect("it was just entered");
-        entered.lend(|it, net| it.take_over_post(cx.now, net, post));
         entered.membership.wait_on(&old.membership);
+        entered.lend(|it, net| it.take_over_post(cx.now, net, post));
         if !given {
             entered.membership.set_awaits_press(true);
             self.shared.consent.revoke();
