@@ -58,7 +58,8 @@ fn a_stranger_signs_a_closing_and_gets_its_seat_unasked_by_the_successors_vote()
         } else {
             call.join("5", &ticket)
         };
-        call.within(3_000, |call| call.all_hear("0,1,5"));
+        // For a moment the last words of peer 2 pass for those of its twin.
+        call.within(3_000, |call| call.all_hear("0,1,5") && call.speaks(5));
         let (view, twin) = (call.status(5).unwrap().view.unwrap(), call.device(5));
         assert!(view.charter.ancestors.len() == 1 && view.seat(&twin).unwrap().since.0 > 1);
     }
