@@ -120,7 +120,12 @@ LARGE: list[Story] = [
     large.split_33_27,
     large.split_33_27_on_a_channel,
 ]
-ON_REQUEST: list[Story] = [upgrade.upgrade, turmoil.ticket_turmoil, turmoil.channel_turmoil]
+ON_REQUEST: list[Story] = [
+    upgrade.upgrade,
+    turmoil.ticket_turmoil,
+    turmoil.channel_turmoil,
+    turmoil.turmoil_of_24,
+]
 GROUPS = {"small": SHARING + ALONE, "browsers": BROWSERS, "large": LARGE}
 NAMES = GROUPS | {
     story.__name__: [story] for story in SHARING + BROWSERS + ALONE + LARGE + ON_REQUEST

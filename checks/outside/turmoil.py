@@ -6,7 +6,8 @@ A majority is seldom healthy, so the rules of time do not apply.
 import math
 import time
 
-from channels import back_up, revive
+from air import Air
+from channels import back_up, leader, revive
 from judges import SETTLE_S
 from notes import alert_stands, raise_alert, settle, writing
 from office import on_channel
@@ -145,3 +146,39 @@ def ticket_turmoil(scene: Scene) -> None:
 
 def channel_turmoil(scene: Scene) -> None:
     play_turmoil(scene, is_channel=True)
+
+
+def turmoil_of_24(scene: Scene) -> None:
+    """Returns come faster than views. Amid them the leader dies or is cut off, or all lose power."""
+    members, dice = [scene.peer(f"member{n}") for n in range(24)], scene.random
+    talkers = members[-3:]
+    for member in members[:-3]:
+        member.audio = "none"
+    scene.record.add("", "turmoil")
+    with Air(scene, members, 0.03, 0.01) as air:
+        air.drop_multicast()
+        ticket = scene.found(members[0])
+        for member in members[1:]:
+            member.start("join", ticket)
+        scene.whole("progress", "a call forms", members, talkers)
+        for fault in dice.sample(["death", "cut", "blackout"] * 4, 12):
+            scene.record.add("", "round", {"name": fault})
+            first = leader(members)
+            others = dice.sample([member for member in members if member is not first], 16)
+            for member in others[: dice.randint(3, 6)]:
+                member.start("join")
+                time.sleep(dice.uniform(0, 0.03))
+            time.sleep(dice.uniform(0, 0.1))
+            if fault == "cut":
+                air.split([first, *dice.sample(others, dice.randint(0, 10))])
+            for member in {"death": [first], "cut": [], "blackout": [first, *members]}[fault]:
+                member.stop()
+            time.sleep(dice.uniform(0.3, 3))
+            if fault == "cut":
+                air.heal()
+            for member in {"death": [first], "cut": [], "blackout": members}[fault]:
+                member.start("join")
+            if not scene.whole(
+                "progress", f"all are in one call after a {fault}", members, talkers
+            ):
+                return
