@@ -815,3 +815,5 @@ The story no longer speaks as the call forms, where the manual promises no calls
 | `7092284a` | The check from outside names a seat whose peer was killed before it said `started`. Its verdict had crashed | **As strict,** by a second model, since the change is the reviewer's |
 | `d735ed31` | An old disk's text may go to the view that it holds. Three rules are eased for the two new stories of turmoil alone | **Looser, and justified,** by that second model: the manual names the author's newest view |
 | Proposed | `left_call_gains_a_companion` would run on nine seeds, and excuse `time` and `progress` | **Refused:** its gaps are true breaches, so the test is not wrong |
+| `23a1668a` | CI plays its simulated scenarios even after a test has failed | **As strict:** either failure still fails it |
+| `ff2d53b6`, `658861db` | New seeds of the search may draw a crowd, and a crowd forms 32 at a time | **As strict:** the older seeds keep their scenarios |
