@@ -817,3 +817,6 @@ The story no longer speaks as the call forms, where the manual promises no calls
 | Proposed | `left_call_gains_a_companion` would run on nine seeds, and excuse `time` and `progress` | **Refused:** its gaps are true breaches, so the test is not wrong |
 | `23a1668a` | CI plays its simulated scenarios even after a test has failed | **As strict:** either failure still fails it |
 | `ff2d53b6`, `658861db` | New seeds of the search may draw a crowd, and a crowd forms 32 at a time | **As strict:** the older seeds keep their scenarios |
+| `2d940126`, `5c653748`, `43553c05` | A handset's test gains an alert. Others follow new signatures | **As strict,** or stricter |
+| `1e6935c9` | `co_movers_lose_their_third` loses its mark. `far_hidden_site` may show its bug, and a new scenario with longer links must | **Stricter:** no older scenario is excused more |
+| `e8209178` | Four press 200 ms later, since the lab was still muting them | **As strict: the test was wrong.** They still have 4 s from their presses |
