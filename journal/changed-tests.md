@@ -820,3 +820,6 @@ The story no longer speaks as the call forms, where the manual promises no calls
 | `2d940126`, `5c653748`, `43553c05` | A handset's test gains an alert. Others follow new signatures | **As strict,** or stricter |
 | `1e6935c9` | `co_movers_lose_their_third` loses its mark. `far_hidden_site` may show its bug, and a new scenario with longer links must | **Stricter:** no older scenario is excused more |
 | `e8209178` | Four press 200 ms later, since the lab was still muting them | **As strict: the test was wrong.** They still have 4 s from their presses |
+| `ec8cd354`, `5345bf98` | Four tests lose their marks, and `teams_adrift` must meet its own bounds | **Stricter** |
+| `def112b9` | Deletes a test that `5345bf98` had added, with the rule that it tested | **As strict as `9a6fb81d`,** which had neither. The commit does not mention it |
+| `3804044c` | A test waits for a twin to speak, and not only for its device to be heard | **Stricter: the test was wrong.** Its limit is the same |
