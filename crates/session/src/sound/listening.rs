@@ -13,7 +13,7 @@ use muster_voice::file::MAX_WAV_SAMPLES;
 use super::options::is_pipe;
 use super::pace::{self, Ticker};
 use super::recording::{Recording, Taken};
-use super::{LEASE, RETRY, Sound, lock, pipes};
+use super::{HUNG, LEASE, RETRY, Sound, lock, pipes};
 use crate::report::{Condition, Report, SoundPart};
 
 pub const GOES_ON: &str = ". The call goes on.";
@@ -99,7 +99,12 @@ fn record(sound: &Arc<Sound>, path: &Path) -> io::Result<()> {
 /// Keeps the loudspeaker ready, and runs it only while there is something to play.
 fn play_device(sound: &Sound) -> io::Result<()> {
     while sound.wants_devices() {
+        let asked_at = now();
         let mut loudspeaker = sound.watched(|| sound.host.loudspeaker())?;
+        // A tone may have waited all that time.
+        if now() - asked_at > HUNG {
+            sound.inbox.need.renew();
+        }
         sound.report(SoundPart::Speaker, Condition::Working, "The loudspeaker works.");
         rest(sound, || sound.rest_until(&sound.inbox.need));
         let (began, mut pace) = (now(), Ticker::new(pace::DEVICE));
@@ -140,5 +145,59 @@ fn rest(sound: &Sound, sleep: impl FnOnce() -> bool) {
         let missed = (now() - since).min(FORGOTTEN).as_millis() / BLOCK_TIME.as_millis();
         let (ears, _) = &mut *lock(&sound.ears);
         (0..missed).for_each(|_| _ = ears.play());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{self, Sender};
+
+    use muster_voice::device::{Capture, Playback};
+    use muster_voice::{Mix, Tone};
+
+    use super::*;
+    use crate::host::{Door, Host};
+    use crate::sound::need::LASTS;
+
+    /// It tells of each block whether that is loud.
+    struct SlowToOpen(Sender<bool>);
+
+    impl Host for SlowToOpen {
+        fn microphone(&self) -> io::Result<Box<dyn Capture>> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+
+        fn loudspeaker(&self) -> io::Result<Box<dyn Playback>> {
+            thread::sleep(LASTS);
+            Ok(Box::new(Self(self.0.clone())))
+        }
+
+        fn open_door(&self, _: &Path) -> io::Result<Box<dyn Door>> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+
+        fn enter(&self, _: &Path, _: Duration) -> io::Result<socket2::Socket> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+    }
+
+    impl Playback for SlowToOpen {
+        fn write(&mut self, mix: &Mix) -> io::Result<()> {
+            self.0.send(mix.mono.iter().any(|it| *it != 0.0)).map_err(io::Error::other)
+        }
+    }
+
+    #[test]
+    fn a_tone_waits_for_a_loudspeaker_that_is_slow_to_open() {
+        let (played, blocks) = mpsc::channel();
+        let sound = Sound::new(Arc::new(SlowToOpen(played)), Default::default()).unwrap();
+        sound.sound(Tone::OnAir);
+        let player = sound.clone();
+        thread::spawn(move || run(&player));
+        let is_heard = (0..300).any(|_| {
+            sound.need.renew();
+            blocks.recv_timeout(Duration::from_millis(100)) == Ok(true)
+        });
+        assert!(is_heard);
     }
 }
