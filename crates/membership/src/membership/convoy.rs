@@ -208,7 +208,7 @@ impl Membership {
 
     /// Whether we would be a passenger if we have been dropped.
     pub(super) fn is_one_of_a_camp(&self) -> bool {
-        self.seeker.application().is_some_and(Application::is_of_a_camp)
+        self.petition.application().is_some_and(Application::is_of_a_camp)
     }
 
     /// Cuts a `turn` down to one door, and lets the others have theirs. A whole camp sees a heal at
@@ -216,11 +216,11 @@ impl Membership {
     pub(super) fn knock_once(&self, now: Time, bout: &mut Bout, turn: &mut Vec<SocketAddr>) {
         let leader = self.view().and_then(|view| self.notes.addresses.get(&view.leader));
         // The last is where a sign points.
-        let likely = self.seeker.ticket().into_iter().flat_map(Ticket::addresses);
+        let likely = self.invitation.ticket().into_iter().flat_map(Ticket::addresses);
         let likely = likely.chain(leader.copied()).find(|it| turn.contains(it));
         let door = likely.or(turn.last().copied());
         *turn = Vec::from_iter(door);
-        let company = self.seeker.application().map_or(0, |it| it.company);
+        let company = self.petition.application().map_or(0, |it| it.company);
         bout.hold(now + 2 * self.presence.round_trip() + TURN * company.into());
     }
 
@@ -261,7 +261,7 @@ impl Membership {
 
     /// Any passenger could have sealed a convoy, so it is not for one who would take its sender's word.
     fn expects_convoy(&self, sender: Holder) -> bool {
-        self.seeker.application().is_some()
+        self.petition.application().is_some()
             && self.view().is_some()
             && self.anchor().is_none()
             && self.may_know_better(&sender.0)

@@ -140,7 +140,7 @@ impl Membership {
                     view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
                 });
                 self.asks_anew &= gone;
-                let asked = self.seeker.ticket().is_some()
+                let asked = self.invitation.ticket().is_some()
                     || self.awaits_channel()
                     || self.post.as_ref().is_some_and(|post| post.is_asked_back);
                 if gone && !asked && self.tickets.newest().is_none() {
@@ -221,22 +221,23 @@ impl Membership {
     /// Whether a request of ours could still be in a ballot. To forget the call then would leave a
     /// seat without a vote. It is safe once a leader with a quorum has had time to act on it.
     fn may_yet_be_seated(&mut self, now: Time, net: &mut dyn Net, view: Option<&View>) -> bool {
-        let Some((request, chance_at)) = &mut self.seeker.outstanding else { return false };
-        if let Some(view) = view {
-            if matches!(request.judge(view), Err(Objection::Stale | Objection::Barred)) {
-                return false;
-            }
-            let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
-            self.presence.probe(now, net, &leader.voice, *chance_at);
-            let held_up = [Flag::NoQuorum, Flag::DiskTrouble].map(|it| leader.status.is(it));
-            if !leader.in_touch || held_up.contains(&true) {
-                *chance_at = now;
-            }
-        } else {
-            // We cannot see what became of it.
-            *chance_at = now;
+        let Some((request, chance_at)) = self.petition.outstanding().cloned() else { return false };
+        let is_void =
+            |view| matches!(request.judge(view), Err(Objection::Stale | Objection::Barred));
+        if view.is_some_and(is_void) {
+            return false;
         }
-        now - *chance_at < WISH_LIFE
+        // With no view we cannot see what became of it.
+        let is_held_up = view.is_none_or(|view| {
+            let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
+            self.presence.probe(now, net, &leader.voice, chance_at);
+            !leader.in_touch
+                || [Flag::NoQuorum, Flag::DiskTrouble].iter().any(|it| leader.status.is(*it))
+        });
+        if is_held_up {
+            self.petition.keep_outstanding(now);
+        }
+        is_held_up || now - chance_at < WISH_LIFE
     }
 
     /// Whether the call can go on without the certificate that we hold.

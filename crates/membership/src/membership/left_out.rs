@@ -199,7 +199,7 @@ impl Membership {
             return is_stalled.then_some(Refusal::Stalled);
         }
         let is_seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
-        let is_answered = self.seeker.ticket().is_some() && self.seeker.answerers().count() > 0;
+        let is_answered = self.invitation.ticket().is_some() && self.seeker.answerers().count() > 0;
         if is_apart
             || verdict.is_some()
             || !self.has_voice() && (is_seated || is_answered && !is_unheard)

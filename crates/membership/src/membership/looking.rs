@@ -71,7 +71,7 @@ impl Membership {
         let has_post = self.post.is_some() && self.intent.is_in();
         let scouted =
             self.view().filter(|_| self.intent.is_in() && self.disk.has_record()).cloned();
-        let is_idle = self.finder.is_idle && !self.seeker.by_hand;
+        let is_idle = self.finder.is_idle && !self.invitation.is_by_hand();
         if is_idle || !(has_post || scouted.is_some() || haste.is_some()) {
             return;
         }
@@ -97,7 +97,7 @@ impl Membership {
                 if !has_post {
                     field.others = neighbours.ranked();
                     asked.extend(field.others);
-                    let named = self.seeker.ticket().into_iter().flat_map(Ticket::addresses);
+                    let named = self.invitation.ticket().into_iter().flat_map(Ticket::addresses);
                     let doors = self.notes.addresses.values().chain(neighbours.typed()).copied();
                     for door in doors.chain(named) {
                         asked.remove(&door);
@@ -106,7 +106,7 @@ impl Membership {
                 }
             }
             let enquiry = wire::encode::<Enquiry>(&(None, self.answers_as()));
-            let request = wire::encode(&self.seeker.application().filter(|_| !asked.is_empty()));
+            let request = wire::encode(&self.petition.application().filter(|_| !asked.is_empty()));
             let (own, shared) = (self.call, self.family());
             self.finder.lookout.knock(now, net, field, |to| match asked.contains(&to) {
                 true => (own, &request),

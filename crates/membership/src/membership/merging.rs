@@ -150,7 +150,7 @@ impl Membership {
 
     /// Tells the members where the relative is that has refused `trial`. It may list one of them.
     pub fn share_lead(&mut self, now: Time, net: &mut dyn Net, trial: &Self) {
-        if let Some(way) = trial.seeker.ticket().map(Ticket::without_secret) {
+        if let Some(way) = trial.invitation.ticket().map(Ticket::without_secret) {
             self.send_to_members(now, net, &Message::Merge(way, None));
         }
     }

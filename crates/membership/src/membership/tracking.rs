@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Incarnation, Time, wire};
+use muster_base::{CallId, DeviceId, Incarnation, Time};
 use muster_consensus::{Request, SignedClosing};
 use muster_keys::Holder;
-use muster_net::{Door, Net, Work};
+use muster_net::{Net, Work};
 
 use super::{Close, Membership};
 use crate::message::{Answer, Message};
@@ -119,12 +119,7 @@ impl Membership {
             // A knock at a channel's gate names nobody, and so is shown none. One at ours may be.
             let is_rested = net.pace(now, Work::Pressing).is_zero();
             if answer.bearer.is_some() && self.tracker.is_none() && is_rested {
-                net.knock(
-                    now,
-                    self.call,
-                    Door::Known(from),
-                    &wire::encode(&self.seeker.application()),
-                );
+                self.knock_at(now, net, [from]);
             }
             return false;
         }

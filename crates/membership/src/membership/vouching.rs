@@ -5,6 +5,7 @@ use muster_consensus::Voucher;
 
 use super::Membership;
 use crate::message::Answer;
+use crate::tuning::REPEAT_EVERY;
 use crate::{Refusal, View};
 
 impl Membership {
@@ -22,7 +23,8 @@ impl Membership {
     /// The voucher to ask for a seat with. Saved ones serve only a person who asks to join, or an
     /// old disk would bring back somebody who has hung up since.
     pub(super) fn voucher_to_ask_with(&self) -> Option<Voucher> {
-        let open = self.seeker.ticket().and(self.notes.vouchers.like(&self.seeker.open_tickets));
+        let open =
+            self.invitation.ticket().and(self.notes.vouchers.like(self.petition.open_tickets()));
         open.or_else(|| self.notes.vouchers.of(&self.tickets.newest()?.device()))
     }
 
@@ -69,8 +71,11 @@ impl Membership {
             Some(view) => admits(view, voucher),
             // A newcomer cannot tell who has been barred since, so its ticket's issuer goes first.
             None => {
-                (self.seeker.is_unanswered(now) || self.refusal() == Some(Refusal::CutOff))
-                    && (answer.call == self.call || self.seeker.ticket().is_none_or(|it| !it.asks))
+                let is_unanswered = self.seeker.unanswered_for(now) > REPEAT_EVERY
+                    && !self.invitation.awaits_issuer(now);
+                (is_unanswered || self.refusal() == Some(Refusal::CutOff))
+                    && (answer.call == self.call
+                        || self.invitation.ticket().is_none_or(|it| !it.asks))
                     && self.notes.vouchers.of(&voucher.ticket).is_some()
             }
         };

@@ -6,9 +6,9 @@
 
 use std::net::SocketAddr;
 
-use muster_base::{DeviceId, Retry, Time, wire};
+use muster_base::{DeviceId, Retry, Time};
 use muster_keys::Holder;
-use muster_net::{BRANCHES, Door, Fact, Net};
+use muster_net::{BRANCHES, Fact, Net};
 use serde::{Deserialize, Serialize};
 
 use super::{Close, Membership};
@@ -80,12 +80,7 @@ impl Membership {
         }
         let first = REPEAT_EVERY / 3 + self.presence.round_trip();
         if retry.poll(now, first, 4 * first, &mut self.random) {
-            net.knock(
-                now,
-                self.call,
-                Door::Known(address),
-                &wire::encode(&self.seeker.application()),
-            );
+            self.knock_at(now, net, [address]);
         }
         if retry.tries() <= MAX_KNOCKS {
             self.wake_by(retry.due_at().min(now + crate::tuning::BUSY_TICK));

@@ -45,7 +45,7 @@ impl Membership {
             self.enrolment.twin.seated = Some(seat.since);
         } else if self.enrolment.twin.seated.take_if(|ours| *ours < seat.since).is_some() {
             // If a request of ours could yet put the twin out, both might give way.
-            let asked = self.seeker.outstanding.as_ref();
+            let asked = self.petition.outstanding();
             let may_return = asked.is_some_and(|(request, _)| request.claim.basis >= seat.since);
             if !self.has_twin(now) {
                 self.emit(Event::Twin);

@@ -5,9 +5,9 @@
 
 use std::net::SocketAddr;
 
-use muster_base::{CallId, Time, wire};
+use muster_base::{CallId, Time};
 use muster_consensus::{MAX_ANCESTORS, Request};
-use muster_net::{Door, Net};
+use muster_net::Net;
 
 use crate::membership::Membership;
 use crate::message::Answer;
@@ -45,10 +45,9 @@ impl Membership {
     /// Knocks where the offer leads. On a large side our turn at that door would be long in coming.
     pub(super) fn ask_at_offer(&mut self, now: Time, net: &mut dyn Net) {
         if !self.who.kind.is_person()
-            && let Some(way) = self.offers.poll_asking(now, &mut self.random)
+            && let Some(way) = self.offers.poll_asking(now, &mut self.random).cloned()
         {
-            let payload = wire::encode(&self.seeker.application());
-            way.addresses().for_each(|to| net.knock(now, self.call, Door::Known(to), &payload));
+            self.knock_at(now, net, way.addresses());
         }
     }
 
