@@ -99,6 +99,9 @@ pub(crate) enum LinkFrame<'a> {
         #[serde(with = "serde_bytes")]
         datagram: &'a [u8],
     },
+    /// Asks for [`Self::Came`] at once, which makes room in the sender's window.
+    Timed(u8),
+    Came(u8),
 }
 
 /// A member to whom the sender seeks a bridge.
@@ -174,6 +177,8 @@ impl Pulse<'_> {
     pub const MEMBER: u8 = 2;
     /// Media takes much of the sender's uplink.
     pub const BUSY: u8 = 4;
+    /// The sender has lately met a queue that the receiver is likely to share.
+    pub const SHORT: u8 = 8;
     /// The sender is behind a NAT.
     pub const HIDDEN: u8 = 16;
     /// The sender wants to know where the receiver reaches it.

@@ -40,6 +40,9 @@ pub trait Net: Any + Send {
     /// Sends `message` to each of `to`.
     fn send(&mut self, now: Time, to: &[Incarnation], delivery: Delivery, message: &[u8]);
 
+    /// Gives up the reliable messages for `peer` that are `moot`.
+    fn withdraw(&mut self, peer: &Incarnation, moot: &dyn Fn(&[u8]) -> bool);
+
     /// Sends `peer` our [status](Fact::Status). A reply refreshes both ends' [`Health`].
     fn ping(&mut self, now: Time, peer: &Incarnation, ping: Ping);
 

@@ -2,6 +2,9 @@
 //!
 //! A message goes out in rounds, with the spare fragments that loss justifies. Another follows when
 //! the peer reports holes, or says nothing for a round trip, and then for longer and longer.
+//!
+//! Where packets are dear, silence more likely means a queue than a loss. Nothing long is then sent again
+//! until something that left after it has arrived.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +20,13 @@ use crate::slices::NARROW;
 const LIFETIME: Duration = ms(3_000);
 /// Up to this length a message is not bulk: it goes first, and is not paced.
 pub(crate) const SMALL: usize = 400;
+/// Up to this length it costs no more to send again than to ask after.
+const TINY: usize = 150;
 /// With less loss than this, a long fragment costs more to send twice than to send again.
 const LOSSY: f32 = 0.03;
-/// A message of more fragments is long. A thin link gets a spare for each so many.
+/// Where packets are dear, so few fragments get no spare until some have been lost.
+const FEW: usize = 4;
+/// A message of more fragments is long. Where packets are dear, each so many get one spare.
 const LONG: usize = 32;
 const MAX_MESSAGES: usize = 128;
 const MAX_BYTES: usize = 2 * MAX_MESSAGE;
@@ -33,8 +40,10 @@ pub(crate) struct Conditions {
     pub loss: f32,
     /// The chance of needing a resend that parity aims for.
     pub risk: f32,
-    /// Whether the uplink is too thin, or the radio too full, to spend on parity.
-    pub thin: bool,
+    /// Whether the uplink is thin, or the air short.
+    pub dear: bool,
+    /// Nothing that left before then is still on its way.
+    pub passed_until: Time,
     /// Only in a crowd does anybody wait for audio behind a long message.
     pub is_crowd: bool,
     /// When the peer was last known to hear us.
@@ -54,8 +63,9 @@ struct Outgoing {
     held: Indexes,
     /// What this round has yet to send.
     due: Indexes,
-    /// When the latest fragment left.
+    /// When the latest fragment left, and which it was.
     sent_at: Time,
+    sent_last: usize,
     /// When the peer was last found silent or deaf, and probed instead of being sent another round.
     stalled_at: Option<Time>,
     progress_at: Time,
@@ -86,6 +96,7 @@ impl Outbox {
             held: Indexes::default(),
             due: Indexes::default(),
             sent_at: now,
+            sent_last: 0,
             stalled_at: None,
             progress_at: now,
             blind_rounds: 0,
@@ -105,6 +116,11 @@ impl Outbox {
         {
             self.messages.remove(0);
         }
+    }
+
+    /// Gives up the messages that are `moot`, and long enough for that to matter.
+    pub fn withdraw(&mut self, moot: &dyn Fn(&[u8]) -> bool) {
+        self.messages.retain(|it| it.body.shape.length <= TINY || !moot(it.body.message()));
     }
 
     /// Whether a fragment of a bulk message is due, or else of a small one.
@@ -146,7 +162,11 @@ impl Outbox {
             (message.progress_at, message.blind_rounds, message.retried) = (now, 0, false);
         }
         message.held = report;
-        if message.due.is_empty() && now - message.sent_at >= link.round_trip * 3 / 4 {
+        let is_over = match link.dear {
+            true => report.contains(message.sent_last),
+            false => now - message.sent_at >= link.round_trip * 3 / 4,
+        };
+        if message.due.is_empty() && is_over {
             message.begin_round(link);
         }
     }
@@ -154,8 +174,14 @@ impl Outbox {
     /// The peer hears us: what waited for that goes on at once.
     pub fn resume(&mut self, link: Conditions) {
         for message in self.messages.iter_mut().filter(|message| message.stalled_at.is_some()) {
-            message.retried = true;
-            message.begin_round(link);
+            if !message.is_dear(link) {
+                message.retried = true;
+                message.begin_round(link);
+            } else if message.sent_at < link.passed_until {
+                message.retried = message.blind_rounds > 0;
+                message.blind_rounds += 1;
+                message.begin_round(link);
+            }
         }
     }
 
@@ -180,7 +206,11 @@ impl Outbox {
         self.messages.retain(|message| now < message.expiry(link));
         let mut probe = false;
         for message in self.messages.iter_mut().filter(|message| now >= message.timeout(link)) {
-            if message.blind_rounds > 0 && link.in_touch_at < Some(message.sent_at) {
+            let stalls = match message.is_dear(link) {
+                true => link.passed_until <= message.sent_at,
+                false => message.blind_rounds > 0 && link.in_touch_at < Some(message.sent_at),
+            };
+            if stalls {
                 (message.stalled_at, probe) = (Some(now), true);
             } else {
                 message.begin_blind_round(link);
@@ -201,6 +231,10 @@ impl Outgoing {
         (self.body.shape.length > SMALL) == bulk && !self.due.is_empty()
     }
 
+    fn is_dear(&self, link: Conditions) -> bool {
+        link.dear && self.body.shape.length > TINY
+    }
+
     fn append(&mut self, now: Time, frames: &mut Vec<u8>, limit: usize) {
         let Some(index) = self.due.first() else { return };
         let (length, bytes) = (self.body.shape.length as u32, self.body.fragment(index));
@@ -215,10 +249,12 @@ impl Outgoing {
     fn begin_round(&mut self, link: Conditions) {
         let shape = self.body.shape;
         let needed = shape.count.saturating_sub(self.held.len()).max(1);
-        let worth =
-            shape.length <= SMALL || needed > 1 + usize::from(link.thin) || link.loss > LOSSY;
+        let worth = match self.is_dear(link) {
+            true => needed > FEW || (self.blind_rounds > 0 && link.loss > LOSSY),
+            false => shape.length <= SMALL || needed > 1 || link.loss > LOSSY,
+        };
         let worth = worth && (shape.count <= LONG || link.is_crowd);
-        let most = if link.thin { needed.div_ceil(LONG) } else { usize::MAX };
+        let most = if link.dear { needed.div_ceil(LONG) } else { usize::MAX };
         let spares = shape.spares(needed, link.loss, link.risk).min(most) * usize::from(worth);
         self.schedule(0, needed + spares);
     }
@@ -226,7 +262,7 @@ impl Outgoing {
     /// Most likely the ack was lost, so one fragment is enough to draw another.
     fn begin_blind_round(&mut self, link: Conditions) {
         let shape = self.body.shape;
-        let fragments = 1 + usize::from(!link.thin && link.loss > LOSSY);
+        let fragments = 1 + usize::from(!link.dear && link.loss > LOSSY);
         self.schedule(self.blind_rounds * fragments % shape.count, fragments);
         self.retried = self.blind_rounds > 0;
         self.blind_rounds += 1;

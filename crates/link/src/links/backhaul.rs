@@ -1,8 +1,4 @@
-//! The link between two sites, which all their members share.
-//!
-//! It is often a twentieth as wide as their radios, and one download fills its queue for longer than
-//! voice can wait. Nobody sends over it often enough to measure it. So downloads cross at a pace
-//! that a thin one bears, which costs a wide one little: most are served within the site.
+//! Who shares a site, and so the link between two sites: their *backhaul*.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,32 +9,10 @@ use muster_net::Site;
 use super::Links;
 use crate::table::Slot;
 
-/// In bits a second.
-const PACE: u64 = 600_000;
-/// So much of that leaves at once.
-const BURST: Duration = ms(70);
 /// A site from which nothing has come for so long may have been cut off as a whole.
 const BLOCKED: Duration = ms(600);
-
-#[derive(Default)]
-pub(super) struct Backhaul {
-    /// When all that we have sent would have crossed at that pace.
-    idle_at: Time,
-}
-
-impl Backhaul {
-    pub fn sent(&mut self, now: Time, bytes: usize) {
-        let takes = Duration::from_micros(bytes as u64 * 8_000_000 / PACE);
-        self.idle_at = (self.idle_at.max(now) + takes).min(now + 3 * BURST);
-    }
-
-    /// When bulk may next cross, if not now.
-    pub fn blocked_until(&self, now: Time) -> Option<Time> {
-        Some((self.idle_at - now).saturating_sub(BURST))
-            .filter(|it| !it.is_zero())
-            .map(|it| now + it)
-    }
-}
+/// Among more members, two bear one label by chance in over 1% of calls.
+const BY_CHANCE: usize = 32;
 
 impl Links {
     /// Says what the host calls its network, if it can tell.
@@ -107,9 +81,10 @@ impl Links {
         }
     }
 
-    fn shares_its_site(&self, slot: Slot) -> bool {
+    pub(super) fn shares_its_site(&self, slot: Slot) -> bool {
         let (link, site) = (&self.table[slot], self.table[slot].reception.site);
-        site.is_some() && self.table.members_at(site).0 > link.is_member().into()
+        site.is_some()
+            && self.table.members_at(site).0 >= self.fewest_mates() + usize::from(link.is_member())
     }
 
     /// Those of `slots` for whom one copy could cross, in sets: each other site's, and then the *loose*,
@@ -153,7 +128,12 @@ impl Links {
     }
 
     pub(super) fn has_site_mates(&self) -> bool {
-        self.site().is_some_and(|own| self.table.members_at(Some(own)).0 > 0)
+        self.site().is_some_and(|own| self.table.members_at(Some(own)).0 >= self.fewest_mates())
+    }
+
+    /// How many others must bear a member's label for that to show a site.
+    fn fewest_mates(&self) -> usize {
+        1 + usize::from(self.table.len() > BY_CHANCE)
     }
 
     fn member_sites(&self) -> impl Iterator<Item = (Slot, Option<Site>)> {

@@ -52,6 +52,10 @@ impl Net for Links {
         }
     }
 
+    fn withdraw(&mut self, peer: &Incarnation, moot: &dyn Fn(&[u8]) -> bool) {
+        self.table.find(peer).into_iter().for_each(|slot| self.table[slot].withdraw(moot));
+    }
+
     fn ping(&mut self, now: Time, peer: &Incarnation, ping: Ping) {
         match ping {
             Ping::Tell => self.send_status(now, peer),

@@ -30,8 +30,7 @@ impl Links {
             || (SEEKING.contains(&place) && self.pressure(now).cap.is_none()))
             && payload >= LEAST_PAYLOAD
             && link.is_member()
-            && link.paths.address().map(Path::Direct) == Some(path)
-            && self.uplink_site().is_none_or(|camp| link.reception.site == Some(camp));
+            && link.paths.address().map(Path::Direct) == Some(path);
         if watched { self.common.uplink.device().watch(now, link.peer, payload) } else { 0 }
     }
 
@@ -50,6 +49,12 @@ impl Links {
         let found = device.take_watched(link.peer, late.sent);
         let Some(place @ Place { at, .. }) = found else { return };
         let wait = ms(late.wait_ms.into()).min(now - at);
+        if self.crosses(slot) {
+            device.heard_of_wait(now, wait);
+        }
+        if self.uplink_site().is_some_and(|camp| link.reception.site != Some(camp)) {
+            return;
+        }
         // A link's own estimate may have been made behind a queue.
         let trip = link
             .round_trip(&self.common)

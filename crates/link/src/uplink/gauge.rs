@@ -5,7 +5,7 @@ use std::time::Duration;
 use muster_base::Time;
 use muster_net::{Cap, FEW_CALLS, Jam, Past, Pressure, Wait};
 
-use super::{Device, Uplink};
+use super::{Device, NARROW_CAP, Uplink};
 use crate::timers::{ALARMS, BULK_QUEUE, CROWDING_LASTS, OVERLOADED, SIGNAL_QUEUE, SPARE_FOR};
 
 /// Pacing never lets a longer queue stand.
@@ -20,6 +20,14 @@ impl Uplink {
     pub fn last_pressure(&self) -> Pressure {
         let device = self.device();
         self.gauge(&device, device.ledger.last_at())
+    }
+
+    /// Whether what we have met ourselves bears on the other members: a queue, in a call that `crosses`
+    /// a backhaul, or a thin uplink at the hub, through which all views go.
+    pub fn has_shortage_to_tell(&self, now: Time, crosses: bool) -> bool {
+        let device = self.device();
+        let is_thin = !device.hearsay && device.cap().is_some_and(|cap| cap < NARROW_CAP / 2);
+        (crosses && device.own_past(now) == Past::Short) || (self.is_hub && is_thin)
     }
 
     fn gauge(&self, device: &Device, now: Time) -> Pressure {
@@ -65,6 +73,11 @@ impl Device {
     }
 
     pub(super) fn past(&self, now: Time) -> Past {
+        let is_told = self.told_at.is_some_and(|at| now - at < SPARE_FOR / 4);
+        if is_told { Past::Short } else { self.own_past(now) }
+    }
+
+    fn own_past(&self, now: Time) -> Past {
         match is_remembered(now, self.queued_at) {
             true if is_remembered(now, self.filled_at) || self.shares_air(now) => Past::Short,
             true => Past::Queued,

@@ -61,14 +61,20 @@ impl Trips {
         self.queue.stood(now) > PASSING_QUEUE
     }
 
-    /// Takes a round trip, however surprising, on the link whose quickest is `link`.
-    pub fn add(&mut self, now: Time, trip: Duration, link: &mut Quickest, capped: bool) {
+    /// Takes a round trip, however surprising, on the link whose quickest is `link`. Gives its excess.
+    pub fn add(
+        &mut self,
+        now: Time,
+        trip: Duration,
+        link: &mut Quickest,
+        capped: bool,
+    ) -> Duration {
         // A settled call has no round trips, and its route may have changed meanwhile.
         self.quickest.0.take_if(|(_, began)| now - *began >= 2 * DETOUR);
         let usual = self.quickest.add(now, trip, FIRST);
         let excess = trip.saturating_sub(link.add(now, trip, usual + FURTHER).max(usual));
         if excess > PAUSED {
-            return;
+            return excess;
         }
         let (jitter, at) = self.jitter;
         let weight = (now - at).min(FULL_QUEUE).div_duration_f32(WEATHER);
@@ -80,6 +86,7 @@ impl Trips {
         } else {
             self.add_wait(now, excess);
         }
+        excess
     }
 
     /// Takes a wait that was seen on one way alone.
@@ -90,6 +97,10 @@ impl Trips {
 }
 
 impl Quickest {
+    pub fn get(&self) -> Option<Duration> {
+        self.0.map(|(least, _)| least[0].min(least[1]))
+    }
+
     /// Takes a round trip, and gives the least. Before any, there has been one of `first`.
     fn add(&mut self, now: Time, trip: Duration, first: Duration) -> Duration {
         let (least, began) = self.0.get_or_insert(([first; 2], now));

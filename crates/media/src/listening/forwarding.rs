@@ -10,7 +10,7 @@ use super::Listening;
 use crate::frame::KeyId;
 use crate::media::{MediaContext, PacketArrival};
 use crate::packet::{Bundle, Item, Onward};
-use crate::routes::WORTH_MULTICAST;
+use crate::routes::{WORTH_MULTICAST, WORTH_REPEATING};
 
 /// A bundle that waited longer is not passed on: its listeners have asked the speaker by now.
 const FORWARD_WITHIN: Duration = ms(60);
@@ -47,7 +47,11 @@ impl Listening {
         if near.len() < WORTH_MULTICAST {
             far.extend(near);
         } else if cx.links.has_group_key() {
-            cx.links.multicast(cx.now, Cargo::Media, &packet);
+            let twice = cx.links.is_abroad(&came.from)
+                && !bundle.talk.repeats
+                && near.len() >= WORTH_REPEATING
+                && !self.is_crowded();
+            (0..=u8::from(twice)).for_each(|_| cx.links.multicast(cx.now, Cargo::Media, &packet));
         } else {
             // The key is just behind its certificate, and then the bundle is tried again.
             came.passed = served;

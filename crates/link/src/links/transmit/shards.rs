@@ -6,7 +6,9 @@ use std::time::Duration;
 use muster_base::{Incarnation, Time, ms, wire};
 use muster_net::CROWD;
 
+use crate::datagram::MAX_FRAMES;
 use crate::frame::{LinkFrame, Shard};
+use crate::link::SMALL;
 use crate::{Links, Transmit};
 
 /// A shard that has waited this long for the uplink is of no more use.
@@ -36,6 +38,11 @@ impl Waiting {
         self.0[0].iter().map(|queued| queued.frame.len()).sum()
     }
 
+    /// The receiver and the length of each that is for one peer.
+    pub(super) fn unicast(&self) -> impl Iterator<Item = (Incarnation, usize)> {
+        self.0.iter().flatten().filter_map(|queued| Some((queued.to?, queued.frame.len())))
+    }
+
     pub fn holds(&self, broadcast: ([u8; 8], u8)) -> bool {
         self.0.iter().flatten().any(|queued| queued.broadcast == broadcast)
     }
@@ -59,19 +66,37 @@ impl Links {
     /// Call only when nothing is ready.
     pub(super) fn next_shard(&mut self, now: Time) -> Option<Transmit> {
         while self.outgoing.ready.is_empty() {
-            let queued = self.outgoing.shards.0.iter_mut().find_map(VecDeque::pop_front)?;
+            let mut queued = self.take_shard(now)?;
             match queued.to.map(|to| self.table.find(&to)) {
                 _ if now - queued.at > LIFETIME => {}
                 None => self.send_multicast(now, queued.broadcast.0, &queued.frame),
                 Some(None) => {}
                 Some(Some(slot)) => {
-                    if self.crosses(slot) {
-                        self.backhaul.sent(now, queued.frame.len());
+                    let timing = self.poll_timing(slot);
+                    timing.map(|it| it.append(&mut queued.frame, MAX_FRAMES));
+                    self.send_encoded(now, slot, &queued.frame);
+                    if let Some(sent) = self.outgoing.ready.front() {
+                        self.enter_lane(now, slot, sent.bytes.len(), timing);
                     }
-                    self.send_encoded(now, slot, &queued.frame)
                 }
             }
         }
         self.outgoing.ready.pop_front()
+    }
+
+    /// The first that is short, or whose lane has room.
+    fn take_shard(&mut self, now: Time) -> Option<Queued> {
+        let opens_at = |it: &Queued| {
+            let to = it.to.filter(|_| it.frame.len() > SMALL)?;
+            self.lane_opens_at(now, self.table.find(&to)?)
+        };
+        let ranks = &self.outgoing.shards.0;
+        let free =
+            |rank: usize| Some((rank, ranks[rank].iter().position(|it| opens_at(it).is_none())?));
+        let Some((rank, place)) = (0..ranks.len()).find_map(free) else {
+            self.outgoing.wake_by(now, ranks.iter().flatten().filter_map(opens_at).min());
+            return None;
+        };
+        self.outgoing.shards.0[rank].remove(place)
     }
 }

@@ -17,8 +17,10 @@ impl Membership {
     pub(super) fn assume_leaders_cap(&self, now: Time, net: &mut dyn Net, view: &View) {
         let leader = view.index(&view.leader).map(|seat| self.presence.reach(seat));
         let cap = leader.map_or(0, |it| u32::from(it.status.thin_kbit) * 1_000);
+        // In a small call nobody carries any.
+        let least = if view.seats.len() < MANY_ANSWERS { 0 } else { FOUND_IN_PASSING };
         if cap > 0 {
-            net.note(now, Fact::LikelyCap(cap.max(FOUND_IN_PASSING)));
+            net.note(now, Fact::LikelyCap(cap.max(least)));
         }
     }
 
