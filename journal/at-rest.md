@@ -50,3 +50,7 @@ With the timers above, that took the median device from 2.7% and 117 wakes to 0.
 
 The profile is flat, and a wake costs 100 to 200 µs on a busy virtual machine, so only fewer wakes would help. A listener wakes 50 times a second for frames and 100 for the loudspeaker.
 Two blocks to a wake would save a third of those, and leave a card's buffer of 40 ms with 20 in hand. That was not risked with no real card to try it on, and would not reach the target.
+
+A bare sleep and wake costs 33 µs on the same machine. So a listener's 163 wakes are 0.54% before any work, against a target of 0.8.
+A trace of a silent follower shows 7.4 wakes a second of about 230 µs each: two beats, two bulletins, the session's review, and about two timers that send nothing. No function of Muster's has over 1.2% of them.
+Without those timers it might just reach 0.15%. That was not tried.

@@ -41,3 +41,8 @@ A first benchmark showed no difference at all, at 66 wakes each. Its peers stood
 - **No standard library was to be had** for Windows or musl, so it is compiled from source, by a pinned compiler. For macOS there is no kit, and so no file that can run.
 
 An Android app waits until one can be tested.
+
+## A loudspeaker that is slow to open
+
+On a busy machine `.ci/windows` failed: the tone for being on the air never sounded. The loudspeaker had been reported as hung while it opened. It runs only for 3 s after a sound is queued,
+so one that opens later than that goes straight to rest. It now runs after any slow opening. A unit test shows both, and the calls under Wine then passed.

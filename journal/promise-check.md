@@ -29,6 +29,8 @@ virtual machine, or eight for the calls of 50 and 60. Its load was 19 to 103. No
 | M104 | Of one press of 1.5 s, soon after the handset was in range again, only 10 frames came. Of another all frames came, but only 5 of its 15 notes could be told. Neither was traced, and the browser's share of the processor may be the cause. Such a press came in three of the story's six runs. The page and the pedal had none |
 | M61 | Two members reported two views in a row, and have no row for the change between them. Earlier checks saw this too |
 
+Both have since been traced and mended: [the presses](handsets.md#presses-that-were-lost), and [the rows](log.md#a-jump-that-hid-a-change).
+
 `record_of_the_day` failed by its own fault: it demanded a callsign on talk that began before the speaker's card was checked. It now waits for that, and then held.
 
 ## The page, the devices and the upgrades
