@@ -34,9 +34,9 @@ In two of the three, those who had to meet changed address together. In the thir
 | A floor under a link's round trip, at the least of its last four samples | [The shift on slow links](bugs/shift-hangs-up-in-order.md) stalled as before |
 | An heir from the middle as soon as two leaders leave in a row | Its first leaves were recorded after 2.1 s, which still fails that test |
 
-## Why `teams_adrift` misses its bounds
+## Why `teams_adrift` missed its bounds
 
-Two of four seeds meet them. Each silence of over 3.5 s that was traced has two faults in a row: somebody comes back, is offered a branch of two, and one of those two is lost within the second that a person takes to act.
+Two of four seeds met them, until [members were told sooner](why-progress-broke.md#teams_adrift). Each silence of over 3.5 s that was traced has two faults in a row: somebody comes back, is offered a branch of two, and one of those two is lost within the second that a person takes to act.
 The other needs 2.2 s to be sure of that, and a second to act. One such event is six of about 430 silences, so it sets the p99. Only acting unasked, or calling a member lost much sooner, would shorten it.
 
 ## Why there are more Regroups than in 0.3.0
@@ -65,4 +65,4 @@ Founding now ends that wish to return.
 `Trail`, `Tracker`, `Offers`, `Finder`, `Merger`, `Acts` and `Disk` now live outside `Membership`, and take what they need as arguments. After each step `Membership` asserts seven things that its parts take for granted.
 Every packet was the same before and after, on 152 seeds of the search and in three scenarios.
 
-The seeker, catching up, the round and the closings are still open to all of `Membership`. The code for finding and moving has not shrunk, and a seeker still has its own rota beside the lookout.
+The seeker, catching up, the round and the closings stayed open to all of `Membership`, and the code for finding and moving did not shrink. [The next sorting](why-progress-broke.md) and [one lookout](one-lookout.md) go on from here.

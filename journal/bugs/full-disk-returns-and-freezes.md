@@ -12,7 +12,7 @@ told `not_possible`, and gets its seat when its disk has room or somebody else h
 **Tests.** `two_that_return_do_not_freeze_a_call_of_two` and `one_that_returns_to_a_call_of_one_waits_for_room_or_for_a_third` in `traps`.
 
 **Cost.** Until then it is off the air, where it used to talk in a frozen call. Any return to a call of one takes about a round trip longer, or half a second
-with an empty disk. A newcomer writes nothing before its seat, so its full disk can still freeze a call of one, and so can [a follower's](full-disk-cannot-move.md#a-follower-freezes-a-lone-regrouper).
+with an empty disk. A newcomer's full disk can still freeze a call of one, and so can [a follower's](full-disk-cannot-move.md#a-follower-freezes-a-lone-regrouper).
 
 ## What that missed
 
@@ -30,7 +30,7 @@ A disk that hung stalled a small call too. The leader waited 500 ms and four rou
 The returner first calls its disk troubled after 600 ms. The wait is now 850 ms, and lasts while that flag stands. The price is 350 ms more for an empty disk that returns to a call that would need its vote.
 The test is `one_that_returns_with_a_disk_that_hangs_does_not_stall_a_call_of_one`.
 
-## Newcomers do it too (open)
+## Newcomers did it too
 
 **Found by** the last tester of the core, with real processes. The second release wedges too, and says nothing.
 
@@ -40,6 +40,9 @@ Such a newcomer was also heard while its own peer said `joining`.
 **Cause.** Only the dropped must show that they can save, and whoever has hung up is a newcomer. A full disk [counts for a newcomer's seat](full-disk-keeps-newcomers-out.md) on purpose.
 A speaker does not wait for its disk, and now a newcomer's status does not either.
 
-**Tests.** `two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two`, which is marked, and `a_newcomer_whose_disk_is_full_is_not_heard_while_it_is_shown_as_joining`.
+**Tests.** `two_newcomers_whose_disks_are_full_do_not_freeze_a_call_of_two`, `the_second_of_them_is_told_and_gets_in_once_it_has_room`, `nor_do_many_who_come_at_once` and `a_newcomer_whose_disk_is_full_is_not_heard_while_it_is_shown_as_joining`.
 
-**Next idea.** A newcomer could try a small write before it knocks, and be held back like a returner. That was not tried.
+**Fix.** A newcomer tries a small write as it knocks, and again for as long as that fails. It is held back like a returner only where the list already has a full disk and would need its vote.
+With no full disk seated, nobody waits for the trial.
+
+**Cost.** One more small write for each join. A call of one still seats such a newcomer, since the two would otherwise have nobody to talk to.

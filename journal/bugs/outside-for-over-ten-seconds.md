@@ -12,6 +12,8 @@
 | `no_chain_beside_a_thief` | 130031676 | By reading: a closing needs a member whose disk is 22 views old, and nobody has the chain. That takes a Regroup, and the checker counts the wait for it | |
 | `strangers_beside_a_thief` | 130005667 | The person is told that a relative needs a ticket, but not which. The lab's people look for one from the original, for which only a thief answers | A ticket from any other call. People then hung up healthy calls, and `lab_hangs_up` failed. So it did when they took one only if nobody held the call that was tried last. Both undone |
 
+The three with a thief have since lost their marks. [A later sorting by cause](../why-progress-broke.md) says why, and what is left.
+
 **With no test of their own.**
 
 | Seed | What is known |

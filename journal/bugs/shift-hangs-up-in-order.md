@@ -15,5 +15,12 @@ those who leave newest first.
 
 **Cost.** The senior member does not lead after such a rush.
 
-**Still open.** If the links went from 10 to 100 ms just before, no heir gets that far. Members outbid each other for over 4 s, as they did before the fix, probably because
-they still go by the old round trips. `so_has_one_whose_links_have_just_become_slow` is marked for it.
+**What that missed.** Only a handover chose from the middle. Wishes, takeovers and the next view's leader still went to the senior. The election's one order now has the rule, and a nominee waits for
+its probes instead of proposing a view of nothing. On steady links of 100 ms the slowest leave fell from 1,458 to 799 ms.
+
+**Still open.** If the links went from 10 to 100 ms just before, leaves take 2.5 to 5.0 s on twelve seeds. Only the old leader's links were in use, so an heir's links have the old delays. It times out early, and takes the longer route for a queue.
+`so_has_one_whose_links_have_just_become_slow` is marked for it.
+
+[A patch](../outgrown-delays.patch) has an idle link forget its delays once all others have become far slower. With it the slowest leaves took 1.26 to 2.17 s, and the marked test passed.
+But it failed `a_network_that_is_poor_everywhere_is_seldom_relayed_but_a_cut_in_it_is` and about four scenarios of `found`, so it was left out. It no longer applies cleanly to `link.rs`.
+Acting only on steady samples, with no loss, cap or shared air, was not tried.
