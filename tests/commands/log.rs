@@ -412,9 +412,8 @@ fn what_happened_while_a_device_slept_is_marked_as_learnt_late() {
     assert!(!missed.is_empty() && missed.iter().all(|row| row["late"] == true), "{missed:#?}");
 }
 
-#[test]
-fn with_no_spares_a_damaged_step_makes_no_row_false_and_the_hidden_views_are_counted() {
-    let ann = busy_log();
+/// Takes the spares out of a log, but for the last `kept`.
+fn remove_spares(ann: &Device, kept: usize) {
     let path = ann.home.join("log/00000001.jsonl");
     let without_spare = |line: &str| match line.split_once(r#","spare":""#) {
         Some((start, _)) => {
@@ -422,8 +421,28 @@ fn with_no_spares_a_damaged_step_makes_no_row_false_and_the_hidden_views_are_cou
         }
         None => format!("{line}\n"),
     };
-    let old: String = fs::read_to_string(&path).unwrap().lines().map(without_spare).collect();
-    fs::write(&path, old).and_then(|()| fs::remove_file(path.with_extension("end"))).unwrap();
+    let log = fs::read_to_string(&path).unwrap();
+    let last = log.rmatch_indices(r#","spare":""#).nth(kept).unwrap().0;
+    let (bare, rest) = log.split_at(last + log[last..].find('\n').unwrap() + 1);
+    let log = bare.lines().map(without_spare).collect::<String>() + rest;
+    fs::write(&path, log).and_then(|()| fs::remove_file(path.with_extension("end"))).unwrap();
+}
+
+/// As in a crowd's log.
+#[test]
+fn with_few_spares_a_damaged_step_hides_the_views_up_to_the_next() {
+    let ann = busy_log();
+    remove_spares(&ann, 2);
+    let mut expected = changes(&ann);
+    let last = expected.iter().filter_map(|row| row["view"].as_u64()).max().unwrap();
+    expected.retain(|row| !(Some(5)..Some(last - 1)).contains(&row["view"].as_u64()));
+    assert_eq!(changes_without(&ann, &[5]).0, expected);
+}
+
+#[test]
+fn with_no_spares_a_damaged_step_makes_no_row_false_and_the_hidden_views_are_counted() {
+    let ann = busy_log();
+    remove_spares(&ann, 0);
     let mut expected = changes(&ann);
     let later = expected.extract_if(.., |row| row["view"].as_u64() >= Some(5)).count();
     let (shown, error) = changes_without(&ann, &[5]);

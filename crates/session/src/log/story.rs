@@ -184,12 +184,16 @@ impl Story {
                 let decode = |text: &str| BASE64.decode(text.as_bytes()).unwrap_or_default();
                 let bytes = decode(link);
                 // Only its signatures tell whether a step is the next, or the lost line was.
-                let after_gap = std::mem::replace(&mut self.gaps, line.gaps) != line.gaps;
+                let after_gap = self.gaps != line.gaps;
                 let found = self.chain.follow(line.version, &bytes, verify || after_gap);
                 let found = found.or_else(|flaw| {
                     let spare = spare.as_deref().filter(|_| after_gap).ok_or(flaw)?;
                     self.chain.bridge(line.version, &decode(spare), &bytes).ok_or(flaw)
                 });
+                // Otherwise the gap is left for the next spare to bridge.
+                if found.is_ok() || spare.is_some() {
+                    self.gaps = line.gaps;
+                }
                 return match found {
                     Ok(finding) => self.take(line, finding, others),
                     Err(flaw) => {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use data_encoding::BASE64;
-use muster_node::{CallId, ChainLink, DeviceId, Passage, View};
+use muster_node::{CROWD, CallId, ChainLink, DeviceId, Passage, View};
 
 use super::files::{self, OpenLog, VERSION};
 use super::{LogEntry, LogLine, Moment};
@@ -20,6 +20,8 @@ const SYNC_WITHIN: Duration = Duration::from_secs(3);
 const MAX_UNWRITTEN: usize = 4 << 20;
 /// So many bytes of spare views do not count towards filling a file.
 const MAX_SPARED: usize = 3 << 20;
+/// A crowd's views are so long that only one in this many is a spare.
+const CROWD_SPARE_EVERY: u32 = 32;
 
 pub struct LogNote(pub Moment, pub CallId, pub LogNews);
 
@@ -169,7 +171,10 @@ impl LogWriter {
                 let last = self.views.insert(call, passage.view.clone());
                 let links = passage.links(last.as_deref());
                 let (newest, earlier) = links.split_last().expect("a passage has a link");
-                let spare = passage.previous().map(|it| text(&ChainLink::base(it.clone())));
+                let spare = passage.previous().filter(|it| {
+                    it.seats.len() <= CROWD || it.number.0.is_multiple_of(CROWD_SPARE_EVERY)
+                });
+                let spare = spare.map(|it| text(&ChainLink::base(it.clone())));
                 self.spared += spare.as_ref().map_or(0, String::len);
                 let earlier = earlier.iter().map(|it| link(it, None, true));
                 earlier.chain([link(newest, spare, late)]).collect()
