@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
-use muster_node::DeviceId;
+use muster_node::{CROWD, DeviceId};
 
 /// How long after a join a card may reach the log.
 const SHOWN_IN: SignedDuration = SignedDuration::from_secs(3);
+/// And how much later for each member of a crowd, who meet in turn.
+const CROWDS_TURN: SignedDuration = SignedDuration::from_millis(500);
 
 #[derive(Default)]
 pub struct Stays {
@@ -21,6 +23,7 @@ impl Stays {
     /// Takes those who are there from this `time` on.
     pub fn handle_list(&mut self, time: Timestamp, seated: impl IntoIterator<Item = DeviceId>) {
         let mut gone = std::mem::take(&mut self.open);
+        let turns = if gone.len() > CROWD { gone.len() as i32 } else { 0 };
         for device in seated {
             let since = gone.remove(&device).unwrap_or_else(|| {
                 self.brief.remove(&device.to_string());
@@ -29,7 +32,7 @@ impl Stays {
             self.open.insert(device, since);
         }
         for (device, since) in gone {
-            if time.duration_since(since) >= SHOWN_IN {
+            if time.duration_since(since) >= SHOWN_IN + CROWDS_TURN * turns {
                 self.long.insert(device);
             } else if !self.long.contains(&device) {
                 self.brief.insert(device.to_string());
