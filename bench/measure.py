@@ -26,13 +26,13 @@ def options(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-def lab(muster: Path, scenario: str, seed: int, how: str = "run") -> Json:
+def lab(muster: Path, scenario: str, seed: int, how: str = "run", *flags: str) -> Json:
     """Plays a scenario, given as text, by `lab run` or `lab sim`. A broken promise is in the report."""
     with tempfile.TemporaryDirectory() as folder:
         file, out = Path(folder, "scenario.toml"), Path(folder, "out")
         file.write_text(scenario)
         run = subprocess.run(
-            [muster, "lab", how, file, "--seed", str(seed), "--out", out],
+            [muster, "lab", how, file, "--seed", str(seed), "--out", out, *flags],
             capture_output=True,
             text=True,
             check=False,
@@ -46,6 +46,11 @@ def lab(muster: Path, scenario: str, seed: int, how: str = "run") -> Json:
 def named(name: str) -> str:
     """The text of a scenario in scenarios/."""
     return (ROOT / "scenarios" / f"{name}.toml").read_text()
+
+
+def cpu_seconds(pid: int) -> float:
+    # As clock_getcpuclockid.
+    return time.clock_gettime(~pid << 3 | 2)
 
 
 class Peers(ExitStack):
@@ -98,8 +103,7 @@ class Peers(ExitStack):
         """Each peer's percentage of a core over the next `seconds`, and then its PSS in MB."""
 
         def cpu() -> list[float]:
-            # As clock_getcpuclockid.
-            return [time.clock_gettime(~pid << 3 | 2) for pid in self.pids]
+            return [cpu_seconds(pid) for pid in self.pids]
 
         def pss(pid: int) -> float:
             return (
