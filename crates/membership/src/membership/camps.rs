@@ -1,17 +1,35 @@
 //! Keeping downloads off the backhaul between camps, which voice needs.
 
 use muster_base::{Incarnation, Time, wire};
-use muster_keys::Holder;
-use muster_net::{Delivery, Net};
+use muster_keys::{Holder, LeafPrints};
+use muster_net::{CROWD, Delivery, Net, Site};
 
 use super::Membership;
-use crate::message::Message;
+use crate::message::{Fetch, Message};
 use crate::presence::Reach;
 use crate::tuning::{FEW, GUEST_LIFE};
 use crate::{View, ViewNumber};
 
 /// So many members of each camp fetch from another camp at once.
 const ELDERS: usize = 2;
+/// So many members of each site of a crowd serve its newcomers.
+const HOSTS: usize = 4;
+
+/// The site of `peer`, if it `lacks` all of a crowd's list and keys, and shares a radio or a backhaul.
+fn newcomers_site(
+    now: Time,
+    net: &dyn Net,
+    view: &View,
+    peer: &Incarnation,
+    lacks: &Fetch,
+) -> Option<Site> {
+    let is_new = view.seats.len() > CROWD
+        && lacks.keyed == ViewNumber::default()
+        && lacks.kept.is_none()
+        && lacks.leaves == LeafPrints::default();
+    let way = is_new.then(|| net.way(now, peer))?;
+    way.site.filter(|_| way.abroad || (way.near && net.pressure(now).shared))
+}
 
 impl Membership {
     /// Whom to ask in the place of a member in another camp. What a backhaul has lost, the whole
@@ -60,6 +78,49 @@ impl Membership {
         let Some(leader) = view.seat(&view.leader) else { return false };
         let (leader, entrant) = (net.way(now, &leader.incarnation), net.way(now, entrant));
         leader.abroad && !entrant.abroad && entrant.site != leader.site && self.has_key()
+    }
+
+    /// Who is to serve `entrant`, if it is new to a crowd and at a large site. All name the same one of
+    /// the site's elders, so that it gets one download, and its radio carries few at a time.
+    pub(super) fn host_of(
+        &self,
+        now: Time,
+        net: &dyn Net,
+        view: &View,
+        entrant: Holder,
+        lacks: &Fetch,
+    ) -> Option<Incarnation> {
+        let site = newcomers_site(now, net, view, &entrant.1, lacks)?;
+        let there = self.presence.seats().iter().filter(|it| {
+            it.in_touch
+                && it.device != view.leader
+                && self.presence.site_of(&it.device) == Some(site)
+        });
+        let there = Vec::from_iter(there.take(HOSTS));
+        (there.len() == HOSTS)
+            .then(|| there[usize::from(entrant.0.0[0]) % HOSTS].voice)
+            .filter(|it| *it != entrant.1)
+    }
+
+    /// The newcomers to a crowd who must wait for a seat, because their site's hosts are all busy.
+    /// Whoever has a seat and no key is sent every frame and shard by itself.
+    pub(super) fn queue_at_sites(&self, now: Time, net: &dyn Net, view: &View) -> Vec<Incarnation> {
+        let mut new = Vec::from_iter(self.agenda.applications().filter_map(|it| {
+            let claim = &it.request.claim;
+            let site = newcomers_site(now, net, view, &claim.incarnation, &it.lacks)?;
+            let is_ready = view.seat(&claim.device).is_none()
+                && self.is_admitted(view, &it.request)
+                && self.may_enter(now, net, view, &claim.incarnation);
+            is_ready.then(|| (self.agenda.applied_at(claim.device), claim.incarnation, site))
+        }));
+        new.sort();
+        let seats = self.presence.seats().iter().filter(|it| !new.is_empty() && !it.has_taken_seat);
+        let mut busy = Vec::from_iter(seats.filter_map(|it| net.way(now, &it.voice).site));
+        new.retain(|(.., site)| {
+            busy.push(*site);
+            busy.iter().filter(|it| *it == site).count() > HOSTS
+        });
+        new.into_iter().map(|(_, peer, _)| peer).collect()
     }
 
     /// Refers an entrant in another camp to a member there, and says if it did. That is done once,

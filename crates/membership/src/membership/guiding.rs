@@ -191,6 +191,7 @@ impl Membership {
                 self.usher(now, net, view, &application);
             }
         }
+        self.serve_line(now, net, view);
         // If we have just proposed, one message can hold all.
         if !self.inbox.is_empty() || self.round.unstaged.is_some() {
             return;
