@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use muster_base::{Time, ms};
 
+use crate::timers::STANDING_QUEUE;
+
 const MAX_TRAINS: usize = 40;
 /// So many late trains in a row seldom lose their last mark by chance.
 const OVERFLOWS: usize = 2;
@@ -206,7 +208,10 @@ impl Trains {
     /// Whether the heads of the latest bursts have all come, and none of their ends by `now`.
     pub fn pass_only_heads(&self, now: Time) -> bool {
         let is_long = |it: &&Train| it.length() >= super::LEAST_BURST as f32;
-        let trains = self.since(self.fit_from).filter(|it| now - it.at >= OVERDUE);
+        // On a long route an end may only be on its way, until a later head has passed it.
+        let passed_at = self.all.iter().rfind(|it| it.head().is_some()).map_or(now, |it| it.at);
+        let is_over = |it: &&Train| now - it.at >= OVERDUE && passed_at - it.at >= STANDING_QUEUE;
+        let trains = self.since(self.fit_from).filter(is_over);
         let latest = trains.filter(is_long).take(BEHEADED);
         latest.filter(|it| it.head().is_some() && it.spread().is_none()).count() == BEHEADED
     }

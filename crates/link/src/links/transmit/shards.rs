@@ -76,7 +76,7 @@ impl Links {
                     timing.map(|it| it.append(&mut queued.frame, MAX_FRAMES));
                     self.send_encoded(now, slot, &queued.frame);
                     if let Some(sent) = self.outgoing.ready.front() {
-                        self.enter_lane(now, slot, sent.bytes.len(), timing);
+                        self.enter_strait(now, slot, sent.bytes.len(), timing);
                     }
                 }
             }
@@ -84,11 +84,11 @@ impl Links {
         self.outgoing.ready.pop_front()
     }
 
-    /// The first that is short, or whose lane has room.
+    /// The first that is short, or whose strait has room.
     fn take_shard(&mut self, now: Time) -> Option<Queued> {
         let opens_at = |it: &Queued| {
             let to = it.to.filter(|_| it.frame.len() > SMALL)?;
-            self.lane_opens_at(now, self.table.find(&to)?)
+            self.strait_opens_at(now, self.table.find(&to)?)
         };
         let ranks = &self.outgoing.shards.0;
         let free =

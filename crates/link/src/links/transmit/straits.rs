@@ -1,4 +1,4 @@
-//! A window for what is in flight through each place that may be narrow.
+//! A window for what is in flight through each *strait*: a place that may be narrow.
 //!
 //! Control that waits here is no later than if it waited in a router's queue, and here voice can pass
 //! it. So across a backhaul, and anywhere once the air is short, only a window of it is on its way.
@@ -30,8 +30,8 @@ const TRIP: Duration = ms(150);
 const TIMED: usize = 4;
 
 #[derive(Default)]
-pub(super) struct Lanes {
-    all: BTreeMap<Toward, Lane>,
+pub(super) struct Straits {
+    all: BTreeMap<Toward, Strait>,
     last_id: u8,
 }
 
@@ -45,7 +45,7 @@ enum Toward {
 }
 
 #[derive(Default)]
-struct Lane {
+struct Strait {
     window: usize,
     /// Oldest first.
     flights: VecDeque<Flight>,
@@ -69,7 +69,7 @@ struct Flight {
     load: usize,
 }
 
-impl Lane {
+impl Strait {
     fn in_flight(&self, now: Time) -> impl Iterator<Item = &Flight> {
         self.flights.iter().filter(move |it| now < it.until)
     }
@@ -120,25 +120,25 @@ fn scaled(window: usize, links: usize, trip: Duration) -> usize {
 impl Links {
     /// Whether our control has just met a queue on the way to `peer`.
     pub fn is_queued_toward(&self, now: Time, peer: &Incarnation) -> bool {
-        let lane = self.table.find(peer).and_then(|slot| self.lane(slot));
-        lane.is_some_and(|lane| lane.queue(now) > BUDDING_QUEUE)
+        let strait = self.table.find(peer).and_then(|slot| self.strait(slot));
+        strait.is_some_and(|strait| strait.queue(now) > BUDDING_QUEUE)
     }
 
     /// When something long may next leave for `slot`, if not now.
-    pub(super) fn lane_opens_at(&self, now: Time, slot: Slot) -> Option<Time> {
-        self.lane(slot)?.opens_at(now)
+    pub(super) fn strait_opens_at(&self, now: Time, slot: Slot) -> Option<Time> {
+        self.strait(slot)?.opens_at(now)
     }
 
     /// How long its window holds up so many `bytes` for `slot`.
-    pub(super) fn lane_time(&self, slot: Slot, bytes: usize) -> Duration {
-        let time = |lane: &Lane| lane.trip.mul_f32(bytes as f32 / lane.window as f32);
-        self.lane(slot).map(time).unwrap_or_default()
+    pub(super) fn strait_time(&self, slot: Slot, bytes: usize) -> Duration {
+        let time = |strait: &Strait| strait.trip.mul_f32(bytes as f32 / strait.window as f32);
+        self.strait(slot).map(time).unwrap_or_default()
     }
 
     /// The frame that has the next long datagram for `slot` timed, if that is due.
     pub(super) fn poll_timing(&mut self, slot: Slot) -> Option<LinkFrame<'static>> {
-        let (toward, Lanes { all, last_id }) = (self.toward(slot)?, &mut self.outgoing.lanes);
-        let is_due = |lane: &Lane| (lane.untimed + MAX_DATAGRAM) * TIMED >= lane.window;
+        let (toward, Straits { all, last_id }) = (self.toward(slot)?, &mut self.outgoing.straits);
+        let is_due = |strait: &Strait| (strait.untimed + MAX_DATAGRAM) * TIMED >= strait.window;
         all.get(&toward).is_none_or(is_due).then(|| {
             *last_id = last_id.wrapping_add(1);
             LinkFrame::Timed(*last_id)
@@ -146,7 +146,7 @@ impl Links {
     }
 
     /// Counts a datagram that leaves for `slot`, with what [`Self::poll_timing`] gave for it.
-    pub(super) fn enter_lane(
+    pub(super) fn enter_strait(
         &mut self,
         now: Time,
         slot: Slot,
@@ -154,13 +154,17 @@ impl Links {
         timing: Option<LinkFrame>,
     ) {
         let Some(toward) = self.toward(slot) else { return };
-        let (link, Lanes { all, last_id }) = (&self.table[slot], &mut self.outgoing.lanes);
-        all.retain(|_, lane| now - lane.timed_at < SPARE_FOR);
+        let (link, Straits { all, last_id }) = (&self.table[slot], &mut self.outgoing.straits);
+        all.retain(|_, strait| now - strait.timed_at < SPARE_FOR);
         let trip = link.least_trip(&self.common);
         let window = scaled(WINDOW[0], self.table.len(), trip);
-        let lane =
-            all.entry(toward).or_insert(Lane { window, trip, timed_at: now, ..Lane::default() });
-        lane.enter(now, bytes, timing.map(|_| (link.peer, *last_id)), trip);
+        let strait = all.entry(toward).or_insert(Strait {
+            window,
+            trip,
+            timed_at: now,
+            ..Strait::default()
+        });
+        strait.enter(now, bytes, timing.map(|_| (link.peer, *last_id)), trip);
     }
 
     /// Replies at once, since the time of that is the measure. An ack that is owed goes along.
@@ -174,16 +178,16 @@ impl Links {
     pub(in crate::links) fn handle_came(&mut self, now: Time, slot: Slot, id: u8) {
         let link = &mut self.table[slot];
         let timed = Some((link.peer, id));
-        for lane in self.outgoing.lanes.all.values_mut() {
-            if let Some(place) = lane.flights.iter().rposition(|it| it.timed == timed) {
-                let wait = link.time_trip(now, now - lane.flights[place].sent_at, &self.common);
-                lane.land(now, place, wait, self.common.uplink.links);
+        for strait in self.outgoing.straits.all.values_mut() {
+            if let Some(place) = strait.flights.iter().rposition(|it| it.timed == timed) {
+                let wait = link.time_trip(now, now - strait.flights[place].sent_at, &self.common);
+                strait.land(now, place, wait, self.common.uplink.links);
             }
         }
     }
 
-    fn lane(&self, slot: Slot) -> Option<&Lane> {
-        let all = &self.outgoing.lanes.all;
+    fn strait(&self, slot: Slot) -> Option<&Strait> {
+        let all = &self.outgoing.straits.all;
         (!all.is_empty()).then(|| all.get(&self.toward(slot)?))?
     }
 
@@ -205,5 +209,52 @@ impl Links {
             return None;
         }
         (pressure.past == Past::Short || is_thin).then_some(Toward::Near)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends for 5 s through a link of so many `kbit`. Gives the percent of it that was used, and
+    /// the longest wait of the last 4 s, in milliseconds.
+    fn fill(kbit: u64, route: Duration) -> (u64, u128) {
+        let mut strait = Strait { window: WINDOW[0], ..Strait::default() };
+        let (mut replies, mut idle_at) = (VecDeque::new(), Time::default());
+        let (mut passed, mut longest) = (0, Duration::ZERO);
+        for millis in 0..5_000 {
+            let now = Time::default() + ms(millis);
+            while let Some((_, wait)) = replies.pop_front_if(|it: &mut (Time, _)| it.0 <= now) {
+                let place = strait.flights.iter().position(|it| it.timed.is_some()).unwrap();
+                strait.land(now, place, Some(wait), 8);
+                (passed, longest) =
+                    (passed + 1, if millis < 1_000 { wait } else { longest.max(wait) });
+            }
+            while strait.opens_at(now).is_none() {
+                strait.enter(now, 1_000, Some((Incarnation([1; 32]), 0)), route);
+                replies.push_back((idle_at.max(now) + route, idle_at - now));
+                idle_at = idle_at.max(now) + Duration::from_micros(8_000_000 / kbit);
+            }
+        }
+        (passed * 8 * 100 / 5 / kbit, longest.as_millis())
+    }
+
+    #[test]
+    fn a_window_fills_any_link_and_queues_no_longer_than_a_round_trip_takes() {
+        for (kbit, route) in [(250, 10), (500, 60), (500, 140), (3_000, 60), (20_000, 60)] {
+            let (used, wait) = fill(kbit, ms(route));
+            assert!(
+                used >= 90 && wait <= u128::from(route + 20).max(90),
+                "{used}% of {kbit}, behind {wait} ms"
+            );
+        }
+    }
+
+    #[test]
+    fn what_the_dead_were_sent_is_soon_out_of_the_way() {
+        let (mut strait, start) = (Strait { window: 1_000, ..Strait::default() }, Time::default());
+        strait.enter(start, 1_000, Some((Incarnation([1; 32]), 0)), ms(60));
+        let opens = [0, 199, 200].map(|at| strait.opens_at(start + ms(at)).is_none());
+        assert_eq!(opens, [false, false, true]);
     }
 }
