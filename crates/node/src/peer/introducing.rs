@@ -198,10 +198,14 @@ impl Peer {
         }
         let (card, notices) = (&it.card, &self.notices);
         let notice = if let Some(client) = it.clients.iter_mut().find(|it| it.awaits(&envelope)) {
+            let was_away = client.is_returning();
             let Some(notice) = client.handle_reply(now, &envelope, card, notices, &mut it.random)
             else {
                 return false;
             };
+            if was_away {
+                it.carriage.prefer(now, client.address);
+            }
             self.upkeep.unsaved |=
                 client.is_chosen && self.neighbours.add_introducer(client.address);
             if it.apart.handle_sightings(now, &client.apart) {
@@ -261,16 +265,11 @@ impl Peer {
         it.stirred |= it.clients.len() < before;
         for client in it.clients.iter_mut().filter(|client| client.due() <= now) {
             (it.requests, it.stirred) = (it.requests + 1, true);
-            match client.ask(
-                now,
-                it.requests,
-                &it.question,
-                &it.card,
-                &self.notices,
-                &mut it.random,
-            ) {
-                Some(request) => self.actions.push_back(Action::Send(request)),
-                None => it.links.knock(now, it.gate, client.address, &[]),
+            let request =
+                client.ask(now, it.requests, &it.question, &it.card, &self.notices, &mut it.random);
+            self.actions.extend(request.map(Action::Send));
+            if client.needs_knock(now) {
+                it.links.knock(now, it.gate, client.address, &[]);
             }
         }
         self.actions.extend(std::iter::from_fn(|| it.links.poll_transmit(now)).map(Action::Send));

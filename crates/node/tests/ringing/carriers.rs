@@ -113,6 +113,15 @@ fn so_it_does_if_only_one_site_stops_hearing_the_first() {
 }
 
 #[test]
+fn a_site_whose_nat_gives_it_new_addresses_is_carried_again_before_anybody_is_dropped() {
+    let gaps = Vec::from_iter((0..6).map(|seed| {
+        let mut lan = one_call(seed, 1 + usize::from(seed % 2));
+        longest_gap(&mut lan, |lan| _ = lan.ports.insert(1, 9_000), 3_000)
+    }));
+    assert!(gaps.iter().all(|gap| *gap <= 700), "{gaps:?} ms");
+}
+
+#[test]
 fn a_direct_way_is_taken_when_it_opens_and_the_carrier_again_when_it_closes() {
     for seed in 0..8 {
         let mut lan = one_call(seed, 1);

@@ -22,6 +22,8 @@ pub struct Lan {
     /// Whether two devices can open their NATs to each other.
     pub can_punch: bool,
     holes: BTreeSet<(usize, usize)>,
+    /// The port that a NAT has given all its devices in place of their own. They are not told.
+    pub ports: BTreeMap<u8, u16>,
     /// Pairs between whom all is lost, from the first to the second.
     pub cuts: BTreeSet<(usize, usize)>,
     /// The longest datagram that passes from one to another, where there is a limit.
@@ -80,6 +82,7 @@ impl Lan {
             nats: BTreeMap::new(),
             can_punch: false,
             holes: BTreeSet::new(),
+            ports: BTreeMap::new(),
             cuts: BTreeSet::new(),
             widths: BTreeMap::new(),
             sent: Vec::new(),
@@ -227,6 +230,20 @@ impl Lan {
         self.sent.push((from, to, bytes));
     }
 
+    /// What goes to a port that a NAT has given up is lost.
+    fn send_to(&mut self, who: usize, to: SocketAddr, bytes: Vec<u8>) {
+        if self.ports.is_empty() || to == self.seen_by(who, index(to)) {
+            self.send(who, index(to), bytes);
+        }
+    }
+
+    /// The address that `who` has for `other`.
+    fn seen_by(&self, who: usize, other: usize) -> SocketAddr {
+        let nat = self.nats.get(&other).filter(|nat| self.nats.get(&who) != Some(nat));
+        let port = nat.and_then(|nat| self.ports.get(nat).copied());
+        port.map_or(address(other), |port| (address(other).ip(), port).into())
+    }
+
     fn step(&mut self) {
         self.now = self.now + TICK;
         let now = self.now;
@@ -235,7 +252,8 @@ impl Lan {
         {
             let (from, _, mut bytes) = self.sent[number].clone();
             if to < self.devices.len() {
-                self.act(to, |peer, now| peer.handle_datagram(now, address(from), &mut bytes));
+                let from = self.seen_by(to, from);
+                self.act(to, |peer, now| peer.handle_datagram(now, from, &mut bytes));
             }
         }
         let ticks = now.as_micros() / 1_000;
@@ -259,7 +277,7 @@ impl Lan {
         while let Some(action) = self.devices[who].peer.poll_action(self.now) {
             let device = &mut self.devices[who];
             match action {
-                Action::Send(Transmit { to, bytes }) => self.send(who, index(to), bytes),
+                Action::Send(Transmit { to, bytes }) => self.send_to(who, to, bytes),
                 Action::Save(call, write) => {
                     device.saves += 1;
                     match write {

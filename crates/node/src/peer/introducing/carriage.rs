@@ -85,6 +85,11 @@ impl Carriage {
         }
     }
 
+    /// Moves every party to `carrier`, which may be the only one yet to know our new address.
+    pub fn prefer(&mut self, now: Time, carrier: SocketAddr) {
+        self.parties.values_mut().for_each(|party| party.through = Some((carrier, now)));
+    }
+
     pub fn handle_unknown(&mut self, now: Time, party: Alias, carrier: SocketAddr) {
         let Some(party) = self.parties.get_mut(&party) else { return };
         if party.unknown_to.iter().all(|(other, _)| *other != carrier) {

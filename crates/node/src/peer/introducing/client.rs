@@ -51,6 +51,8 @@ struct Introducer {
     round_trip: Duration,
     /// Where it sees us, if it carries.
     outside: Option<SocketAddr>,
+    /// The same, of the session that this replaces.
+    was_seen_at: Option<SocketAddr>,
     receipts: Receipts,
     parcels: Box<Window>,
 }
@@ -79,6 +81,11 @@ impl Client {
         self.line.as_ref().is_some_and(|line| line.introducer.is_some())
     }
 
+    /// Whether it carried for us in a session that this one replaces, and has yet to prove itself again.
+    pub fn is_returning(&self) -> bool {
+        self.line.as_ref().is_some_and(|it| it.introducer.is_none() && it.was_seen_at.is_some())
+    }
+
     /// Whether it is known to be on none of our channels.
     pub fn is_elsewhere(&self) -> bool {
         self.is_answered() && self.shares_channel == Some(false)
@@ -104,7 +111,13 @@ impl Client {
         (self.due, self.waiting_since) = (now, None);
     }
 
-    /// The request that is due, or `None` if it takes a knock.
+    /// Whether a new session is wanted. A carrier that has fallen silent may have restarted, or see us at
+    /// a new address.
+    pub fn needs_knock(&self, now: Time) -> bool {
+        self.line.as_ref().is_none_or(|line| line.receipts.have_stopped(now, line.round_trip))
+    }
+
+    /// The request that is due, if there is a session.
     pub fn ask(
         &mut self,
         now: Time,
@@ -132,7 +145,8 @@ impl Client {
 
     /// Takes the answer to a knock.
     pub fn handle_offer(&mut self, now: Time, binding: Digest, payload: &[u8]) -> Option<()> {
-        let offer = wire::decode(payload).filter(|_| self.line.is_none())?;
+        let offer = wire::decode(payload).filter(|_| self.needs_knock(now))?;
+        let was_seen_at = self.line.take().and_then(|line| line.outside);
         let session = IntroSession::new(End::Client, &offer, binding);
         let (introducer, theirs, next, open_from, unanswered) = Default::default();
         let (asked_at, round_trip, outside, receipts) = Default::default();
@@ -147,6 +161,7 @@ impl Client {
             asked_at,
             round_trip,
             outside,
+            was_seen_at,
             receipts,
             parcels,
         });
@@ -170,6 +185,7 @@ impl Client {
                 // One check for each request that we have sent.
                 line.open_from = line.next;
                 line.introducer = Some(line.session.check(&proof, card, notices)?);
+                line.outside = line.was_seen_at;
                 (Duration::ZERO, None)
             }
             (IntroducerReply::Found { findings, again_in_s, gossip }, Some(device))
