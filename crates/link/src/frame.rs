@@ -118,6 +118,8 @@ pub(crate) struct Lost {
     pub everybody: bool,
     /// Earlier rounds have found nobody, so a way through two relays will do.
     pub far: bool,
+    /// A bridge should answer the sender too. Otherwise it is enough to tell the talker.
+    pub wants_word: bool,
 }
 
 /// A member to whom the sender is a way.

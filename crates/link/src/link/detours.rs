@@ -1,7 +1,8 @@
 //! When one link takes a relay, and leaves it.
 //!
-//! A third member's word only ever has a relay tried. The route changes for what has come from the
-//! peer itself: through a relay while it was lost, or second hand again and again.
+//! A talk cannot wait for proof, so it takes a relay on a third member's word: a *guess*. Audio never goes
+//! both ways. Only a challenge goes the direct way, whose echo undoes a wrong guess. Any other link changes
+//! its route for what has come from the peer itself, or for the answer to its own search.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -73,7 +74,8 @@ impl Link {
 
     /// Sends our talk through `relay` on a guess. If the direct way works, its echo soon undoes that.
     pub(super) fn divert(&mut self, now: Time, relay: Slot, common: &mut Common) -> bool {
-        if !common.may_guess(now) {
+        let has_moved = self.paths.moved_to(now).is_some() && common.has_room(now);
+        if !(has_moved || common.may_guess(now)) {
             return false;
         }
         // An earlier guess may be from before the cut.
@@ -85,8 +87,10 @@ impl Link {
             self.take_relay(now, relay, common);
             self.paths.add_guess(relay);
             common.note_detour(now, self.peer);
-        } else if self.paths.is_guessing() && self.seen_directly_at + 4 * STALL > now {
-            // The cut is one way, so some who hear the peer do not reach it.
+        } else if self.paths.guesses() == 1
+            || (self.paths.is_guessing() && self.seen_directly_at + 4 * STALL > now)
+        {
+            // The first may be wrong. And if the cut is one way, many who hear the peer do not reach it.
             self.paths.add_guess(relay);
         }
         true
@@ -112,7 +116,10 @@ impl Link {
 
     /// We have lost the peer, and the member in `bridge` says that it has heard it since.
     pub fn handle_answer(&mut self, now: Time, bridge: Slot, common: &mut Common) {
-        if !self.has_new_relay(now, common) && self.paths.relay() != Some(bridge) {
+        if self.is_cut(now)
+            && !self.has_new_relay(now, common)
+            && self.paths.relay() != Some(bridge)
+        {
             self.handle_bridged(now, bridge, common);
             self.paths.new_relay = None;
             self.paths.add_guess(bridge);

@@ -13,7 +13,7 @@ use muster_base::{Bucket, Incarnation, Time, ms};
 
 use super::Links;
 use crate::frame::Prefix;
-use crate::link::{Link, Need, SLOW, STALL, Search};
+use crate::link::{FAR, Link, Need, SLOW, STALL, Search};
 use crate::table::Slot;
 
 /// So many names share a datagram.
@@ -26,7 +26,7 @@ const SOME: [usize; 2] = [2, 8];
 /// draws a few rounds from its whole camp, and one who alone misses it first sees if that was chance.
 const STAGGER: Duration = ms(110);
 /// A bridge is found in time if its search begins this late, less a round trip.
-const TO_SPARE: Duration = ms(160);
+const TO_SPARE: Duration = ms(120);
 /// An older multicast may have been missed by chance, or before a cut healed.
 const RECENT: Duration = ms(1_000);
 
@@ -57,12 +57,12 @@ impl Links {
     /// `twice` in a row, it may well be chance.
     pub fn miss_talk(&mut self, now: Time, peer: &Incarnation, multicast: bool, twice: bool) {
         let Some(slot) = self.table.find(peer) else { return };
-        let (trip, has_room) = (self.usual_trip(), self.common.has_room(now));
-        let is_likely = twice
+        let (trip, has_room) = (self.trip_to(slot), self.common.has_room(now));
+        let is_likely = (twice && trip > FAR)
             || (has_room && trip > SLOW)
                 && (self.table[slot].paths.relay().is_some() || self.misses_many(now));
         // Where packets are dear, a quick path has time to see first whether it is only a queue.
-        let spare = if has_room && !self.has_site_mates() {
+        let spare = if (has_room && !self.has_site_mates()) || self.searches_for_site(now, slot) {
             Duration::ZERO
         } else {
             TO_SPARE.saturating_sub(trip)
@@ -80,6 +80,24 @@ impl Links {
         if multicast && self.has_multicast_stopped(now) {
             self.group.iter_mut().for_each(|group| group.trial.doubt(now));
         }
+    }
+
+    /// A round trip to `slot` with no queue on the way. Those within a site say nothing of the others.
+    fn trip_to(&self, slot: Slot) -> Duration {
+        match self.crosses(slot) {
+            true => self.table[slot].round_trip(&self.common).mean,
+            false => self.usual_trip(),
+        }
+    }
+
+    /// Whether we had the last bundle of the member in `slot` as our site's envoy, and so search for all.
+    /// Only a cut comes with no warning, so that is not if it or the radio had begun to queue.
+    fn searches_for_site(&self, now: Time, slot: Slot) -> bool {
+        let Link { passed_at, audio_came_at, .. } = self.table[slot];
+        passed_at.is_some_and(|at| now - at < RECENT)
+            && audio_came_at > passed_at
+            && self.pressure(now).wait.likely.max(self.table[slot].waits.latest() / 2) < STALL / 4
+            && self.crosses(slot)
     }
 
     fn misses_many(&self, now: Time) -> bool {

@@ -1,12 +1,13 @@
 //! Offering to be a bridge, and taking such offers.
 //!
-//! Whoever reads a round sends at most one small datagram for each name that it hears, and one for all
-//! the rest:
+//! Whoever reads a round sends one small datagram for each name that it hears, one for all the rest, and
+//! one to the searcher, at most:
 //!
 //! | It hears | It tells | Who then |
 //! | --- | --- | --- |
 //! | the multicast that is missed | the searcher | has it [repeat](crate::links::repeating) all multicast |
-//! | anything else, or nothing | the lost peer | writes through it, which proves all four directions |
+//! | anything else | both | take it as their relay, or learn each other's new address |
+//! | nothing | the lost peer | writes through it, which proves all four directions |
 //!
 //! A bridge that is found is tried for all the other links.
 
@@ -81,7 +82,7 @@ impl Links {
                 }
             } else if is_newer(link.seen_at.unwrap_or_default().max(link.reception.first_hand_at)) {
                 self.introduce(now, slot, from, true);
-                if is_direct || it.far {
+                if it.wants_word && (is_direct || it.far) {
                     replies.extend(wire::encode(&self.offer(now, slot, false)));
                 }
             } else if link.passed_at.is_some_and(is_newer) && (everybody || !aloud) {
@@ -170,6 +171,10 @@ impl Links {
             || self.search.unopened_at.is_some_and(|at| now - at < lately)
             || self.is_outside();
         let is_jammed = self.common.is_queued(now);
+        // A relay that we have lost too is no reason to turn another down, however new it is.
+        let is_broken = |it: &Link| it.is_lost(now) || it.paths.relay().is_some();
+        let broken =
+            self.table[slot].paths.relay().filter(|it| self.table.get(*it).is_some_and(is_broken));
         let link = &mut self.table[slot];
         let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
         if is_near
@@ -184,6 +189,7 @@ impl Links {
                 || multicasts.is_none()
                 || !is_near)
         {
+            broken.filter(|it| *it != bridge).inspect(|it| link.paths.forget_relay(*it));
             if seeks {
                 link.handle_offer(now, bridge, &mut self.common);
                 // Two listeners who come by one bridge are no chance, and the rest have yet to find it.

@@ -31,7 +31,9 @@ impl Links {
         // Where many talk, envoys who are late at a site that we hear are behind a queue.
         if !self.common.may_guess(now) && self.size(now) > FEW {
             lost.retain(|&(slot, it)| {
-                !(self.talks_to(now, slot, it.need) && self.hears_site_of(now, slot))
+                !(self.talks_to(now, slot, it.need)
+                    && self.crosses(slot)
+                    && !self.is_site_silent(now, slot))
             });
         }
         if lost.is_empty() {
@@ -41,7 +43,18 @@ impl Links {
         lost.truncate(NAMES);
         let (everybody, is_few) = (self.is_for_everybody(now, &lost), self.size(now) <= FEW);
         if everybody {
+            // The next round must wait, so this one names those too who have only just been missed.
             self.common.round_at = now + STAGGER;
+            for slot in 0..self.table.bound() {
+                let link = self.table.get_mut(slot).filter(|it| it.is_sought());
+                if let Some(search) = link.and_then(|it| it.missed.as_mut())
+                    && (search.need, search.round) == (Need::Talk, 0)
+                    && lost.len() < NAMES
+                {
+                    lost.push((slot, *search));
+                    search.advance(now, &self.common);
+                }
+            }
         }
         let names = lost.iter().flat_map(|&(slot, it)| self.name_lost(now, slot, it, everybody));
         let names = Vec::from_iter(names);
@@ -101,6 +114,10 @@ impl Links {
             },
             everybody,
             far: search.round > 1,
+            wants_word: search.need != Need::Talk
+                || is_cheap
+                || search.round > 1
+                || !self.crosses(slot),
         }))
     }
 
@@ -108,7 +125,7 @@ impl Links {
     fn is_for_everybody(&mut self, now: Time, lost: &[(Slot, Search)]) -> bool {
         let (has_room, is_few) = (self.common.has_room(now), self.size(now) <= FEW);
         let is_free = has_room && !self.common.has_sites;
-        let (trip, is_bold) = (self.usual_trip(), is_free || self.common.may_guess(now));
+        let is_bold = is_free || self.common.may_guess(now);
         let is_unheard = |link: &Link| {
             link.missed.is_some_and(|it| matches!(it.need, Need::Receipt | Need::Site))
                 || (link.is_overdue(now, &self.common) && link.has_streamed(now))
@@ -116,8 +133,7 @@ impl Links {
         let unheard = self.links().filter(|(_, it)| it.is_sought() && is_unheard(it)).count();
         let are_many = is_free && self.misses_many(now);
         let calls_for_all = |&(slot, Search { need, round, .. }): &(Slot, Search)| {
-            let link = &self.table[slot];
-            let is_envoy = link.passed_at.is_some_and(|at| now - at < RECENT) && self.crosses(slot);
+            let (link, trip) = (&self.table[slot], self.trip_to(slot));
             match need {
                 Need::Multicast => round > 0,
                 _ if !link.is_sought() || round > 3 => false,
@@ -127,7 +143,10 @@ impl Links {
                     _ => is_bold || is_few || round == 2,
                 },
                 _ if self.talks_to(now, slot, need) => is_free && round == 1,
-                Need::Talk if is_bold && trip > SLOW && (is_few || (is_envoy && trip > FAR)) => {
+                Need::Talk
+                    if is_bold
+                        && ((is_few && trip > SLOW) || self.searches_for_site(now, slot)) =>
+                {
                     true
                 }
                 _ if are_many => true,
@@ -224,10 +243,11 @@ impl Links {
             || (need == Need::Reply && self.table[slot].has_streamed(now))
     }
 
-    fn hears_site_of(&self, now: Time, slot: Slot) -> bool {
+    /// Whether `slot` is at another site, from which nothing comes directly.
+    fn is_site_silent(&self, now: Time, slot: Slot) -> bool {
         let site = self.table[slot].reception.site;
         self.crosses(slot)
-            && self.links().any(|(_, it)| it.reception.site == site && !it.is_cut(now))
+            && self.links().all(|(_, it)| it.reception.site != site || it.is_cut(now))
     }
 
     fn site_mates(&self) -> usize {

@@ -10,7 +10,7 @@ use muster_base::{Time, ms};
 use muster_net::Alias;
 
 /// A carrier that is used, and has sent nothing for this long, is asked for a receipt.
-const ASK_EVERY: Duration = ms(60);
+const ASK_EVERY: Duration = ms(40);
 /// It has failed when so many in a row are overdue.
 const MISSED: u8 = 3;
 /// A choice of carrier stands for this long against the other party's, and so does a carrier's word
