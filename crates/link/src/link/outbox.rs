@@ -118,9 +118,13 @@ impl Outbox {
         }
     }
 
-    /// Gives up the messages that are `moot`, and long enough for that to matter.
-    pub fn withdraw(&mut self, moot: &dyn Fn(&[u8]) -> bool) {
-        self.messages.retain(|it| it.body.shape.length <= TINY || !moot(it.body.message()));
+    /// Gives up the messages that are `moot`, and long enough for that to matter. One that has gone
+    /// unanswered on a link with room goes on, to show whether its path is narrow.
+    pub fn withdraw(&mut self, moot: &dyn Fn(&[u8]) -> bool, link: Conditions) {
+        self.messages.retain(|it| {
+            let tests = !link.dear && it.blind_rounds > 0 && it.body.shape.size > NARROW;
+            tests || it.body.shape.length <= TINY || !moot(it.body.message())
+        });
     }
 
     /// Whether a fragment of a bulk message is due, or else of a small one.

@@ -53,7 +53,10 @@ impl Net for Links {
     }
 
     fn withdraw(&mut self, peer: &Incarnation, moot: &dyn Fn(&[u8]) -> bool) {
-        self.table.find(peer).into_iter().for_each(|slot| self.table[slot].withdraw(moot));
+        self.table
+            .find(peer)
+            .into_iter()
+            .for_each(|slot| self.table[slot].withdraw(moot, &self.common));
     }
 
     fn ping(&mut self, now: Time, peer: &Incarnation, ping: Ping) {
