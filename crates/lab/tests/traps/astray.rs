@@ -83,3 +83,14 @@ fn one_of_two_who_asks_again_at_any_moment_of_their_closing_does_not_freeze_it()
         call.within(3_000, |call| call.advance(200).press("1").is_call_of("0,1"));
     }
 }
+
+#[test]
+fn whoever_is_back_at_the_door_of_a_branch_that_has_ended_has_lost_its_old_view_and_key() {
+    let mut call = call_by_hand(2);
+    let old = call.invite(1);
+    call.split(&["0", "1"]).advance(3_000).command(0, Peer::regroup).unwrap();
+    call.advance(100).join("0", &old).advance(100).command(0, Peer::leave).unwrap();
+    call.advance(100).join("0", &old).advance(100);
+    assert!(call.status(0).unwrap().view.is_none(), "it is back in its old view");
+    call.heal().talk_by_regrouping("0,1", 5_000);
+}

@@ -36,6 +36,8 @@ pub(super) struct Branch {
     pub outlived: Option<CallId>,
     /// The person has founded another since they were in it, and so no longer asks to return.
     pub is_forsaken: bool,
+    /// They have been told that it has ended. It is held only for its vote.
+    pub is_let_go: bool,
     /// The revoked who have been shown their notices, since we left them behind here.
     told: Vec<DeviceId>,
     /// Notices from its members, for the peer to collect.
@@ -95,6 +97,7 @@ impl Branch {
             leads: VecDeque::new(),
             outlived: None,
             is_forsaken: false,
+            is_let_go: false,
             told: Vec::new(),
             learnt: Vec::new(),
             new_bars: None,
@@ -377,7 +380,7 @@ impl Branch {
             return self.close(actions);
         }
         actions.push_back(Action::Event(self.id(), Event::Ended(Ending::Moved)));
-        self.role = Role::Tried(None);
+        (self.role, self.is_let_go) = (Role::Tried(None), true);
     }
 
     pub fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {

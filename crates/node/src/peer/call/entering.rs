@@ -141,7 +141,12 @@ impl Call {
 
     /// Puts the person at the door of the branch of `ticket`.
     fn ask_at(&mut self, cx: &mut Context, ticket: &Ticket) {
-        let (id, is_new) = (ticket.call(), self.enter(cx, ticket));
+        let id = ticket.call();
+        // Its key may be long out of date, and must seal nothing that has been said since.
+        if let Some(ended) = self.branch_mut(id).filter(|it| it.is_let_go && !it.is_over()) {
+            ended.close(cx.actions);
+        }
+        let is_new = self.enter(cx, ticket);
         // It may be one that we had tried, and given up.
         let unshown = self.branch(id).filter(|it| !is_new && !it.is_shown());
         cx.actions.extend(unshown.into_iter().flat_map(|it| it.standing(cx.now)));
