@@ -33,7 +33,7 @@ fn revoke(site: &mut Incident, holder: usize, lost: usize) {
 #[track_caller]
 fn is_deaf_to(site: &mut Incident, listener: usize, speakers: &[usize], ms: u64) {
     let played = |site: &mut Incident| {
-        Vec::from_iter(speakers.iter().map(|it| site.last_played(listener, *it)))
+        Vec::from_iter(speakers.iter().map(|it| site.last_played_if_any(listener, *it)))
     };
     let before = played(site);
     assert_eq!(played(site.advance(ms)), before, "the last frames that {listener} has played");

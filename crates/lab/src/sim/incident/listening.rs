@@ -57,8 +57,13 @@ impl Incident {
 
     /// The number of the last frame of `speaker` that `listener` has played.
     pub fn last_played(&mut self, listener: PeerIndex, speaker: PeerIndex) -> u32 {
+        self.last_played_if_any(listener, speaker).expect("it has played none")
+    }
+
+    /// The same, unless it has played none.
+    pub fn last_played_if_any(&mut self, listener: PeerIndex, speaker: PeerIndex) -> Option<u32> {
         let pair = (listener, self.device(speaker));
-        self.witness().heard[&pair].sequence
+        Some(self.witness().heard.get(&pair)?.sequence)
     }
 
     /// Whether each of these peers hears every other.
