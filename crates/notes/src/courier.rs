@@ -105,7 +105,7 @@ struct Contact {
     wants: BTreeSet<NoteId>,
     /// Its standing notes, and whether it knows of our answer to each.
     noted: BTreeMap<NoteId, bool>,
-    /// What we owe it a receipt for, and whether it has been told that our disk has failed.
+    /// What we owe it a receipt for, and whether we have sent one before, if only of a failed disk.
     receipts: BTreeMap<NoteId, bool>,
     /// Set if those came to many, who take turns to answer.
     turn: Option<Time>,

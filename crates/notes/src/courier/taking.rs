@@ -157,7 +157,13 @@ impl Courier {
                 }
             },
             Word::Offers(_) if !cx.board.has_had(id) => letter.replies.push(Word::Wants(id)),
-            Word::Offers(_) => _ = self.contact(from).receipts.insert(id, false),
+            // Our first receipt was lost, so this one goes reliably.
+            Word::Offers(_) => {
+                _ = self
+                    .contact(from)
+                    .receipts
+                    .insert(id, held.is_some_and(Held::is_saved) && author == Some(from.device))
+            }
             Word::Gone(_) if !cx.board.has_had(id) => cx.board.forget(id),
             Word::Lacking(_, lacking) if author == Some(from.device) => {
                 let lacking = lacking.unpack(letter.view);
