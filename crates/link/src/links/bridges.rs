@@ -185,6 +185,18 @@ impl Links {
         self.common.bridge(now).is_some() && self.crosses(slot) && !self.pressure(now).filled
     }
 
+    /// The link in `slot` is closing, and another may get its place.
+    pub(super) fn forget_bridge(&mut self, slot: Slot) {
+        let Searching { sounded, fellows, overheard, offered, complaints, .. } = &mut self.search;
+        for known in [&mut self.common.bridge, &mut self.common.repeater, overheard] {
+            known.take_if(|it| it.0 == slot);
+        }
+        sounded.take_if(|it| it.0.contains(&slot));
+        offered.take_if(|it| [it.0, it.1].contains(&slot));
+        fellows.retain(|it| ![it.0, it.1].contains(&slot));
+        complaints.retain(|it| it.0 != slot);
+    }
+
     /// The size of the call, for a search. Guests and past lives relay nothing, but take a shared radio's air.
     pub(super) fn size(&self, now: Time) -> usize {
         let shared = self.pressure(now).shared;

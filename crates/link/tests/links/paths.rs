@@ -313,3 +313,20 @@ fn a_relay_that_has_never_written_to_the_listener_passes_on_a_whole_talk() {
     net.run(ms(2_000));
     assert_eq!(net.frames(1).count(), 100);
 }
+
+#[test]
+fn no_talk_moves_onto_a_bridge_whose_link_has_closed() {
+    let mut net = Net::call(4, CALM, 1);
+    [(0, 1), (3, 1)].into_iter().for_each(|(one, other)| net.cut(one, other));
+    net.streams.push((0, 1));
+    net.run(ms(1_000));
+    let bridge = net.id(2);
+    assert_eq!(net.health(0, 1).relay, Some(bridge));
+    net.peers[0].links.close(&bridge);
+    net.run(ms(1_000));
+    assert!(net.health(0, 1).direct || net.health(0, 1).relay.is_some());
+    net.cut(0, 3);
+    net.streams.push((0, 3));
+    net.run(ms(400));
+    assert!(net.health(0, 3).direct);
+}
