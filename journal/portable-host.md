@@ -46,3 +46,5 @@ An Android app waits until one can be tested.
 
 On a busy machine `.ci/windows` failed: the tone for being on the air never sounded. The loudspeaker had been reported as hung while it opened. It runs only for 3 s after a sound is queued,
 so one that opens later than that goes straight to rest. It now runs after any slow opening. A unit test shows both, and the calls under Wine then passed.
+
+At `d8de3546`, 428 of the crates' 429 tests passed under Wine. The other was simulated, and failed on Linux too. Shortly before, `.ci/others` passed: both static files held their calls, and macOS linked.

@@ -104,3 +104,14 @@ Two talkers barely fit that link. Texts were made to cross at 50 bytes a second 
 | A flood, at a trickle | 97.5 | 11 |
 
 So the rate of texts is not the cause. Any burst of a few kilobytes tips that link into a jam, which voice and probes then keep up. The trickle also broke `progress`, and was taken out.
+
+Once control on thin links had a window, the same sixteen seeds were played again at `1910099d`. A flood now costs about a tenth of a point, which is less than the seeds differ.
+
+| Talkers | No text: % played; runs with a gap over 500 ms | A flood |
+| --- | --- | --- |
+| Two | 99.2; 1 | 99.1; 2 |
+| Three, who do not fit | 97.1; 11 | 96.9; 11 |
+
+## A receipt that is lost twice
+
+When thirty write at once, their receipts take 4.5 s of turns, and only then is a lost one asked for. The answer went as one bare datagram too, and losing that cost another second. It now goes reliably.
