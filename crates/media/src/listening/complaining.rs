@@ -25,6 +25,8 @@ const ALL_SPEAK_UP: usize = 32;
 const HURRIED: (usize, Duration) = (16, ms(110));
 /// A stream that flows brings a bundle within this time.
 const FLOWING: Duration = ms(100);
+/// More talkers than this leave a Wi-Fi no room for anything else.
+const THRONG: usize = 40;
 /// Each bundle earns this share of a complaint, and so many may be saved up. When the radio is
 /// full, everybody misses everything, and must not make it fuller.
 const COMPLAINT_SHARE: f32 = 0.15;
@@ -71,6 +73,15 @@ impl Listening {
         }
     }
 
+    /// Whether so many talk by multicast that they have filled the radio, and nearly all are still heard.
+    /// What is missed is then the queue's doing, and the repeats of a bridge would only keep it full.
+    fn is_throng(&self, cx: &MediaContext) -> bool {
+        let flows = |it: &&Stream| it.multicast_by.is_some() && cx.now - it.heard_at < 3 * FLOWING;
+        self.streams.len() > THRONG
+            && cx.links.pressure(cx.now).past == Past::Short
+            && self.streams.values().filter(flows).count() > THRONG
+    }
+
     /// Whether the multicast of many talkers still comes. On a path that passes only short datagrams,
     /// it comes from the few who have been told of that.
     fn hears_many_multicast(&self, now: Time) -> bool {
@@ -89,12 +100,14 @@ impl Listening {
         }
         let now = cx.now;
         let is_few = self.talkers <= super::SEVERAL && !cx.links.pressure(now).filled;
+        let is_throng = self.is_throng(cx);
         for (speaker, stream) in self.streams.iter_mut() {
             let source = stream.multicast_by;
             // Anybody can forge a multicast that we cannot open, and none explains a stall of unicast.
             if stream.poll_lapse(now)
                 && stream.passed_by.is_none_or(|it| is_few && cx.links.is_near(&it))
                 && !self.on_hook
+                && !is_throng
                 && !source.is_some_and(|it| cx.links.is_locked_out(now, &it))
             {
                 cx.links.miss_talk(now, speaker, source.is_some(), stream.talk.repeats);
