@@ -18,7 +18,7 @@ use crate::frame::{LinkFrame, Lost, Offer};
 use crate::link::{Link, Need, STALL, Search};
 use crate::links::Links;
 use crate::links::earshot::FLOWING;
-use crate::links::multicast::Came;
+use crate::links::multicast::{Came, LARGE_CAMP};
 use crate::table::Slot;
 
 /// So many multicasts in a row are seldom lost by chance.
@@ -80,6 +80,8 @@ impl Links {
                     self.search.answers.take(now, 1);
                     self.introduce(now, from, slot, false);
                 }
+            } else if aloud && !it.blind && self.table.len() > LARGE_CAMP && self.is_near(&link.peer) {
+                // The talk is over, and the searcher has only missed its end.
             } else if is_newer(link.seen_at.unwrap_or_default().max(link.reception.first_hand_at)) {
                 self.introduce(now, slot, from, true);
                 if it.wants_word && (is_direct || it.far) {
@@ -169,18 +171,24 @@ impl Links {
         let lately = if misses_talk { FLOWING } else { RECENT };
         let is_locked_out = self.is_locked_out(now, &self.table[slot].peer)
             || self.search.unopened_at.is_some_and(|at| now - at < lately)
+            || self
+                .group
+                .as_ref()
+                .and_then(|it| it.trial.returned_at)
+                .is_some_and(|at| now - at < RECENT)
             || self.is_outside();
         let is_jammed = self.common.is_queued(now);
         // A relay that we have lost too is no reason to turn another down, however new it is.
         let is_broken = |it: &Link| it.is_lost(now) || it.paths.relay().is_some();
         let broken =
             self.table[slot].paths.relay().filter(|it| self.table.get(*it).is_some_and(is_broken));
+        let is_few = self.table.len() <= LARGE_CAMP;
         let link = &mut self.table[slot];
         let behind = multicasts.unwrap_or(0).saturating_sub(link.reception.heard.next());
         if is_near
             && came != Came::SecondHand
             && !is_locked_out
-            && behind >= if link.is_failing(now) { 1 } else { BEHIND }
+            && behind >= if link.is_failing(now) && is_few { 1 } else { BEHIND }
         {
             self.lease(now, bridge, slot);
         } else if came == Came::Sealed
