@@ -1,51 +1,70 @@
 # Counting votes at the entrant, and voting ahead
 
-Both were built, and neither is kept.
+Figures are in ms, from `lab sim --computing 1` unless they are said to be real. Causes were read from a scratch build that printed every datagram's frames.
 
 ## The problem
 
-A join takes five trips, and its request may first wait for the view that is in flight. In `busy_call` a vote takes about 75 ms and
-seven begin in a second, so half of all requests wait. The p99 was 316 ms, and its bound is 225.
+A join took five trips, and its request might first wait for the view in flight. In `busy_call` a vote takes 72 and seven begin in a second, so half of all requests waited.
+The ten slowest of a run were all alike: 35 for the knock, 60 to 75 of waiting, 72 for the vote, 40 for the certificate, and 50 to 70 for audio. That is 276, and the bound is 225.
+
+In `leader_lost` the first phase began 205 after the death. The heir first recounted the vote in flight, and the entrants were proposed at 270.
 
 ## The options
 
-| | What it does | Patch, against `b18a16a3` |
-| --- | --- | --- |
-| Counting | Each voter copies its vote to the entrants and talkers, who make the certificate themselves. That saves a trip | `counting-at-the-entrant.patch` |
-| Counting and voting ahead | The leader also proposes seats on top of the view in flight, two deep at most | `voting-ahead.patch` |
+| Option | Verdict |
+| --- | --- |
+| Withdraw the proposal for a larger one. That is safe if a certificate needs its proposer's vote, cast last | Not built. It restarts the first entrant's vote, so it only halves the wait, and nobody else could count |
+| All voters count, and vote on the next at once | Not built: 2,000 packets a view |
+| Round 0 needs a watcher's vote, so that two watchers are a first phase | Not built. It saves 35, and a watcher's death would stall a vote |
+| An heir proposes with no first phase, to those who have yet to vote | Not built. If both proposers die, a bare majority cannot tell which won |
+| **Entrants, talkers and the heir count; and the leader proposes two views ahead** | Chosen |
 
-Both cost packets, so they act only while one of the proposer's last eight quorums came as promptly as on a wire.
-The figures are from `lab sim --computing 1` on seeds 101 to 104, in ms. The p50 is the runs' median, and the others are pooled.
+An earlier try at the last was taken out again. At `b18a16a3` it took the p95 from 264 to 218, but the p99 only from 312 to 306, and the model knew nothing of it.
 
-| | `busy_call`: p50, p95, p99 | Packets a second | `leader_lost`: p50, p95, p99 | Packets a second |
-| --- | --- | --- | --- | --- |
-| Neither | 197, 264, 312 | 10,015 | 205, 329, 459 | 8,045 |
-| Counting | 187, 261, 306 | 11,256 | 185, 297, 439 | 9,593 |
-| Both | 179, 218, 306 | 12,070 | 177, 295, 428 | 10,340 |
+## Why it is safe
 
-One run's p99 varies by about 25 ms either way. Neither patch was measured on a radio or with real processes.
+A copy leaves after the same write as the vote, and any quorum of votes in one ballot is a certificate, whoever adds them up.
 
-## Is it safe?
+Each view keeps its own single-decree Paxos under its hash, and a vote ahead is round 0's, cast early. What ends is that a vote in a view shows that view to be chosen.
 
-**Counting is.** A copy leaves after the same write as the vote, and any quorum of votes in one ballot is a certificate, whoever adds them up.
-The leader may die before it has done so, but so it may after telling one member.
+| What relied on that | Now |
+| --- | --- |
+| A jump | A step that gets votes ahead is marked, and the view's hash covers the mark. A jump counts no votes for up to two marked steps at its start. The earlier try had no mark, so every jump of a large call was two steps longer, on radios too |
+| A closing | It rules out an unfinished list with an eighth of the seats to spare, which is all that votes ahead may change. So a call in which nearly half are strangers may need a Regroup where it did not. Its signers retire for two more views |
+| A restart | The votes ahead are an item of the record, and become the saved vote as their views are replayed |
+| The model | `Pipeline` in `muster-model` has three real voters, up to four views, a rival, jumps and a restart: 1.2 million states. It forks if votes ahead are not taken along. Its lists do not change, so the eighth is only argued |
 
-**Voting ahead is not proved.** Each view keeps its own single-decree Paxos, and a vote ahead names its parent's hash, so no two lists of one number
-both follow from chosen ones. But today a vote in a view shows that the view was chosen, and that would end. A whole certificate could rest on a view that lost.
+The model's first run found a fork. The voter had left it to its caller to check that the view under a vote ahead is the one that it last voted for. The product's caller did check. The voter now does too.
 
-| What relies on it | What the patch does | What is missing |
-| --- | --- | --- |
-| A jump, which believes a view that a majority has voted on top of (promise 1) | It ignores the first two certificates, in lists of 16 or more | Every jump is two steps longer, also on radios, where nobody votes ahead |
-| A closing, which must rule out that an unfinished list went on (promises 1 and 4) | It wants an eighth of the list as a margin | A roll names only a signer's first vote. Calls that can close today could not |
-| A restart, which reads back its last vote (promise 3) | The votes ahead are saved with it | No test restarts between two of them |
-| `muster-model` | Nothing | It never votes ahead, and its lists are too short to |
+## What hid the gain
 
-Reading the code found no hole. That is less than every other rule of the vote has had.
+The first build had a p50 of 177, where four trips are 150. Each row includes those above it, and is one run on each of the seeds that were traced.
 
-## Why neither stays
+| Seen | Cause | Change | `busy_call`: p50, p99 |
+| --- | --- | --- | --- |
+| | | Before | 196, 276 |
+| | | Counting and voting ahead | 177, 273 and 259 |
+| One listener was 150 late | It was a certificate behind, and threw away a proposal that seemed three deep. Or it had just healed, and no broadcast went to it until it was in touch. Or it lost a shard | Such a proposal waits. The leader feeds whom it has just served. One more shard | 177, 222 and 251 |
+| Joiners had their seats 40 after the quorum, as before | Their download is 4 to 6 KB, and an unproven address gets 4 | An address that the device has proven before gets 16 KB, once | 150, 259 and 219 |
 
-The number that counts is the p99, and it did not move: 6 ms, for 12% and 20% more packets. The slowest joins were slow before they were proposed,
-for [other reasons](convoys-and-tails.md#the-tails). The half of voting ahead that had landed without a proposer was taken out as well, since jumps and closings paid for it.
+A newcomer whom the leader has never seen still waits for its echo, and gains about half as much from counting.
 
-The p95 shows what is left on the table. With every other tail gone, the p99 would be near 265 ms without voting ahead, and near 220 with it. So the bound of 225 needs it,
-and the model should learn of it first.
+| A leader's death | Change |
+| --- | --- |
+| Silence was believed after 95 | With room the watchers get a beat every 20, and believe 55: both must lose two in a row |
+| The second watcher's word came a trip late | It left in the datagram of a vote, with the status from before |
+| Two first phases | The heir has counted, and sends those certificates with its first phase. Sponsors always copy requests to it |
+| 600 with no hub | The stand-in was a leaver, whom the vote in flight removed. Such a member goes last |
+
+The first phase now begins about 110 after the death.
+
+## Room
+
+All this costs a quarter more packets. The earlier try timed its quorums to prove room. This one asks that the proposer has seen no cap, queue or neighbour for a minute, that at most four members are thin or behind a backhaul, and that a third have been seated for 2 s.
+Without the last two, `found/too_many_half_on_one_radio` had a median p99 of 7,800 on twelve seeds, against 5,700: its leader is on a wire, and its call forms in 300 ms.
+
+## What is left
+
+- A ticket whose issuer has just died reaches the lab's joiner 100 late. That is about one join in 200, and takes 250.
+- Two members whose site labels collide by chance are taken for a site. The leader then guides neither, and each is sent to the other: 400 to 3,200.
+- Calls of up to 16 neither count nor vote ahead. Counting would save them a trip too, and was not tried.

@@ -104,3 +104,28 @@ fn a_ticket_from_before_a_leave_is_as_quick_as_a_fresh_one() {
     });
     assert!(old <= fresh * 5 / 4, "{old:?} and {fresh:?}");
 }
+
+#[test]
+fn nobody_repeats_for_a_listener_who_has_missed_only_the_end_of_a_talk() {
+    const MULTICAST: u8 = 0x35;
+    const REPEAT: u8 = 0x36;
+    let mut call = Incident::from_scenario(&format!(
+        "peers = 34
+         network = {{ delay_ms = 30 }}
+         media = {{ talk = 'turns', talkers = 0, arrivals = 'listen' }}
+         radio = [{{ name = 'r', members = '0-33', {CAMP} }}]
+         call = [{{ name = 'c', members = '0-33' }}]"
+    ));
+    let repeats = Rc::new(Cell::new(0));
+    for (talker, millis) in [(3, 20), (4, 40), (6, 60)] {
+        call.talk(&talker.to_string(), true).advance(1_000);
+        let count = repeats.clone();
+        call.drop_datagrams(move |from, to, bytes| {
+            count.set(count.get() + usize::from(bytes[0] == REPEAT));
+            (from, to, bytes[0]) == (talker, 5, MULTICAST)
+        });
+        call.advance(millis).talk(&talker.to_string(), false);
+        call.advance(2_000);
+    }
+    assert_eq!(repeats.get(), 0);
+}

@@ -80,7 +80,11 @@ impl Links {
                     self.search.answers.take(now, 1);
                     self.introduce(now, from, slot, false);
                 }
-            } else if aloud && !it.blind && self.table.len() > LARGE_CAMP && self.is_near(&link.peer) {
+            } else if aloud
+                && !it.blind
+                && self.table.len() > LARGE_CAMP
+                && self.is_near(&link.peer)
+            {
                 // The talk is over, and the searcher has only missed its end.
             } else if is_newer(link.seen_at.unwrap_or_default().max(link.reception.first_hand_at)) {
                 self.introduce(now, slot, from, true);
