@@ -78,7 +78,12 @@ impl Membership {
     /// Whether we ourselves know of somebody who is kept out. The members in touch are told so.
     pub(super) fn knows_of_outsider(&self, now: Time, net: &dyn Net) -> bool {
         if !self.presence.is_quorate() {
-            return self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE);
+            // One who has restarted may take half a second more to find the hub of a large side.
+            let passes_on =
+                self.presence.is_large() && self.has_voice() && !net.pressure(now).filled;
+            let says_so = |it: &Reach| it.status.is(Flag::KeepsOut) && !self.is_voiced(it);
+            return self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
+                || passes_on && self.others_in_touch().any(says_so);
         }
         let Some(view) = self.view().filter(|_| now - self.round.began_at >= TELL_BY) else {
             return false;

@@ -83,6 +83,8 @@ pub(super) struct Publisher {
     claimed_at: Option<Time>,
     /// The new addresses that all have been sent.
     moves: Vec<SocketAddr>,
+    /// Whether all have been told that somebody is kept out.
+    kept_out: bool,
 }
 
 impl Presence {
@@ -174,7 +176,7 @@ impl Presence {
         sites.sort_unstable();
         let told =
             Vec::from_iter(self.seats.iter().map(|it| (it.voice, self.entry(it, me, &sites))));
-        let Publisher { sent_at, said, served_at, claimed_at, moves } = &self.publisher;
+        let Publisher { sent_at, said, served_at, claimed_at, moves, kept_out } = &self.publisher;
         let gap = NEWS_EVERY
             .max(4 * net.pressure(now).wait.likely)
             .min(BEAT)
@@ -200,7 +202,11 @@ impl Presence {
                     || begins(Flag::Hidden)
             };
         let moved = Vec::from_iter(self.seats.iter().filter_map(|seat| seat.moved_to));
+        // On a large side with no quorum, few meet somebody who is kept out, and all must be told.
+        let keeps_out = self.seats.iter().any(|it| it.in_touch && it.status.is(Flag::KeepsOut));
         let news = self.seats.iter().zip(&told).any(is_news)
+            || (keeps_out && self.is_large())
+                && !(*kept_out || self.is_quorate() || net.pressure(now).filled)
             || moved.iter().any(|address| !moves.contains(address));
         let first = claims && *claimed_at < Some(self.hub.since()) || nominee.is_some();
         let due = sent_at
@@ -243,7 +249,7 @@ impl Presence {
             return Some(due);
         }
         (publisher.sent_at, publisher.said) = (Some(now), told.into_iter().collect());
-        (publisher.claimed_at, publisher.moves) = (Some(now), moved);
+        (publisher.claimed_at, publisher.moves, publisher.kept_out) = (Some(now), moved, keeps_out);
         Some(net.next_beat(now, self.beat()))
     }
 
