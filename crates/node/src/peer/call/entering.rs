@@ -163,6 +163,7 @@ impl Call {
     ) {
         let old = self.branch_mut(own).expect("it is our own");
         let given = verified && !old.membership.awaits_press();
+        old.membership.note_led_away();
         let post = old.membership.post();
         cx.actions.push_back(Action::Event(own, Event::Moved { successor: ticket.call() }));
         if old.membership.is_off_hook() {
