@@ -13,6 +13,9 @@ use crate::View;
 use crate::message::{Flag, Message};
 use crate::tuning::{CONGESTED, REPEAT_EVERY};
 
+/// The most turns that a founder waits where rival rolls cost little. It may be the only one whom all reach.
+const MAX_TURNS: usize = 3;
+
 /// Begins when the newest view is seen to have no quorum left.
 pub(super) struct Gathering {
     view: Digest,
@@ -137,7 +140,9 @@ impl Membership {
         {
             ours.passed_over_at = now;
         }
-        let turn = ours.passed_over_at + self.presence.patience() * before.len() as u32;
+        let is_cheap = !(self.presence.is_large() || net.pressure(now).filled);
+        let turns = if is_cheap { before.len().min(MAX_TURNS) } else { before.len() };
+        let turn = ours.passed_over_at + self.presence.patience() * turns as u32;
         if ours.count.is_some() || now >= turn.max(ours.rests_until) {
             self.work_on(now, net, view, &mut ours);
         }
