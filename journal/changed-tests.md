@@ -823,3 +823,5 @@ The story no longer speaks as the call forms, where the manual promises no calls
 | `ec8cd354`, `5345bf98` | Four tests lose their marks, and `teams_adrift` must meet its own bounds | **Stricter** |
 | `def112b9` | Deletes a test that `5345bf98` had added, with the rule that it tested | **As strict as `9a6fb81d`,** which had neither. The commit does not mention it |
 | `3804044c` | A test waits for a twin to speak, and not only for its device to be heard | **Stricter: the test was wrong.** Its limit is the same |
+| `d0c84ffd` | A test of the log shares its set-up with a new one | **As strict** |
+| `29d1f64e`, `b4bbc733` | `troubles` gains a 513th joiner. The bound `refused = 1` came with it, failed, and went in a commit of the product | **Harder than at `9a6fb81d`, and the bound was wrong:** that figure counts only refusals for want of a quorum. So nothing asserts this refusal |
