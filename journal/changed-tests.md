@@ -825,3 +825,5 @@ The story no longer speaks as the call forms, where the manual promises no calls
 | `3804044c` | A test waits for a twin to speak, and not only for its device to be heard | **Stricter: the test was wrong.** Its limit is the same |
 | `d0c84ffd` | A test of the log shares its set-up with a new one | **As strict** |
 | `29d1f64e`, `b4bbc733` | `troubles` gains a 513th joiner. The bound `refused = 1` came with it, failed, and went in a commit of the product | **Harder than at `9a6fb81d`, and the bound was wrong:** that figure counts only refusals for want of a quorum. So nothing asserts this refusal |
+| `790e343b` | The tests' LAN can give a NAT new ports | **As strict:** no older test does |
+| `6ad5c500` | `is_deaf_to` no longer panics if its listener has never played that speaker | **As strict: the test was wrong.** A first frame still fails it |
