@@ -6,6 +6,38 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## Faults that overlap, and carriers under faults
+
+Every earlier story let its call recover before the next fault, and carriers had met only one. Four stories were added, by a model that had read parts of the product and wrote none. All run only on request.
+
+| Story | What it plays |
+| --- | --- |
+| `ticket_turmoil`, `channel_turmoil` | Four bouts of 14 kills, stalls, splits, regroups and bad disks among seven, 0.6 s apart on average. In each a guest is expelled or revoked, and keeps coming back |
+| `turmoil_of_24` | Twelve times, several restart at once, and within 100 ms the leader dies or is cut off, or all crash. It is meant to catch votes ahead in flight, which cannot be seen from outside |
+| `checks/networks carried_rounds` | Three sites behind symmetric NATs, whose routers, carriers and members fail |
+
+A turmoil seldom has a healthy majority, so the rules of time do not apply to it. [Two rules of secrecy are eased there](changed-tests.md#from-9a6fb81d-on), but the speaker's own view must still seat its listener.
+
+| At | Found | Since |
+| --- | --- | --- |
+| `9a6fb81d` | Three logs lacked a row, in eight runs of the random rounds | None in four at `e8bcf7b6`, or in 16 turmoils |
+| `9a6fb81d` | A handset lost most of two presses of 18 | None of 36 at `f3499437` |
+| `9a6fb81d` | A carried site whose NAT got a new address was silent for 1.3, 4.1 and 4.4 s, and twice dropped | Mended by `790e343b`. Six runs then had no gap over 387 ms |
+| `e8209178`, `e840a455` | The new bridges broke time in `three_sites`, in four runs of eight, with up to 605 ms at the cut. At `9a6fb81d` those four seeds had 273 to 403 ms | Mended by `ccabdb7e`. That cut then held in six runs |
+| `e8209178` | Once, a member of a returning site had its view 1.5 s late, and a gap of 825 ms | Not traced |
+| `1910099d` | In one of those six runs, two of a returning site had a gap of 532 ms between them, as one was seated 400 ms before the other | Open. M42 allows it, and the rule does not |
+
+**Seen, and not counted as faults.**
+
+- **A member who has lost its seat talks again to one who was dropped before it.** The listener was dropped in view 32, which the speaker installed. Four seconds later the speaker learnt of its own drop, and the listener played it for about
+  half a second, until both had seats. Those frames are under a key for companions, and the listener was neither barred nor gone. M42 allows that, but B3's *Seen by* does not, so the rule raised an alarm, in one turmoil of 24. It is unchanged.
+- A relay that is stopped and woken passes on what waited in its socket. Listeners then count frames that are up to 7 s old.
+- A speaker who catches up, and does not yet know of its drop, talks to whom the view that it has reached seats. That raised one false alarm in `three_sites`. The rule is unchanged.
+- An old disk needs a Regroup to enter its channel's regrouped call, though that call seated it moments before (M68).
+
+At `9a6fb81d`, `tunnel` kept every promise and bound with real processes on four cores. `dishes` kept every promise, and missed its bounds with 3,102 ms at p99 and 39% of the air. Each ran once.
+Five of eight on a channel stayed up through 1,851 views in 20 minutes. Their files and threads did not grow. Their memory went from 3 to 14 MB, and had not clearly stopped: the chain and replay were still filling.
+
 ## The check at `cae72f69`
 
 **One view, secrecy, the disk and the minority held, and no text or alert was lost, doubled or leaked. Time broke once, as a channel of 60 healed on eight cores. A handset lost most of two presses, and two logs lack a row.**
