@@ -126,7 +126,15 @@ impl Links {
 
     /// When something long may next leave for `slot`, if not now.
     pub(super) fn strait_opens_at(&self, now: Time, slot: Slot) -> Option<Time> {
-        self.strait(slot)?.opens_at(now)
+        let strait = self.strait(slot)?;
+        // A talker with no known cap may have room for little but its voice, so its own queue drains first.
+        let excess = strait.queue(now).saturating_sub(LONG_QUEUE / 2);
+        let drains = !excess.is_zero()
+            && self.voice.talking
+            && self.table.len() <= LINKS
+            && self.pressure(now).cap.is_none()
+            && self.toward(slot) == Some(Toward::Near);
+        if drains { Some(now + BUDDING_QUEUE / 2) } else { strait.opens_at(now) }
     }
 
     /// How long its window holds up so many `bytes` for `slot`.
