@@ -25,6 +25,10 @@ pub fn forge_bundle(
     wire::encode(&match random.below(3) {
         0 => Item::Own(bundle),
         1 => Item::Repair(bundle),
-        _ => Item::Signed(bundle, signature, Onward { seats, may_multicast: true, earlier: None }),
+        _ => Item::Signed(
+            bundle,
+            signature,
+            Onward { seats, flags: Onward::MAY_MULTICAST, earlier: None },
+        ),
     })
 }

@@ -13,6 +13,7 @@ use super::Listening;
 use crate::frame::{KeyId, PERIOD};
 use crate::media::MediaContext;
 use crate::packet::{Item, ListenerReport};
+use crate::routes::THRONG;
 use crate::stream::Stream;
 
 /// When a multicast stalls, only the members in so many seats after its speaker's complain at once.
@@ -25,8 +26,6 @@ const ALL_SPEAK_UP: usize = 32;
 const HURRIED: (usize, Duration) = (16, ms(110));
 /// A stream that flows brings a bundle within this time.
 const FLOWING: Duration = ms(100);
-/// More talkers than this leave a Wi-Fi no room for anything else.
-const THRONG: usize = 40;
 /// Each bundle earns this share of a complaint, and so many may be saved up. When the radio is
 /// full, everybody misses everything, and must not make it fuller.
 const COMPLAINT_SHARE: f32 = 0.15;

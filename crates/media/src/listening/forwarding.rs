@@ -40,9 +40,10 @@ impl Listening {
         came.passed = served.max(view.number);
         let peers =
             seats.of(view).filter(|(_, seat)| seat.since > served).map(|it| it.1.incarnation);
-        let (near, mut far): (Vec<_>, Vec<_>) = (peers
-            .filter(|it| cx.keys.may_forward(id.view, it)))
-        .partition(|peer| onward.may_multicast && cx.links.in_earshot(cx.now, peer));
+        let (near, mut far): (Vec<_>, Vec<_>) =
+            (peers.filter(|it| cx.keys.may_forward(id.view, it))).partition(|peer| {
+                onward.flags & Onward::MAY_MULTICAST != 0 && cx.links.in_earshot(cx.now, peer)
+            });
         let packet = wire::encode(&Item::Signed(bundle.clone(), signature, Onward::default()));
         if near.len() < WORTH_MULTICAST {
             far.extend(near);
@@ -57,7 +58,7 @@ impl Listening {
             came.passed = served;
         }
         far.iter().for_each(|peer| cx.links.pass_media(cx.now, peer, &packet));
-        if served == ViewNumber::default() {
+        if served == ViewNumber::default() && onward.flags & Onward::UNCONFIRMED == 0 {
             cx.send(&came.from, &Item::Passed);
         }
         self.forwarded_at = Some(cx.now);

@@ -8,11 +8,13 @@ use muster_net::CROWD;
 
 use crate::datagram::MAX_FRAMES;
 use crate::frame::{LinkFrame, Shard};
-use crate::link::SMALL;
+use crate::link::{FEW, SMALL};
 use crate::{Links, Transmit};
 
 /// A shard that has waited this long for the uplink is of no more use.
 const LIFETIME: Duration = ms(1_500);
+/// With more links, short shards are not timed: on a slow radio the replies cost as much again.
+const MANY: usize = 20;
 /// Nothing is passed on for others behind so many.
 const MAX_WAITING: usize = 256;
 
@@ -72,7 +74,8 @@ impl Links {
                 None => self.send_multicast(now, queued.broadcast.0, &queued.frame),
                 Some(None) => {}
                 Some(Some(slot)) => {
-                    let timing = self.poll_timing(slot);
+                    let is_timed = queued.frame.len() > SMALL || self.table.len() <= MANY;
+                    let timing = self.poll_timing(slot).filter(|_| is_timed);
                     timing.map(|it| it.append(&mut queued.frame, MAX_FRAMES));
                     self.send_encoded(now, slot, &queued.frame);
                     if let Some(sent) = self.outgoing.ready.front() {
@@ -88,7 +91,9 @@ impl Links {
     fn take_shard(&mut self, now: Time) -> Option<Queued> {
         let opens_at = |it: &Queued| {
             let to = it.to.filter(|_| it.frame.len() > SMALL)?;
-            self.strait_opens_at(now, self.table.find(&to)?)
+            // A backhaul that carries so many talks is wide. Its queue is theirs, and stands until they have the view.
+            let is_wide = |slot| self.common.talkers > FEW && self.crosses(slot);
+            self.strait_opens_at(now, self.table.find(&to).filter(|slot| !is_wide(*slot))?)
         };
         let ranks = &self.outgoing.shards.0;
         let free =
