@@ -52,3 +52,14 @@ A ticket that made a waiting Regroup found at once mended seed 600000159. But on
 ## What is left
 
 By its timelines, `six_regroups_at_once` is short of air. People who have waited for 2.5 s are told so and regroup, and each new branch costs more knocks and views. Branches then merge two at a time.
+
+About one seed in 32 has a wait that begins before the test's mark, so any change to full radios fails that test about one time in four. It passes at `7a03f8d7` by luck.
+In two such seeds, somebody had hung up and asked again. In one of those, the sweep spared their saved call's members for 8 s, and the budget allowed a request for a seat only every 2 s. Three mends were tried on 32 seeds, of which 20 broke `progress` without them:
+
+| For one who has asked anew | Seeds that break it |
+| --- | --- |
+| Nobody is spared once they have waited 2.5 s | 17 |
+| Nobody is spared after 2.5 s with no sponsor | 19 |
+| Their requests rest for 1 s at most (on a later base) | 21 |
+
+Each still had one seed outside the mark, so none was kept.
