@@ -41,7 +41,7 @@ But telling needs no certainty. The member is now told as soon as a vote that th
 | 4 | 2,460, 3,220 | 2,220, 2,240 |
 | 5 to 8, the worst | Not played | 2,240, 2,960 |
 
-All eight meet the file's bounds, which its test no longer raises. They were played before the lookouts became one. Since then only the test's two seeds were.
+All eight meet the file's bounds, which its test no longer raises. They were played before the lookouts became one. At `7a03f8d7` all eight still do, with a p99 of 2,180 to 2,800 ms, and a longest silence of 3,940.
 
 ## Parts with private fields
 
