@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use muster_base::{Time, ms, wire};
+use muster_net::Past;
 
 use super::{NAMES, RECENT, SOME, STAGGER};
 use crate::frame::{LinkFrame, Lost};
@@ -28,8 +29,8 @@ impl Links {
                 link.holds_up_audio(now) || link.beats() || self.search.long_shots.take(now, 2)
             });
         }
-        // Where many talk, envoys who are late at a site that we hear are behind a queue.
-        if !self.common.may_guess(now) && self.size(now) > FEW {
+        // Where packets are dear, envoys who are late at a site that we hear are behind a queue.
+        if (!self.common.may_guess(now) && self.size(now) > FEW) || self.is_frugal(now) {
             lost.retain(|&(slot, it)| {
                 !(self.talks_to(now, slot, it.need)
                     && self.crosses(slot)
@@ -125,7 +126,8 @@ impl Links {
     fn is_for_everybody(&mut self, now: Time, lost: &[(Slot, Search)]) -> bool {
         let (has_room, is_few) = (self.common.has_room(now), self.size(now) <= FEW);
         let is_free = has_room && !self.common.has_sites;
-        let is_bold = is_free || self.common.may_guess(now);
+        let may_guess = self.common.may_guess(now);
+        let is_bold = is_free || (may_guess && !self.is_frugal(now));
         let is_unheard = |link: &Link| {
             link.missed.is_some_and(|it| matches!(it.need, Need::Receipt | Need::Site))
                 || (link.is_overdue(now, &self.common) && link.has_streamed(now))
@@ -143,9 +145,10 @@ impl Links {
                     _ => is_bold || is_few || round == 2,
                 },
                 _ if self.talks_to(now, slot, need) => is_free && round == 1,
+                Need::Talk if is_bold && is_few && trip > SLOW => true,
                 Need::Talk
-                    if is_bold
-                        && ((is_few && trip > SLOW) || self.searches_for_site(now, slot)) =>
+                    if self.searches_for_site(now, slot)
+                        && (is_bold || (may_guess && round == 0)) =>
                 {
                     true
                 }
@@ -248,6 +251,12 @@ impl Links {
         let site = self.table[slot].reception.site;
         self.crosses(slot)
             && self.links().all(|(_, it)| it.reception.site != site || it.is_cut(now))
+    }
+
+    /// Whether a few rounds for everybody, with their offers, could fill a radio that has been short of air.
+    fn is_frugal(&self, now: Time) -> bool {
+        let members = self.links().filter(|(_, it)| it.is_member()).count();
+        self.common.has_sites && self.pressure(now).past == Past::Short && members > FEW
     }
 
     fn site_mates(&self) -> usize {
