@@ -4,8 +4,10 @@
 const MEMORY: f32 = 200.0;
 /// Fewer are too few to tell a person of.
 const SAMPLE: f32 = 10.0;
+/// A few are lost as a link is set up. Fewer than this make no rate, until many have come.
+const FEW_LOST: f32 = 8.0;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Loss {
     expected: f32,
     received: f32,
@@ -33,7 +35,9 @@ impl Loss {
 
     /// As counted, where [`Self::share`] gives a new link the benefit of the doubt.
     pub fn measured(&self) -> Option<f32> {
-        (self.expected >= SAMPLE).then(|| 1.0 - self.received / self.expected)
+        let is_early = (0.5..FEW_LOST).contains(&(self.expected - self.received))
+            && self.expected < MEMORY / 2.0;
+        (self.expected >= SAMPLE && !is_early).then(|| 1.0 - self.received / self.expected)
     }
 
     /// From 0 to 1.

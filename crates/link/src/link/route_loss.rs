@@ -79,7 +79,13 @@ impl RouteLoss {
 
     /// That of the worse direction, of those that are known.
     pub fn share(&self) -> Option<f32> {
-        self.inward.measured().map(|inward| inward.max(f32::from(self.outward) / 255.0))
+        // A quiet link may have no more pulses. What has come since needs none, if it has no gap.
+        let (mut inward, (_, expected, received)) = (self.inward.clone(), self.heard);
+        match received >= expected {
+            true => inward.add(expected, received),
+            false => inward.add(0, self.late),
+        }
+        inward.measured().map(|inward| inward.max(f32::from(self.outward) / 255.0))
     }
 }
 
@@ -88,12 +94,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_datagram_that_is_overtaken_as_a_spell_ends_is_not_lost() {
+    fn a_datagram_that_is_overtaken_as_a_spell_ends_or_by_the_last_pulse_is_not_lost() {
         let mut loss = RouteLoss::new();
         for (advance, spell) in [(1, 1); 10].into_iter().chain([(2, 1), (0, 2)]) {
             loss.count(advance);
             loss.handle_pulse(spell * FIRST_SPELL);
         }
+        assert_eq!(loss.share(), Some(0.0));
+        loss.count(2);
+        loss.handle_pulse(2 * FIRST_SPELL);
+        assert_eq!(loss.share(), None);
+        loss.count(0);
         assert_eq!(loss.share(), Some(0.0));
     }
 }
