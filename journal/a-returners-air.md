@@ -36,6 +36,8 @@ The first three changes act in calls of over 32. In smaller camps they lengthene
 | And no lease after a return | 1,514; 60 | 3,750; 61 | 3,845; 62 | 596; 55 |
 | And none for a talk that is over | 414; 49 | 467; 47 | 385; 48 | 408; 46 |
 
+At `6c922e89`, on seeds 801 to 808 with computing free, the p99 is 412 (340 to 490) in 46% of the air, and every promise holds.
+
 ## Wrong guesses
 
 - Thirteen of fifteen leases were taken within a second of a return, so that seemed the whole cause. With it closed there were as many leases as before. Only printing each one's reasons showed a counter

@@ -60,11 +60,25 @@ The first phase now begins about 110 after the death.
 
 ## Room
 
-All this costs a quarter more packets. The earlier try timed its quorums to prove room. This one asks that the proposer has seen no cap, queue or neighbour for a minute, that at most four members are thin or behind a backhaul, and that a third have been seated for 2 s.
+All this costs a quarter to a half more packets. The earlier try timed its quorums to prove room. This one asks that the proposer has seen no cap, queue or neighbour for a minute, that at most four members are thin or behind a backhaul, and that a third have been seated for 2 s.
 Without the last two, `found/too_many_half_on_one_radio` had a median p99 of 7,800 on twelve seeds, against 5,700: its leader is on a wire, and its call forms in 300 ms.
+
+## Where it ended
+
+| p99 | Before | At `6c922e89`, seeds 801 to 808 | Bound |
+| --- | --- | --- | --- |
+| `busy_call` | 299 (278-352), on other seeds | 252, 203, 222, 212, 224, 306, 219, 205 | 225 |
+| `leader_lost` | 473 (397-576), on other seeds | 287, 261, 306, 330, 261, 308, 291, 306 | 300 |
+
+`busy_call` then sends 15,200 packets a second. It sent 10,900 before, and 13,200 before the last spare shard and others' changes. Counting and voting ahead were not measured apart this time.
+
+With real processes at `7a1780be`, on seeds 4321 to 4323, `leader_lost` had a p99 of 330, 326 and 350, where it had had 431 to 464. The p50 of `busy_call` fell from 205 to 168,
+but **its p99 did not fall:** 467, 295 and 320, where other seeds had given 280 to 332. Those runs were not traced. `--computing 2` has the same p50, and a p99 of 277, 253 and 336 on the same seeds.
+In the first two, most of the slowest were heals that saved their view 65 to 120 after it was chosen, probably while checking the certificates of their jump. In the third, nothing was proposed ahead after 28 s.
+A leader that takes one stall for a queue has no room for a minute, which would explain that. Neither guess was checked.
 
 ## What is left
 
 - A ticket whose issuer has just died reaches the lab's joiner 100 late. That is about one join in 200, and takes 250.
-- Two members whose site labels collide by chance are taken for a site. The leader then guides neither, and each is sent to the other: 400 to 3,200.
+- Two members whose site labels collide by chance were taken for a site, and each was sent to the other: 400 to 3,200. `a2a2d550` ended that, after the real runs above.
 - Calls of up to 16 neither count nor vote ahead. Counting would save them a trip too, and was not tried.
