@@ -24,4 +24,7 @@ So six cores are too few for either. **The wrong guess** was to size the lane by
 ## What is left
 
 The builds take 140 s, and the first turn 411 s or more, which is the networks and hosts waiting in real time on four cores. So the whole misses ten minutes.
-Playing more of those stories at once is the next step. CI has not been run ten times in a row, nor on two cores.
+Playing more of those stories at once is the next step. CI has not been run ten times in a row.
+
+One run on two cores was begun at `23a1668a`. With most libraries built already, the builds and lints took 26 minutes, and the 292 tests of commands then passed in 442 s.
+It was stopped once the simulated `left_call_gains_a_companion` had failed, so the other lanes have not run there.
