@@ -208,6 +208,11 @@ impl Links {
             ));
         }
         let pressure = self.common.uplink.last_pressure();
+        // A lesser site of a large call mostly passes on what has come through a window already.
+        let is_lesser = || self.table.members_at(self.site()).0 < self.table.len() / 2;
+        if self.table.len() >= LINKS * 3 / 2 && pressure.shared && is_lesser() {
+            return None;
+        }
         let is_thin = pressure.cap.is_some_and(|cap| cap.rate <= NARROW_CAP);
         // A large call's bursts measure a cap so well that pacing by it is enough.
         if self.table.len() > LINKS
