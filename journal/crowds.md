@@ -63,6 +63,8 @@ Surveys of every seat took 40% of the processor time, so a crowd's member reuses
 
 ## Not done
 
+[The next entry](crowds-keep-time.md) takes these up.
+
 - **Gathering votes and beats** on the way back. Each adds a hop or two to every view, and the leader's work is linear without it.
 - **A warm tree.** It was not tried. Each entrant is an unmerged leaf, so at twenty changes a second the tree should cool faster than commits can warm it.
 - **One download for entrants who share a radio.** A convoy holds 48 KB, which a crowd's list and tree exceed.

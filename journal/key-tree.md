@@ -114,7 +114,8 @@ mixed with the view's hash before SFrame sees it.
   committer signs the tree's hash. They stay, because they are what makes the list of holders the
   devices' own word, and 2 ms is small beside the round trips.
 - **The library's tree index stays.** Without it an epoch at 60 takes 65 KB instead of 86, but a join
-  at 128 took 5.1 ms against 4.4 in the quietest runs of each. Time to the air won.
+  at 128 took 5.1 ms against 4.4 in the quietest runs of each. Time to the air won,
+  [until crowds](crowds-keep-time.md#processor-time).
 - **Seeding the provider was not enough for forward secrecy.** A stream generator that keeps its key
   can replay every path secret that it ever gave out. It is replaced by a fork of itself after each
   draw. Under a debugger, the whole test suite never reached AWS-LC's own generator.
