@@ -91,6 +91,11 @@ Of the first 15 crowds that it drew, from seed 1,000,000,000,000 at `f3677a9a`'s
 | 1122 | Half the disks are copied, and so is that of a newcomer in an unfinished vote. Only a Regroup gets out |
 | 1120, 1447, 1655, 1878, 1970 | Not traced |
 
+## At 500, otherwise
+
+With 445 real processes on eight cores, `status` took 20 ms and `log --verify` 2 s. Joins stalled at about that size, and once the call lost its majority for seconds. Neither was traced.
+In `troubles`, the timeline shows the 513th refused as full after 54 ms. No check asserts it. The page was not tried.
+
 ## Not done
 
 Votes and beats are not gathered on the way back. That adds a hop or two to each view, and `five_hundred` has no 50 ms to spare.
