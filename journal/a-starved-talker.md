@@ -45,7 +45,7 @@ In the busiest second of the heal, signatures of multicasts were 35% of all proc
 | Four frames | 775, 700; 578, 858; 1,329, 506, 604 | 278, 393, 522 | 5.8-6.4 |
 | **Six** | 367; 440; 362 | 353, 349, 443 | 4.1-5.4 |
 
-Seed 4301 had 1,264 ms with four. The first column's runs were minutes apart, and the second shows how much of their difference was the machine's. The saving in cores is the surer figure, and the margin is still thin.
+Seed 4301 had 1,264 ms with four. The first column's runs were minutes apart, and the second shows how much of their difference was the machine's. The saving in cores is the surer figure, and it is not enough. Two later runs at `7a03f8d7`, by another model at a load of 110, had 696 and 600 ms. Beside them `9a6fb81d` had 497 (at a load of 80) and 738.
 
 The price is 40 ms more delay. A packet holds nine frames of 80 bytes, so it repeats only half of the bundle before. On a full radio, where bundles are lost in a row, they stay at four.
 
