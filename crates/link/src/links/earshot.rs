@@ -181,8 +181,10 @@ impl Links {
     pub fn has_multicast_stopped(&self, now: Time) -> bool {
         let heard_at = self.group.as_ref().and_then(|group| group.camping.heard_at);
         let is_missed = |link: &Link| link.missed.is_some_and(|it| it.need == Need::Multicast);
+        let is_far = |(_, link): (Slot, &Link)| link.round_trip(&self.common).mean > FAR;
         heard_at.is_some_and(|at| now - at > FLOWING)
-            && self.usual_trip() > FAR
+            && (self.usual_trip() > FAR
+                || (!self.common.knows_round_trip() && self.links().any(is_far)))
             && self.links().filter(|it| is_missed(it.1)).count() > 1
             && !self.is_queued(now)
     }
