@@ -1,5 +1,7 @@
 # The way to a site
 
+Ways, races and spares have since been [replaced](a-talk-moves-onto-a-relay.md), so the patch below no longer applies.
+
 ## The problem
 
 The story `three_sites` of `checks/outside` hides a site of four behind two members of another, and then kills one of those. It had broken the promise of time in four runs of four,
