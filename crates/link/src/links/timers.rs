@@ -42,6 +42,7 @@ impl Links {
         self.strays.expire(now);
         self.knocks.expire(now);
         self.survey_whereabouts(now);
+        self.common.is_crowd = self.is_crowd();
         self.common.has_sites = self.has_site_mates() || self.links().any(|it| self.crosses(it.0));
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
         let first = self.common.random.below(self.table.bound() + 1);

@@ -49,7 +49,7 @@ impl Links {
         let found = device.take_watched(link.peer, late.sent);
         let Some(place @ Place { at, .. }) = found else { return };
         let wait = ms(late.wait_ms.into()).min(now - at);
-        if self.crosses(slot) {
+        if self.crosses(slot) && !self.common.is_crowd {
             device.heard_of_wait(now, wait);
         }
         if self.uplink_site().is_some_and(|camp| link.reception.site != Some(camp)) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use muster_base::{Signature, ms, wire};
 use muster_link::Cargo;
 use muster_membership::{Seats, ViewNumber};
+use muster_net::CROWD;
 
 use super::Listening;
 use crate::frame::KeyId;
@@ -50,6 +51,7 @@ impl Listening {
         } else if cx.links.has_group_key() {
             let twice = cx.links.is_abroad(&came.from)
                 && !bundle.talk.repeats
+                && cx.keys.members() <= CROWD
                 && near.len() >= WORTH_REPEATING
                 && !self.is_crowded();
             (0..=u8::from(twice)).for_each(|_| cx.links.multicast(cx.now, Cargo::Media, &packet));
