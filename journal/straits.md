@@ -63,6 +63,29 @@ had become the largest load in the backhauls that failed, at 19%. The three chan
 
 `heal_on_1_mbit` took 1.9 s for 1.5 with a window behind its cap, so large calls with a measured cap have none. In `found/backhaul_control`, four who join across 450 kbit/s take 633 ms for 416, and 99.0% of frames are played for 96.2.
 
+## What the tests then showed
+
+| Sign | Cause | Mend |
+| --- | --- | --- |
+| A false cap on a route of 300 ms | A burst's last mark passed for lost while it was on its way | A later head must have passed it, and the weather must not be rough |
+| A narrow path was never found | Its messages were withdrawn before they could stick | One that has gone unanswered on a link with room stays |
+| Read in the code | A member says that it lacks a key only once that is late, so its first word of a view withdrew the keys behind it | Keys are never withdrawn |
+| `too_many_half_on_one_radio` had gaps of 8 to 24 s | The leader's window stayed at its floor behind the unicast of a keyless camp. A proposal left 2.5 s late | Shards cross freely where many talk. With fewer confirmations and searches too, gaps are 2 to 3.5 s. With the confirmations they were 3.7 to 8.9 |
+| `radio_storm` broke promise 5 | Dropped multicasts drew searches, and bridges then repeated them | No search in a throng. Stopping complaints too saved air and lengthened the gaps. It still broke the promise on one seed of three |
+| `camp_returns` took over 10 s to form on about one seed in six | The call outran its slow site, which lost the key | A rest between views, and no window within that site. Each alone left 2 to 4 failures in 12, and both none. So few seeds prove little |
+| `queue_that_has_gone` | A talker's floor was more than its voice left | It lets its queue drain: 5 failures of 120 became 3, and 58 of 154 in the pool 50 |
+
+Putting off tests of paths and repairs behind a full backhaul, withholding answers, and more marks on a shared radio gained nothing on those tests.
+`left_call_gains_a_companion` failed on half of ten seeds. Its own passed again after a change of timing, and not by a mend.
+
+| Seeds 601 to 640: break promise 5; p99, ms | `9a6fb81d` | `efb8764b`, with all else that changed |
+| --- | --- | --- |
+| `backhaul_storm` | 1; 897 | **4**; 730 |
+| At 375 kbit/s | 25; 1,885 | 18; 1,368 |
+| With 20 members | 29; 1,489 | 8; 1,319 |
+
+At `efb8764b`, `dishes` broke promise 5 on seeds 602 and 607, of eight, and played 97.4% where it had played 99.2. With the windows alone it had played 99.2 too. None of that is traced.
+
 ## What is left
 
 - Most failures on uplinks now have voice itself at 50 to 110% of a cap that its talker does not know: a token bucket, or a cap on a shared radio, whose queue passes for the radio's.
