@@ -21,7 +21,7 @@ A turmoil seldom has a healthy majority, so the rules of time do not apply to it
 | At | Found | Since |
 | --- | --- | --- |
 | `9a6fb81d` | Three logs lacked a row, in eight runs of the random rounds | None in four at `e8bcf7b6`, or in 16 turmoils |
-| `9a6fb81d` | A handset lost most of two presses of 18 | None of 36 at `f3499437` |
+| `9a6fb81d` | A handset lost most of two presses of 16 | None of 32 at `f3499437` |
 | `9a6fb81d` | A carried site whose NAT got a new address was silent for 1.3, 4.1 and 4.4 s, and twice dropped | Mended by `790e343b`. Six runs then had no gap over 387 ms |
 | `e8209178`, `e840a455` | The new bridges broke time in `three_sites`, in four runs of eight, with up to 605 ms at the cut. At `9a6fb81d` those four seeds had 273 to 403 ms | Mended by `ccabdb7e`. That cut then held in six runs |
 | `e8209178` | Once, a member of a returning site had its view 1.5 s late, and a gap of 825 ms | Not traced |
