@@ -74,6 +74,7 @@ had become the largest load in the backhauls that failed, at 19%. The three chan
 | `radio_storm` broke promise 5 | Dropped multicasts drew searches, and bridges then repeated them | No search in a throng. Stopping complaints too saved air and lengthened the gaps. It still broke the promise on one seed of three |
 | `camp_returns` took over 10 s to form on about one seed in six | The call outran its slow site, which lost the key | A rest between views, and no window within that site. Each alone left 2 to 4 failures in 12, and both none. So few seeds prove little |
 | `queue_that_has_gone` | A talker's floor was more than its voice left | It lets its queue drain: 5 failures of 120 became 3, and 58 of 154 in the pool 50 |
+| `lone_bridge` dropped six in reach | The bridge was found as the query went out, and the first to be heard only drew a new query for the rest | That now waits four round trips. Three seeds of 60 failed, and two still do |
 
 Putting off tests of paths and repairs behind a full backhaul, withholding answers, and more marks on a shared radio gained nothing on those tests.
 `left_call_gains_a_companion` failed on half of ten seeds. Its own passed again after a change of timing, and not by a mend.

@@ -70,14 +70,23 @@ impl Membership {
                     .iter()
                     .all(|it| still_silent(it) || is_spent(inquiry, it))
         };
-        if self.inquiry.as_ref().is_some_and(is_over) {
+        if let Some(inquiry) = self.inquiry.as_ref().filter(|it| is_over(it)) {
+            // One who has just been heard through a bridge is most likely the first of a side.
+            let is_bridged = |seat: &Reach| {
+                inquiry.hearing.query().suspects.contains(&seat.device)
+                    && !still_silent(&seat.device)
+                    && net.health(&seat.voice).is_some_and(|link| !link.direct)
+            };
+            if self.presence.is_large() && self.presence.seats().iter().any(is_bridged) {
+                self.inquires_at = self.inquires_at.max(now + PROBE_EVERY + 4 * trip);
+            }
             self.inquiry = None;
         }
         if self.inquiry.is_some() || !self.round.campaign.is_ours() {
             return;
         }
-        if is_crowd && now < self.inquired_at + CROWDS_REST {
-            return self.wake_by(self.inquired_at + CROWDS_REST);
+        if now < self.inquires_at {
+            return self.wake_by(self.inquires_at);
         }
         // A drop is quickly undone, so where the silent hold up a join or a leave they go sooner.
         let patience = self.presence.patience();
@@ -99,7 +108,7 @@ impl Membership {
         if longest < DROP_AFTER {
             self.trace(Trace::Rare("hurried drop"));
         }
-        self.inquired_at = now;
+        self.inquires_at = now + CROWDS_REST * is_crowd.into();
         self.broadcast(now, net, Message::Query(self.me.1, query.clone()));
         self.inquiry = Some(Inquiry { hearing: SilenceAnswers::new(query), asked_at: now });
     }
