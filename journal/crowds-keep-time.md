@@ -51,6 +51,11 @@ The clock lost because a link sends its shortest message first, so the list star
 
 One multicast for all would take a tenth of the air, and **is not built.** Any passenger could seal a convoy, and a newcomer has no view against which to check one.
 
+## Word of a shortage
+
+The window of control (`a2a2d550`) lets a member tell the others that the air is short, and bundles then cross without their repeats. After it, `eight_camps` took 57 to 63% of the air and broke promise 5 on two of seeds 301 to 304.
+`busload` broke it too. A crowd is now exempt. Those three runs then kept it, and `eight_camps` took 50 and 53%. No other seeds were played. `troubles` broke on seed 301 in the same build, and was neither traced nor played again.
+
 ## A false eviction
 
 In `troubles` on seed 201, 231 fell silent together. One of the rest beat on, but the leader had no fresh proof that it was heard there. It probes the late in turn, 3.5 s to the round, and dropped that member after one try.
@@ -83,7 +88,7 @@ Each step had the view before it as a spare: 15 MB for 447 joins, so the whole l
 
 ## The search
 
-Of the first 15 crowds that it drew, from seed 1,000,000,000,000 at `f3677a9a`'s state before its rebase, **8 failed:** six on progress and five on time, and none on safety.
+Of the first 15 crowds that it drew, from seed 1,000,000,000,000 at `f3677a9a` before its rebase, **8 failed:** six on progress and five on time, and none on safety.
 
 | Seed ends in | What was seen |
 | --- | --- |
