@@ -59,3 +59,9 @@ The later build has other areas' changes too, and lacks the mends of the next se
 - A talker who asked everybody at once about a silent site filled the backhauls.
 - An envoy that multicasts once, not twice, took `camp_and_rest` from 3 failures of 12 to none, but broke `text_tips_a_backhaul`. So the repeat goes by the frame's size, and full frames on a slow radio are still multicast twice.
 - Repairing a far camp sooner did nothing. The cause was that no round trip to it had been measured, and 100 ms was assumed. A guest's round trips now tell.
+
+## A hole that remains
+
+At `f4da0d53`, `bridged_returner` has a gap of 760 ms on its seed 2. It has none without `6c3d689f`, which touches no search. A one-way cut comes half a second after the listener has restarted, and both ends talk.
+The listener reports its stall three times, and the talker answers each with a repair on the cut path. Neither names the other in a round. Why the listener does not is unknown.
+It did not help to let listeners behind a forwarder search, nor to choose forwarders otherwise.
