@@ -43,6 +43,8 @@ pub struct Listener {
     stalled_at: Option<Time>,
     /// How often in a row.
     stalls: u8,
+    /// The newest frame that it had, if its last report was of a stall.
+    pub stuck_on: Option<u32>,
     /// When it last said that it cannot follow us.
     pub poor_at: Option<Time>,
     /// When it was last handed our keys.

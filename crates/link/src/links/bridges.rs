@@ -10,6 +10,7 @@ mod rounds;
 use std::time::Duration;
 
 use muster_base::{Bucket, Incarnation, Time, ms};
+use muster_net::Past;
 
 use super::Links;
 use crate::frame::Prefix;
@@ -134,6 +135,20 @@ impl Links {
         complaints.retain(|(_, at)| now - *at < RECENT);
         if is_direct && complaints.iter().all(|(other, _)| *other != slot) {
             complaints.push((slot, now));
+        }
+    }
+
+    /// `peer` says again that nothing of ours comes, as in a one-way cut. Its own packets would end a
+    /// search before it began, so each such word gets one round. That is for a small call on links of
+    /// its own, whose other searches a past queue has made sparing.
+    pub fn seek_listener(&mut self, now: Time, peer: &Incarnation) {
+        let Some(slot) = self.table.find(peer) else { return };
+        let (link, pressure) = (&self.table[slot], self.pressure(now));
+        let is_cheap = self.common.may_guess(now) && self.size(now) <= FEW && !pressure.shared;
+        let is_needed = pressure.past == Past::Short && link.paths.relay().is_none();
+        let is_futile = link.is_search_futile(now, &self.common) || self.is_blamed(now);
+        if is_cheap && is_needed && !is_futile && now >= self.common.round_at {
+            self.search(now, vec![(slot, Search::new(Need::Receipt, now))]);
         }
     }
 
