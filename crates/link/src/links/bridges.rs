@@ -14,7 +14,7 @@ use muster_net::Past;
 
 use super::Links;
 use crate::frame::Prefix;
-use crate::link::{FAR, Link, Need, SLOW, STALL, Search};
+use crate::link::{FAR, FEW, Link, Need, SLOW, STALL, Search};
 use crate::table::Slot;
 
 /// So many names share a datagram.
