@@ -60,8 +60,12 @@ The later build has other areas' changes too, and lacks the mends of the next se
 - An envoy that multicasts once, not twice, took `camp_and_rest` from 3 failures of 12 to none, but broke `text_tips_a_backhaul`. So the repeat goes by the frame's size, and full frames on a slow radio are still multicast twice.
 - Repairing a far camp sooner did nothing. The cause was that no round trip to it had been measured, and 100 ms was assumed. A guest's round trips now tell.
 
-## A hole that remains
+## A one-way cut in which neither end searches
 
 At `f4da0d53`, `bridged_returner` has a gap of 760 ms on its seed 2. It has none without `6c3d689f`, which touches no search. A one-way cut comes half a second after the listener has restarted, and both ends talk.
 The listener reports its stall three times, and the talker answers each with a repair on the cut path. Neither names the other in a round. Why the listener does not is unknown.
 It did not help to let listeners behind a forwarder search, nor to choose forwarders otherwise.
+
+Any packet from a peer ends the search for it, so a talker never sought a listener who also talks. Now a second report of the same stall earns one round, and that seed holds.
+The first try asked for room and no sites, and so never acted: the talker remembered a queue, and believed in sites that were not there.
+The rule is kept to small calls that share no radio and remember a queue, so as to leave other runs alone. A wider one was not measured, and there is no directed test, so the kind may not be mended.
