@@ -26,4 +26,4 @@ Narrow mends converge, and broad ones do not. But each adds a condition, so `lin
 On 1,973 seeds of up to 12 peers from 43000000000, `9a6fb81d` broke `time` 38 times and `progress` 6. `e56a877a` broke them 30 and 5 times, and crashed once, which is mended.
 That is within chance, and the redesigns were made with the first build's failures on those seeds in hand. `dishes` got worse: it breaks promise 5 on 2 seeds of 8, where it held on eight others.
 
-The merged source also showed a fault of secrecy and one of the minority, which [were mended](why-progress-broke.md). Only one of them failed a test, so a search must follow every merge.
+The merged source also showed [a fault of secrecy](bugs/ended-branch-kept-its-key.md) and [one of the minority](bugs/opened-after-being-led-away.md), which were mended. Only one of them failed a test, so a search must follow every merge.
