@@ -6,6 +6,45 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The check at `a12075dc`
+
+**Every check held, in one run of all 82 stories.** Time has little to spare at the heal of 33/27, and broke there on a busier machine.
+
+The checker was a model that wrote none of the product. The seed was 610000001, the build a release build, and every peer its own process. Stories had four cores of a shared 32-core
+virtual machine, or eight for the calls of 50 and 60. Its load was 19 to 75. Nothing ran on several machines, on a radio or on Windows, and no call had over 60 members.
+
+| Promise | Checks, of which none failed |
+| --- | --- |
+| One view | 45,451 |
+| Secrecy | 243,703 |
+| Disk | 19,188 |
+| Minority | 1,197 |
+| Time | 209,649 |
+| The log | 61,302 |
+| Texts and alerts | 12,815 |
+| Forged records that must be caught | 87 |
+
+| Story | Longest gap, ms |
+| --- | --- |
+| Eight join 50, and the leader dies in a rekey: by ticket, and on a channel | 161 and 233 |
+| 33/27, likewise | 200 and 428 |
+| `three_sites`, `carried_rounds` | 315 and 302 |
+| The worst of the rest that are judged for time: `multicast_fails` | 420 |
+
+Stories with copied homes or a handset, and the turmoils, are not judged for time. Rows that are marked *Tests* were not played.
+
+**With the other cores saturated, B11 broke.** These are single runs on the same eight cores, at a load of about 60 to 130. They show no difference between the two builds that the load does not explain.
+
+| Longest gap, ms, on seeds 71 and 72 | `9a6fb81d` | `7a03f8d7` |
+| --- | --- | --- |
+| Eight join 50, on a channel | 214, 491 | **584**, 274 |
+| 33/27, by ticket | 406, **577** | **547, 561** |
+| 33/27, on a channel | 497, **738** | **696, 600** |
+
+One of seven other runs of that last story raised one alarm of secrecy, among gaps of 1.3 s. Its record was deleted unread, so it is **untraced**.
+
+`--help` has every command and option of 0.3.0. At `5f28a376`, a program that was installed from a `file://` git URL ran its demo.
+
 ## Faults that overlap, and carriers under faults
 
 Every earlier story let its call recover before the next fault, and carriers had met only one. Four stories were added, by a model that had read parts of the product and wrote none. All run only on request.
