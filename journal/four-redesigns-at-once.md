@@ -26,4 +26,7 @@ Narrow mends converge, and broad ones do not. But each adds a condition, so `lin
 On 1,973 seeds of up to 12 peers from 43000000000, `9a6fb81d` broke `time` 38 times and `progress` 6. `e56a877a` broke them 30 and 5 times, and crashed once, which is mended.
 That is within chance, and the redesigns were made with the first build's failures on those seeds in hand. `dishes` got worse: it breaks promise 5 on 2 seeds of 8, where it held on eight others.
 
+On 2,020 fresh seeds from 44000000000, `9a6fb81d` broke them 39 and 5 times, and `a12075dc` 32 and 2 times. That is within chance too. Regroups were not compared.
+With the next 4,400 seeds, `a12075dc` failed 106 of 6,420, or 1.7%, with no crash and no alarm of safety.
+
 The merged source also showed [a fault of secrecy](bugs/ended-branch-kept-its-key.md) and [one of the minority](bugs/opened-after-being-led-away.md), which were mended. Only one of them failed a test, so a search must follow every merge.
