@@ -19,8 +19,10 @@ const SECOND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
 const THIRD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/3");
 /// The same, of format 4.
 const FOURTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4");
+/// The same, of format 5.
+const FIFTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/5");
 /// The same, of today's format.
-const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/5");
+const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/6");
 
 /// Of format 2: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
@@ -126,7 +128,7 @@ fn the_homes_of_format_4_open_whole() {
 
 #[test]
 fn the_homes_of_format_5_open_whole() {
-    open_whole(TODAYS);
+    open_whole(FIFTH);
 }
 
 /// In an earlier format each goes on in a successor of their own, and one then moves to the other's.
@@ -142,7 +144,7 @@ fn open_whole(format: &str) {
     let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
     bobs.args(["--via", &address]);
     let mut bobs = Process::spawn(bobs);
-    if format == TODAYS {
+    if format == FIFTH {
         // These are copies of the homes that held the seats, so they cannot close the call.
         anns.until("refused", |event| event["reason"] == "cut_off");
         ann.ask(&["regroup", "Saved"]);
@@ -158,7 +160,7 @@ fn open_whole(format: &str) {
     assert_eq!(status["channels"][0]["place"], "out");
     assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
     assert_eq!(bob.ask(&["status"])["name"], "Bob");
-    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 5\n");
+    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 6\n");
 
     // The old links and the new verify side by side, at home and in an export.
     eventually(|| ann.words(&["log", "--json"]).contains("returned").then_some(()));

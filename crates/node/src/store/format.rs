@@ -11,10 +11,9 @@
 
 use crate::CallId;
 
-/// Rises whenever this layout or the meaning of the entries changes.
-pub const VERSION: u32 = 3;
-/// All from this one on have had the same layout, and other entries.
-pub const FIRST_VERSION: u32 = 1;
+/// All from this one on have had the same layout. Each kind of file has a version of its own, which
+/// rises whenever the meaning of its entries changes.
+const FIRST_VERSION: u32 = 1;
 
 const MAGIC: &[u8; 8] = b"MUSTERCL";
 /// The same in every version, so that another version is never mistaken for damage.
@@ -46,18 +45,22 @@ pub enum Unreadable {
 }
 
 /// A whole file that holds one entry.
-pub fn create(call: CallId, entry: &[u8]) -> (Vec<u8>, Tail) {
+pub fn create(call: CallId, version: u32, entry: &[u8]) -> (Vec<u8>, Tail) {
     let mut tail = Tail::first(call, 0, 0);
     let (_, body) = tail.append(entry);
-    let label = checked([MAGIC.as_slice(), &VERSION.to_le_bytes()].concat());
+    let label = checked([MAGIC.as_slice(), &version.to_le_bytes()].concat());
     ([label, tail.mark().1, tail.mark().1, body].concat(), tail)
 }
 
-/// The version of a file, and its entries.
-pub fn parse(call: CallId, file: &[u8]) -> Result<(u32, Vec<Vec<u8>>, Tail), Unreadable> {
+/// The version of a file, which is `newest` at most, and its entries.
+pub fn parse(
+    call: CallId,
+    newest: u32,
+    file: &[u8],
+) -> Result<(u32, Vec<Vec<u8>>, Tail), Unreadable> {
     let version = file.get(..LABEL).and_then(verified).and_then(|label| label.strip_prefix(MAGIC));
     let version = match version.and_then(|bytes| bytes.try_into().ok()).map(u32::from_le_bytes) {
-        Some(known @ FIRST_VERSION..=VERSION) => known,
+        Some(known) if (FIRST_VERSION..=newest).contains(&known) => known,
         Some(other) => return Err(Unreadable::Version(other)),
         None => return Err(Unreadable::Damaged),
     };

@@ -8,9 +8,9 @@ use super::{Disk, Store};
 use crate::{Bar, Kept, Notice};
 
 pub(crate) const NOTICES: MirroredList<Notice> =
-    MirroredList { files: ["notices.copy", "notices"], first_format: lines };
+    MirroredList { files: ["notices.copy", "notices"], version: 3, first_format: lines };
 pub(super) const BARS: MirroredList<Bar> =
-    MirroredList { files: ["bars.copy", "bars"], first_format: |_| None };
+    MirroredList { files: ["bars.copy", "bars"], version: 3, first_format: |_| None };
 
 impl<D: Disk> Store<D> {
     /// Makes these durable, and any that an earlier call could not.

@@ -18,6 +18,8 @@ use crate::{CallId, Digest};
 pub(crate) struct MirroredList<T> {
     /// The spare comes first, and is written first. So the other never has today's format alone.
     pub files: [&'static str; 2],
+    /// What it is written as. Rises whenever the layout of `T` changes.
+    pub version: u32,
     /// Reads the other as format 1 wrote it, if there is no spare.
     pub first_format: fn(&[u8]) -> Option<Vec<T>>,
 }
@@ -104,7 +106,7 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
     }
 
     fn rewrite(&self, disk: &mut impl Disk, file: &str, all: &[T]) -> io::Result<()> {
-        disk.replace(file, &format::create(self.id(), &wire::encode(all)).0)
+        disk.replace(file, &format::create(self.id(), self.version, &wire::encode(all)).0)
     }
 
     fn read(
@@ -134,7 +136,7 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
 
     fn parse(&self, at: usize, file: &Found) -> Result<Option<(Vec<T>, Tail)>, StoreError> {
         let Found::Bytes(file) = file else { return Ok(None) };
-        match format::parse(self.id(), file) {
+        match format::parse(self.id(), self.version, file) {
             Ok((_, entries, tail)) => {
                 let entries = entries.iter().map(|entry| wire::decode::<Vec<T>>(entry));
                 Ok(entries.collect::<Option<Vec<_>>>().map(|all| (all.concat(), tail)))

@@ -7,6 +7,7 @@ use super::{Disk, Store, StoreError, disk, is_damage};
 use crate::{CallId, Peer, Time, Write};
 
 const NOTES: &str = "notes";
+const VERSION: u32 = 3;
 const DAMAGED: &str = "notes.damaged";
 /// What the checks start from, so that no other file is taken for this one.
 const ID: CallId = CallId(*b"muster's notes  ");
@@ -20,7 +21,7 @@ impl<D: Disk> Store<D> {
             }
             (Write::Append(_), None) => return Err(io::Error::other("the notes must be replaced")),
             (Write::Replace(entry), _) => {
-                let (bytes, tail) = format::create(ID, entry);
+                let (bytes, tail) = format::create(ID, VERSION, entry);
                 self.disk.replace(NOTES, &bytes).map(|()| tail)?
             }
         });
@@ -47,7 +48,7 @@ impl<D: Disk> Store<D> {
             Err(error) if is_damage(&error) => Vec::new(),
             read => read.map_err(|error| StoreError::reading(NOTES, error))?,
         };
-        self.has_lost_notes = match format::parse(ID, &bytes) {
+        self.has_lost_notes = match format::parse(ID, VERSION, &bytes) {
             Ok((_, entries, tail)) => {
                 // A killed process may have left what is readable but not yet durable, and we are
                 // about to say that we have saved it.
