@@ -2,6 +2,7 @@
 //! port and page, so nothing that its browser can ask reaches the laptop or another handset.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -9,7 +10,6 @@ use std::process::{self, ChildStdin, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{env, fs};
 
 use data_encoding::HEXLOWER;
 use muster_handset::{Announcement, Root};
@@ -195,7 +195,7 @@ fn keep_running(home: &Path, name: &str, laptop: &Carrying, tether: &Mutex<Tethe
 }
 
 fn command(home: &Path, name: &str, laptop: &Carrying) -> io::Result<Command> {
-    let mut command = Command::new(env::current_exe()?);
+    let mut command = muster_node::this_program()?;
     command.args(["up", "--json", "--home"]).arg(home).arg(format!("--name={name}"));
     command.arg(format!("--handset-of={}", laptop.holder));
     command.arg(format!("--listen={}", SocketAddr::new(laptop.listen.ip(), 0)));

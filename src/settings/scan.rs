@@ -2,10 +2,10 @@
 //! strange picture, and a panic would end the call.
 
 use std::io::{self, Read, Write};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 pub fn scan(picture: &[u8]) -> Option<String> {
-    let mut command = Command::new(std::env::current_exe().ok()?);
+    let mut command = muster_node::this_program().ok()?;
     command.arg("read-code").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     let mut reader = command.spawn().ok()?;
     let _ = reader.stdin.take()?.write_all(picture);

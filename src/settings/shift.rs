@@ -1,7 +1,6 @@
 //! A device becoming somebody else's. That happens between two peers, so the process starts afresh.
 
 use std::path::Path;
-use std::process::Command;
 use std::{env, io};
 
 use muster_node::Card;
@@ -38,7 +37,7 @@ pub fn is_restarted() -> bool {
 
 /// Runs the same command again in the place of this process.
 pub fn restart() -> io::Result<()> {
-    let mut again = Command::new(env::current_exe()?);
+    let mut again = muster_node::this_program()?;
     again.args(env::args_os().skip(1)).env(RESTARTED, "1");
     #[cfg(unix)]
     return Err(std::os::unix::process::CommandExt::exec(&mut again));

@@ -5,15 +5,15 @@
 //! jobs run in order: its disk is touched only after it has died and before it starts again.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -84,9 +84,8 @@ impl Processes {
         self.kill(peer);
         let (ours, theirs) = UnixStream::pair().context("cannot make a control socket")?;
         ours.set_nonblocking(true)?;
-        // Through /proc, so that a rebuild in mid-run cannot change the program.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0(env::current_exe()?).args(["lab", "peer"]);
+        let mut command = muster_node::this_program()?;
+        command.args(["lab", "peer"]);
         self.shim.give_to(&mut command);
         // In a group of its own it misses the terminal's Ctrl-C, and the kernel hangs it up if the
         // lab dies while it is stopped.
