@@ -18,6 +18,8 @@ const JITTER: Duration = ms(80);
 const SURPLUS: Duration = ms(1_000);
 /// A talker who has sent nothing for so long is forgotten.
 const GONE: Duration = ms(2_000);
+/// A packet that comes twice within this time was copied by the network.
+const COPIED_WITHIN: Duration = ms(500);
 const MAX_TALKERS: usize = 8;
 const MAX_WAITING: usize = 500;
 /// So many lost packets in a row are made up.
@@ -43,6 +45,12 @@ impl Payload {
             Self::Pcmu => 0,
             Self::Pcma => 8,
         }
+    }
+
+    /// How far its timestamps move in `length` samples at [`RATE`].
+    fn ticks(self, length: usize) -> u32 {
+        let clock = if matches!(self, Self::Opus(_)) { 48_000 } else { NARROW };
+        (length as u64 * u64::from(clock) / u64::from(RATE)) as u32
     }
 }
 
@@ -121,18 +129,39 @@ pub struct Receiver {
 }
 
 struct Talker {
-    /// By a number that does not wrap, each with its arrival.
-    waiting: BTreeMap<i64, (Time, Payload, Vec<u8>)>,
-    /// The number and arrival of the last to arrive.
-    newest: (i64, Time),
-    /// The number and length of the last that was played.
-    played: Option<(i64, usize)>,
+    /// By a number that neither wraps nor starts again.
+    waiting: BTreeMap<i64, Packet>,
+    /// The last that was taken: that number, its sender's, and its arrival.
+    newest: (i64, u16, Time),
+    /// Those in sequence since then that have no place. Their sender may have started again.
+    strays: Vec<Packet>,
+    /// The sequence number, timestamp and arrival of the latest.
+    recent: VecDeque<(u16, u32, Time)>,
+    played: Option<Played>,
     is_flowing: bool,
     decoder: Box<OpusDecoder>,
     resampler: Resampler,
     ready: VecDeque<f32>,
     /// None of `ready` was captured before this.
     captured: Time,
+}
+
+struct Packet {
+    arrived: Time,
+    sequence: u16,
+    timestamp: u32,
+    payload: Payload,
+    bytes: Vec<u8>,
+}
+
+/// The last packet that was played, or made up.
+#[derive(Clone, Copy)]
+struct Played {
+    number: i64,
+    /// In samples at [`RATE`].
+    length: usize,
+    /// The timestamp of the sound that follows it.
+    end: u32,
 }
 
 impl Receiver {
@@ -152,17 +181,16 @@ impl Receiver {
             Some(payload) => payload,
             // Comfort noise, and RTCP on the same port.
             None if matches!(packet.payload_type(), 13 | 64..=95) => return Ok(()),
+            // A key of a telephone (RFC 4733).
+            None if packet.payload_type() >= 96 && packet.payload().len() == 4 => return Ok(()),
             None => return Err(packet.payload_type()),
         };
         if self.talkers.len() < MAX_TALKERS || self.talkers.contains_key(&packet.ssrc()) {
-            let sequence = packet.sequence_number();
+            let (sequence, timestamp) = (packet.sequence_number(), packet.timestamp());
             let talker =
                 self.talkers.entry(packet.ssrc()).or_insert_with(|| Talker::new(now, sequence));
-            let step = i64::from(sequence.wrapping_sub(talker.newest.0 as u16) as i16);
-            if step.unsigned_abs() > MAX_WAITING as u64 {
-                *talker = Talker::new(now, sequence);
-            }
-            talker.add(now, sequence, payload, packet.payload());
+            let bytes = packet.payload().to_vec();
+            talker.handle(Packet { arrived: now, sequence, timestamp, payload, bytes });
         }
         Ok(())
     }
@@ -177,7 +205,7 @@ impl Receiver {
                 talker.captured = talker.captured + BLOCK_TIME;
                 mix.iter_mut().for_each(|sum| *sum += talker.ready.pop_front().unwrap_or(0.0));
             }
-            now - talker.newest.1 < GONE
+            now - talker.newest.2 < GONE
         });
         (captured, mix)
     }
@@ -187,7 +215,9 @@ impl Talker {
     fn new(now: Time, sequence: u16) -> Self {
         Self {
             waiting: BTreeMap::new(),
-            newest: (sequence.into(), now),
+            newest: (0, sequence, now),
+            strays: Vec::new(),
+            recent: VecDeque::new(),
             played: None,
             is_flowing: false,
             decoder: Box::new(OpusDecoder::new(RATE as i32, 1).expect("an Opus rate")),
@@ -197,30 +227,62 @@ impl Talker {
         }
     }
 
-    fn add(&mut self, now: Time, sequence: u16, payload: Payload, bytes: &[u8]) {
-        let number = self.newest.0 + i64::from(sequence.wrapping_sub(self.newest.0 as u16) as i16);
-        if self.played.is_none_or(|(last, _)| number > last) && self.waiting.len() < MAX_WAITING {
-            self.newest = (number, now);
-            self.waiting.entry(number).or_insert((now, payload, bytes.to_vec()));
+    fn handle(&mut self, packet: Packet) {
+        let Packet { arrived: now, sequence, timestamp, .. } = packet;
+        while self.recent.pop_front_if(|it| now - it.2 > COPIED_WITHIN).is_some() {}
+        let is_copy = self.recent.iter().any(|it| (it.0, it.1) == (sequence, timestamp));
+        if is_copy || self.recent.len().max(self.waiting.len()) >= MAX_WAITING {
+            return;
         }
+        self.recent.push_back((sequence, timestamp, now));
+        let step = i64::from(sequence.wrapping_sub(self.newest.1) as i16);
+        let number = self.newest.0 + step;
+        if step.unsigned_abs() <= MAX_WAITING as u64
+            && self.played.is_none_or(|last| number > last.number)
+        {
+            self.strays.clear();
+            return self.add(number, packet);
+        }
+        if self.strays.last().is_some_and(|last| last.sequence.wrapping_add(1) != sequence) {
+            self.strays.clear();
+        }
+        self.strays.push(packet);
+        // As in RFC 3550, A.1, but however small the step back: the old stream has stopped.
+        if self.strays.len() > 1 && now - self.newest.2 >= JITTER {
+            let taken = self.waiting.keys().copied().chain(self.played.map(|it| it.number));
+            let next = taken.max().unwrap_or_default() + 1;
+            for (number, packet) in (next..).zip(std::mem::take(&mut self.strays)) {
+                self.add(number, packet);
+            }
+        }
+    }
+
+    fn add(&mut self, number: i64, packet: Packet) {
+        self.newest = (number, packet.sequence, packet.arrived);
+        self.waiting.entry(number).or_insert(packet);
     }
 
     /// Adds one packet's sound to `ready`, if one is due.
     fn decode(&mut self, now: Time) -> Option<()> {
-        while let Some(first) = self.waiting.first_entry().filter(|it| now - it.get().0 > SURPLUS) {
-            self.played = self.played.map(|(_, length)| (*first.key(), length));
+        while let Some(first) =
+            self.waiting.first_entry().filter(|it| now - it.get().arrived > SURPLUS)
+        {
+            self.played = self.played.map(|last| Played { number: *first.key(), ..last });
             first.remove();
         }
         let first = self.waiting.first_key_value();
-        let missing = first.zip(self.played).map(|((number, _), (last, _))| number - last - 1);
+        // Keys and comfort noise take numbers too, so only the timestamps show that sound is lost.
+        let missing = first.zip(self.played).map(|((number, packet), last)| {
+            if packet.timestamp == last.end { 0 } else { number - last.number - 1 }
+        });
         self.is_flowing &= missing.is_some_and(|count| count <= MAX_CONCEALED);
-        let (&number, &(arrived, payload, _)) =
-            first.filter(|(_, (arrived, ..))| self.is_flowing || now - *arrived >= JITTER)?;
-        let lost = self.played.filter(|(last, _)| self.is_flowing && last + 1 < number);
-        let bytes = if lost.is_some() { Vec::new() } else { self.waiting.pop_first()?.1.2 };
+        let (&number, &Packet { arrived, timestamp, payload, .. }) =
+            first.filter(|(_, it)| self.is_flowing || now - it.arrived >= JITTER)?;
+        let lost = self.played.filter(|_| self.is_flowing && missing > Some(0));
+        let bytes = if lost.is_some() { Vec::new() } else { self.waiting.pop_first()?.1.bytes };
         if lost.is_none() && bytes.is_empty() {
             // It only keeps a path open, and to Opus it would mean a loss.
-            self.played = Some((number, 0));
+            self.played = Some(Played { number, length: 0, end: timestamp });
             return Some(());
         }
         let samples = match (payload, lost) {
@@ -231,20 +293,25 @@ impl Talker {
                 samples
             }
             // The decoder panics if it is asked to make up some other lengths.
-            (Payload::Opus(_), Some((_, length))) if length % FRAME == 0 => {
+            (Payload::Opus(_), Some(Played { length, .. })) if length % FRAME == 0 => {
                 let mut samples = vec![0.0; length];
                 samples.chunks_mut(FRAME).for_each(|it| _ = self.decoder.decode(&[], FRAME, it));
                 samples
             }
-            (_, Some((_, length))) => vec![0.0; length],
+            (_, Some(Played { length, .. })) => vec![0.0; length],
             (law, None) => {
                 let decode = if law == Payload::Pcmu { decode_ulaw } else { decode_alaw };
                 self.resampler
                     .convert(&Vec::from_iter(bytes.iter().map(|it| from_pcm(decode(*it)))))
             }
         };
-        self.played =
-            Some(lost.map_or((number, samples.len()), |(last, length)| (last + 1, length)));
+        let (number, start, length) = match (payload, lost) {
+            (_, Some(last)) => (last.number + 1, last.end, last.length),
+            (Payload::Opus(_), None) => (number, timestamp, samples.len()),
+            (_, None) => (number, timestamp, bytes.len() * (RATE / NARROW) as usize),
+        };
+        let end = start.wrapping_add(payload.ticks(length));
+        self.played = Some(Played { number, length, end });
         self.is_flowing = true;
         self.ready.extend(samples);
         self.captured = earlier(arrived, BLOCK_TIME * (self.ready.len() / BLOCK + 2) as u32);

@@ -69,3 +69,41 @@ fn damaged_packets_do_no_lasting_harm() {
         assert!(level(&played) > 0.1);
     }
 }
+
+#[test]
+fn a_sender_that_numbers_each_transmission_afresh_is_heard_whole() {
+    let energy = |sound: Vec<f32>| level(&sound).powi(2);
+    for payload in PAYLOADS {
+        let once = &packets(payload)[..40];
+        let alone = energy(receive(once, 1, |number| 2 * number));
+        for pause in [0, 5, 60] {
+            let twice = receive(&[once, once].concat(), 1, |at| 2 * at + at / 40 * pause);
+            assert!((energy(twice) / alone - 2.0).abs() < 0.1, "{payload:?} after {pause}");
+        }
+    }
+}
+
+#[test]
+fn packets_that_the_network_has_copied_are_played_once() {
+    let once = &packets(Payload::Pcmu)[..40];
+    let copied = receive(&[once, once].concat(), 1, |at| 2 * (at % 40) + at / 40 * 30);
+    assert_eq!(copied, receive(once, 1, |number| 2 * number));
+}
+
+#[test]
+fn a_telephone_s_keys_among_the_sound_are_no_loss_and_no_unknown_codec() {
+    for payload in PAYLOADS {
+        let (plain, mut keyed, mut arrivals) = (packets(payload), Vec::new(), Vec::new());
+        for (number, packet) in plain.iter().enumerate() {
+            let key = [&[0x80, 101], &packet[2..12], &[5, 10, 1, 64]].concat();
+            assert_eq!(Receiver::new(96, 1).handle(at(0), &key), Ok(()));
+            for mut packet in [packet.clone()].into_iter().chain((number % 3 == 1).then_some(key)) {
+                packet[2..4].copy_from_slice(&(keyed.len() as u16).to_be_bytes());
+                keyed.push(packet);
+                arrivals.push(2 * number);
+            }
+        }
+        let heard = receive(&keyed, 1, |number| arrivals[number]);
+        assert!(heard == receive(&plain, 1, |number| 2 * number), "{payload:?}");
+    }
+}
