@@ -1,5 +1,6 @@
 //! `muster gateway`: a call on Hamlib's dummy rig, on a serial port's lines, and on RTP with `ffmpeg`.
 
+mod faults;
 mod rtp;
 
 use std::io::{BufRead, BufReader, Read, Write};

@@ -152,6 +152,11 @@ impl Duplex {
         self.key.is_some()
     }
 
+    /// Whether what the call says now can expect to be aired.
+    pub fn takes_talk(&self) -> bool {
+        !self.is_locked_out && (!self.has_dropped || self.last_state == RadioEvent::Transmitting)
+    }
+
     /// Takes the radio's next block, and gives an earlier one, and whether the call should hear that.
     /// With no word of whether the squelch `is_open`, the sound itself tells.
     pub fn hear(

@@ -192,6 +192,9 @@ impl Sound {
         let (speaker, listener) = (self.clone(), self.clone());
         thread::spawn(move || speaking::run(&speaker));
         thread::spawn(move || listening::run(&listener));
+        if let Some(sound) = self.has_radio().then(|| self.clone()) {
+            thread::spawn(move || sound.radio.as_ref().map(|it| it.listen_through_pauses(&sound)));
+        }
     }
 
     /// Only with `--record`.
@@ -345,6 +348,7 @@ impl Sound {
         let output =
             if self.options.only_records() { SoundPart::Recorder } else { SoundPart::Speaker };
         self.faults().iter().all(|fault| fault.part != output && fault.part != SoundPart::Radio)
+            && self.radio.as_ref().is_none_or(Radio::takes_talk)
     }
 
     /// Whether what is heard goes to a file or a program, which cannot tell one call from another.
@@ -411,7 +415,7 @@ impl Sound {
     fn capture(&self, captured: Time, block: &Block) {
         self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
         let (captured, block, is_wanted) = match &self.radio {
-            Some(radio) => radio.hear(self, captured, block),
+            Some(radio) => radio.hear(self, Some((captured, block))),
             None => (captured, *block, true),
         };
         self.encode(captured, &block, is_wanted);

@@ -4,18 +4,20 @@
 mod keyer;
 mod line;
 mod options;
+mod rig;
 mod rtp;
 
 use std::sync::Mutex;
 use std::time::Duration;
 
 use muster_node::{Time, now};
-use muster_voice::{Block, Duplex, RadioEvent};
+use muster_voice::{BLOCK, BLOCK_TIME, Block, Duplex, RadioEvent};
 
 use self::keyer::Keyer;
 pub use self::keyer::{KEYER_VERB, serve_as_keyer};
 pub use self::options::RadioOptions;
 use self::rtp::Rtp;
+use super::pace::Ticker;
 use super::{Sound, lock};
 use crate::failure::Failure;
 use crate::report::{Condition, RadioState, Report, SoundPart};
@@ -51,6 +53,11 @@ impl Radio {
         lock(&self.duplex).wants_key()
     }
 
+    /// False while the call's talk is thrown away.
+    pub(super) fn takes_talk(&self) -> bool {
+        lock(&self.duplex).takes_talk()
+    }
+
     /// From what the call plays to what the radio is given. The key is held only while this is called.
     pub(super) fn air(&self, sound: &Sound, block: &Block) -> Block {
         // With no way for the sound, the transmitter would only block the frequency.
@@ -69,15 +76,32 @@ impl Radio {
     }
 
     /// From what the radio gives to an earlier block, and whether the call should hear that.
-    pub(super) fn hear(&self, sound: &Sound, captured: Time, block: &Block) -> (Time, Block, bool) {
+    /// With no block the source is pausing, and its squelch is closed unless the rig says otherwise.
+    pub(super) fn hear(&self, sound: &Sound, given: Option<(Time, &Block)>) -> (Time, Block, bool) {
         let is_open = match &self.far_side {
             FarSide::Rig(keyer) => keyer.state().is_open,
             FarSide::Rtp(_) => None,
         };
         let duplex = &mut *lock(&self.duplex);
-        let heard = duplex.hear(now(), (captured, block), is_open);
+        let heard = match given {
+            Some(given) => duplex.hear(now(), given, is_open),
+            None => duplex.hear(now(), (now(), &[0.0; BLOCK]), is_open.or(Some(false))),
+        };
         tell(sound, duplex);
         heard
+    }
+
+    /// Keeps the receiver's time while its source gives nothing, until the process ends. So a
+    /// transmission ends, its last blocks go out, and a busy frequency is still noticed.
+    pub(super) fn listen_through_pauses(&self, sound: &Sound) {
+        let mut pace = Ticker::new(BLOCK_TIME);
+        loop {
+            pace.wait();
+            if sound.is_source_pausing() {
+                let (captured, block, is_wanted) = self.hear(sound, None);
+                sound.encode(captured, &block, is_wanted);
+            }
+        }
     }
 
     /// Reports whether the rig obeys.

@@ -42,11 +42,18 @@ pub fn run(sound: &Sound) {
     sound.report(SoundPart::Microphone, condition, format!("{message}. Still listening."));
 }
 
+impl Sound {
+    pub(super) fn is_source_pausing(&self) -> bool {
+        now() >= Time::from_micros(self.captured_at.load(Ordering::Relaxed)) + PAUSE
+    }
+}
+
 /// Stands in for a microphone that gives nothing, for as long as it is asked to.
 pub fn fill_in(sound: &Sound) {
     let mut pace = Ticker::new(BLOCK_TIME);
     while lock(&sound.fills_until).take_if(|until| now() >= *until).is_none() {
-        if now() >= Time::from_micros(sound.captured_at.load(Ordering::Relaxed)) + PAUSE {
+        // A radio has a stand-in of its own.
+        if sound.is_source_pausing() && !sound.has_radio() {
             sound.encode(now(), &[0.0; BLOCK], true);
         }
         pace.wait();

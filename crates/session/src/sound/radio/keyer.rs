@@ -1,16 +1,17 @@
 //! The transmitter's key, held by a process of its own as a dead man's handle. A peer that is killed,
 //! stopped or hung cannot let go of anything, so it must keep asking, and the keyer lets go when it does not.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::process::{ChildStdin, Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{env, thread};
 
 use serde::{Deserialize, Serialize};
 
-use super::line::{Connection, Line, SquelchSource};
+use super::line::{Line, SquelchSource};
+use super::rig::Rig;
 use crate::sound::lock;
 
 /// The hidden command that runs [`serve_as_keyer`].
@@ -20,11 +21,11 @@ const REPEAT: Duration = Duration::from_millis(100);
 const BELIEVED: Duration = Duration::from_secs(1);
 /// How often the squelch is read.
 const POLL: Duration = Duration::from_millis(30);
-/// How often an idle rig is asked for a sign of life, so that its loss is known before anybody talks.
-const CONFIRM: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(500);
-/// How long a keyer with no peer goes on trying to let go of a key that may be down.
-const LAST_TRIES: Duration = Duration::from_secs(60);
+/// How long a keyer with no peer goes on trying to let go of a key that may be down: while there is
+/// no way to the rig, and once that way is known to lead to nothing.
+const OUT_OF_REACH: Duration = Duration::from_secs(3_600);
+const GONE: Duration = Duration::from_secs(60);
 const DOWN: u8 = b'1';
 const UP: u8 = b'0';
 
@@ -57,12 +58,18 @@ impl RigState {
 impl Keyer {
     /// Starts this program again as the keyer, and another whenever that ends.
     pub fn start(line: Line) -> io::Result<Self> {
-        let mut command = Command::new(env::current_exe()?);
+        let mut command = muster_node::this_program()?;
         command.args([KEYER_VERB, &serde_json::to_string(&line)?]);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         // Or Ctrl-Z would stop it too.
         #[cfg(unix)]
         std::os::unix::process::CommandExt::process_group(&mut command, 0);
+        // Windows ends every process of a console whose window is closed.
+        #[cfg(windows)]
+        std::os::windows::process::CommandExt::creation_flags(
+            &mut command,
+            windows_sys::Win32::System::Threading::DETACHED_PROCESS,
+        );
         let (state, last_order) = (RigState::unknown(&line, None), (false, Instant::now()));
         let shared = Arc::new(Mutex::new(Shared { state, orders: None, last_order }));
         let theirs = shared.clone();
@@ -120,8 +127,7 @@ pub fn serve_as_keyer(line: &str, stop: impl FnOnce() + Send + 'static) -> io::R
             .chain([None])
             .try_for_each(|it| sender.send(it))
     });
-    let (mut rig, mut asked_at, mut told) =
-        (Rig { line: &line, open: None, may_be_down: false }, None, None);
+    let (mut rig, mut asked_at, mut told) = (Rig::new(&line), None, None);
     loop {
         let is_wanted = asked_at.is_some_and(|at: Instant| at.elapsed() < BELIEVED);
         let state = rig.work(is_wanted).unwrap_or_else(|error| {
@@ -142,38 +148,15 @@ pub fn serve_as_keyer(line: &str, stop: impl FnOnce() + Send + 'static) -> io::R
         }
     }
     let since = Instant::now();
-    while rig.may_be_down && since.elapsed() < LAST_TRIES && rig.work(false).is_err() {
+    while rig.may_be_down() {
+        let patience = match rig.work(false).map_err(|error| error.kind()) {
+            Err(ErrorKind::ConnectionRefused | ErrorKind::NotFound) => GONE,
+            _ => OUT_OF_REACH,
+        };
+        if !rig.may_be_down() || since.elapsed() >= patience {
+            break;
+        }
         thread::sleep(RETRY);
     }
     Ok(())
-}
-
-struct Rig<'a> {
-    line: &'a Line,
-    /// The connection, with what the key was last set to, and when.
-    open: Option<(Connection, bool, Instant)>,
-    may_be_down: bool,
-}
-
-impl Rig<'_> {
-    /// After a failure it connects afresh, and first lets go: a crash may have left the key down.
-    fn work(&mut self, is_wanted: bool) -> io::Result<RigState> {
-        let (mut connection, last) = match self.open.take() {
-            Some((connection, is_down, at)) => (connection, Some((is_down, at))),
-            None => (self.line.connect()?, None),
-        };
-        let is_down = is_wanted && last.is_some();
-        let holds = last.filter(|(was, at)| *was == is_down && (is_down || at.elapsed() < CONFIRM));
-        if holds.is_none() {
-            self.may_be_down |= is_down;
-            match last {
-                Some((false, _)) if !is_down => connection.check()?,
-                _ => connection.set_key(is_down)?,
-            }
-            self.may_be_down = is_down;
-        }
-        let is_open = self.line.is_squelch_open(&mut connection)?;
-        self.open = Some((connection, is_down, holds.map_or_else(Instant::now, |(_, at)| at)));
-        Ok(RigState { is_keyed: is_down, is_open, trouble: None })
-    }
 }

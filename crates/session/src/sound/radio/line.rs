@@ -9,9 +9,18 @@ use std::time::Duration;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use serial2::{KeepSettings, SerialPort};
+use socket2::SockRef;
 
 /// A rig on a slow serial link takes some tenths of a second.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// What `rigctld` says of a key: up, down on one of three inputs, or that it cannot be read, as
+/// *not implemented* or *not available*.
+const KEY_STATES: [&str; 6] = ["0", "1", "2", "3", "RPRT -4", "RPRT -11"];
+/// The line by which it describes a key that has one command for each input.
+const TWO_INPUTS: &str = "ptt_type=0x5";
+/// Bounds on a line of an answer, and on the lines of that description.
+const LONGEST_LINE: u64 = 1 << 16;
+const MOST_LINES: usize = 1_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Line {
@@ -22,8 +31,24 @@ pub struct Line {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Port {
-    Rigctld(String),
-    Serial(PathBuf, KeyPin),
+    Rigctld(String, Input),
+    Serial(PathBuf, Pins),
+}
+
+/// Which sound a rig sends, if its key chooses between two.
+#[derive(Clone, Copy, Default, PartialEq, ValueEnum, Serialize, Deserialize)]
+pub enum Input {
+    /// USB, or the socket at the back
+    #[default]
+    Data,
+    /// The microphone's socket
+    Mic,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Pins {
+    pub key: KeyPin,
+    pub is_other_raised: bool,
 }
 
 #[derive(Clone, Copy, Default, ValueEnum, Serialize, Deserialize)]
@@ -44,17 +69,18 @@ pub enum SquelchSource {
 }
 
 pub enum Connection {
-    Rigctld(BufReader<TcpStream>),
-    Serial(SerialPort, KeyPin),
+    /// With the command that keys it.
+    Rigctld(BufReader<TcpStream>, &'static str),
+    Serial(SerialPort, Pins),
 }
 
 impl Line {
     pub fn connect(&self) -> io::Result<Connection> {
         match &self.port {
-            Port::Serial(path, pin) => {
-                Ok(Connection::Serial(SerialPort::open(path, KeepSettings)?, *pin))
+            Port::Serial(path, pins) => {
+                Ok(Connection::Serial(SerialPort::open(path, KeepSettings)?, *pins))
             }
-            Port::Rigctld(address) => {
+            Port::Rigctld(address, input) => {
                 let mut stream = Err(io::Error::other("that name has no address"));
                 for address in address.to_socket_addrs()? {
                     stream = stream.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
@@ -62,7 +88,12 @@ impl Line {
                 let stream = stream?;
                 stream.set_nodelay(true)?;
                 stream.set_read_timeout(Some(PATIENCE))?;
-                Ok(Connection::Rigctld(BufReader::new(stream)))
+                // Or the system would go on repeating an order on a connection that we have given up.
+                SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+                let mut stream = BufReader::new(stream);
+                // To a CM108's key, the order for the data input means to let go.
+                let is_data = *input == Input::Data && has_two_inputs(&mut stream)?;
+                Ok(Connection::Rigctld(stream, if is_data { "T 3" } else { "T 1" }))
             }
         }
     }
@@ -71,7 +102,7 @@ impl Line {
     pub fn is_squelch_open(&self, connection: &mut Connection) -> io::Result<Option<bool>> {
         let is_on = match (self.squelch, connection) {
             (SquelchSource::Sound, _) => return Ok(None),
-            (_, Connection::Rigctld(stream)) => ask(stream, "\\get_dcd", &["0", "1"])? == "1",
+            (_, Connection::Rigctld(stream, _)) => ask(stream, "\\get_dcd", &["0", "1"])? == "1",
             (SquelchSource::Cts, Connection::Serial(port, _)) => port.read_cts()?,
             (SquelchSource::Dsr, Connection::Serial(port, _)) => port.read_dsr()?,
             (_, Connection::Serial(port, _)) => port.read_cd()?,
@@ -81,21 +112,25 @@ impl Line {
 }
 
 impl Connection {
-    /// Fails if the rig has gone. It changes nothing, since somebody may be using its own microphone.
-    pub fn check(&mut self) -> io::Result<()> {
-        match self {
-            Self::Rigctld(stream) => ask(stream, "t", &["0", "1", "2", "3"]).map(drop),
-            Self::Serial(port, _) => port.read_cts().map(drop),
-        }
+    /// Whether the key is down, unless it is of a kind that cannot be read.
+    pub fn key(&mut self) -> io::Result<Option<bool>> {
+        let Self::Rigctld(stream, _) = self else { return Ok(None) };
+        Ok(ask(stream, "t", &KEY_STATES)?.parse().ok().map(|state: u8| state != 0))
     }
 
     pub fn set_key(&mut self, is_down: bool) -> io::Result<()> {
         match self {
-            Self::Rigctld(stream) => {
-                ask(stream, if is_down { "T 1" } else { "T 0" }, &["RPRT 0"]).map(drop)
+            Self::Rigctld(stream, press) => {
+                ask(stream, if is_down { press } else { "T 0" }, &["RPRT 0"]).map(drop)
             }
-            Self::Serial(port, KeyPin::Rts) => port.set_rts(is_down),
-            Self::Serial(port, KeyPin::Dtr) => port.set_dtr(is_down),
+            // Opening a port raises both lines, and many cables key on either.
+            Self::Serial(port, Pins { key, is_other_raised }) => {
+                let (rts, dtr) = match key {
+                    KeyPin::Rts => (is_down, *is_other_raised),
+                    KeyPin::Dtr => (*is_other_raised, is_down),
+                };
+                port.set_rts(rts).and(port.set_dtr(dtr))
+            }
         }
     }
 }
@@ -103,23 +138,44 @@ impl Connection {
 impl fmt::Display for Port {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Rigctld(address) => write!(f, "rigctld at {address}"),
+            Self::Rigctld(address, _) => write!(f, "rigctld at {address}"),
             Self::Serial(path, _) => write!(f, "{path:?}"),
         }
     }
 }
 
+/// `rigctld` describes its key only to a client that has asked the first question.
+fn has_two_inputs(stream: &mut BufReader<TcpStream>) -> io::Result<bool> {
+    stream.get_mut().write_all(b"\\chk_vfo\n")?;
+    answer(stream)?;
+    stream.get_mut().write_all(b"+\\dump_state\n")?;
+    let mut has_two = false;
+    for _ in 0..MOST_LINES {
+        match answer(stream)? {
+            line if line.starts_with("RPRT") => return Ok(has_two),
+            line => has_two |= line == TWO_INPUTS,
+        }
+    }
+    Err(io::Error::other("it does not answer as rigctld does"))
+}
+
 /// Gives the answer, if it is one of the `good` ones.
 fn ask(stream: &mut BufReader<TcpStream>, command: &str, good: &[&str]) -> io::Result<String> {
     stream.get_mut().write_all(format!("{command}\n").as_bytes())?;
-    let mut answer = String::new();
-    match stream.take(80).read_line(&mut answer) {
+    match answer(stream)? {
+        answer if good.contains(&&*answer) => Ok(answer),
+        answer => Err(io::Error::other(format!("it answers {command} with {answer:.80?}"))),
+    }
+}
+
+fn answer(stream: &mut BufReader<TcpStream>) -> io::Result<String> {
+    let mut line = String::new();
+    match stream.take(LONGEST_LINE).read_line(&mut line) {
         Err(error) if crate::host::is_timeout(&error) => {
             Err(io::Error::other("it does not answer"))
         }
         Err(error) => Err(error),
         Ok(0) => Err(io::Error::other("it has hung up")),
-        Ok(_) if good.contains(&answer.trim()) => Ok(answer.trim().to_owned()),
-        Ok(_) => Err(io::Error::other(format!("it answers {command} with {:?}", answer.trim()))),
+        Ok(_) => Ok(line.trim().to_owned()),
     }
 }

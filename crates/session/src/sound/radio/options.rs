@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use clap::{ArgGroup, Args, ValueEnum, value_parser};
 
-use super::line::{KeyPin, Line, SquelchSource};
+use super::line::{Input, KeyPin, Line, Pins, Port, SquelchSource};
 
 #[derive(Args, Clone)]
 #[command(group = ArgGroup::new("far_side").required(true), next_help_heading = "The far side")]
@@ -13,12 +13,18 @@ pub struct RadioOptions {
     /// Key the radio through Hamlib's rigctld, which usually listens at localhost:4532
     #[arg(long, value_name = "HOST:PORT", group = "far_side")]
     rigctld: Option<String>,
+    /// Where the sound enters a radio that is keyed differently for each input
+    #[arg(long, value_enum, default_value_t, conflicts_with_all = ["serial", "rtp"])]
+    input: Input,
     /// Key the radio by a line of this serial port
     #[arg(long, value_name = "DEVICE", group = "far_side")]
     serial: Option<PathBuf>,
     /// The line that keys it
     #[arg(long, value_enum, default_value_t, conflicts_with_all = ["rigctld", "rtp"])]
     ptt: KeyPin,
+    /// Keep the port's other line raised, for a cable that draws its power there
+    #[arg(long, conflicts_with_all = ["rigctld", "rtp"])]
+    raise_other_line: bool,
     /// What tells that the radio is receiving: its sound, rigctld, or a line of the serial port
     #[arg(long, value_enum, default_value_t, conflicts_with = "rtp")]
     squelch: SquelchSource,
@@ -73,8 +79,9 @@ pub enum Codec {
 impl RadioOptions {
     /// None for RTP.
     pub(super) fn line(&self) -> Option<Line> {
-        let port = self.serial.clone().map(|path| super::line::Port::Serial(path, self.ptt));
-        let port = self.rigctld.clone().map(super::line::Port::Rigctld).or(port)?;
+        let pins = Pins { key: self.ptt, is_other_raised: self.raise_other_line };
+        let port = self.serial.clone().map(|path| Port::Serial(path, pins));
+        let port = self.rigctld.clone().map(|at| Port::Rigctld(at, self.input)).or(port)?;
         Some(Line { port, squelch: self.squelch, is_inverted: self.invert_squelch })
     }
 

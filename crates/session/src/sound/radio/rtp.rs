@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use muster_node::now;
 use muster_voice::BLOCK_TIME;
 use muster_voice::rtp::{Payload, Receiver, Sender};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use super::options::Codec;
 use super::{Radio, RadioOptions};
@@ -18,10 +18,14 @@ use crate::sound::pace::Ticker;
 
 /// The most datagrams that are read for one block, so that a flood cannot stop the sound.
 const MAX_READS: usize = 200;
+/// The blocks between two looks at the way to the far side.
+const LOOK_EVERY: u32 = 50;
 
 pub struct Rtp {
     socket: UdpSocket,
     to: SocketAddr,
+    /// Our address on the network of a multicast group.
+    interface: Ipv4Addr,
     payload: Payload,
     opus: u8,
     ssrc: u32,
@@ -37,7 +41,8 @@ impl Rtp {
             IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         let listen = options.rtp_listen.unwrap_or(SocketAddr::new(own, to.port()));
-        let socket = bind(listen, to.ip(), options).map_err(|error| {
+        let interface = options.rtp_interface.unwrap_or(Ipv4Addr::UNSPECIFIED);
+        let socket = bind(listen, to.ip(), interface, options.rtp_ttl).map_err(|error| {
             let is_taken = error.kind() == io::ErrorKind::AddrInUse;
             let reason = if is_taken { Reason::PortInUse } else { Reason::BadAddress };
             reason.because(format!("cannot take RTP at {listen}: {error}"))
@@ -48,20 +53,23 @@ impl Rtp {
             Codec::Pcma => Payload::Pcma,
         };
         let ssrc = RandomState::new().hash_one(()) as u32;
-        Ok(Self { socket, to, payload, opus: options.payload_type, ssrc })
+        Ok(Self { socket, to, interface, payload, opus: options.payload_type, ssrc })
     }
 
     /// Sends what the call says, until the process ends.
     pub fn send(&self, sound: &Sound, radio: &Radio) -> ! {
         let (mut sender, mut pace) =
             (Sender::new(self.payload, self.ssrc), Ticker::new(BLOCK_TIME));
+        let (mut is_in_doubt, mut blocks) = (false, (0..LOOK_EVERY).cycle());
         loop {
             pace.wait();
-            let block = sound.play();
-            let Some(packet) = sender.pack(radio.is_transmitting().then_some(&block)) else {
-                continue;
-            };
-            match self.socket.send_to(&packet, self.to) {
+            is_in_doubt |= blocks.next() == Some(0) && self.find_way().is_err();
+            // Nobody talks to a gateway that has failed, so silence has to show that it works again.
+            let block = Some(sound.play()).filter(|_| radio.is_transmitting() || is_in_doubt);
+            let Some(packet) = sender.pack(block.as_ref()) else { continue };
+            let sent = self.socket.send_to(&packet, self.to);
+            is_in_doubt = sent.is_err();
+            match sent {
                 Ok(_) => sound.report(SoundPart::Radio, Condition::Working, "RTP is sent."),
                 Err(error) => {
                     let message = format!("Cannot send RTP to {}: {error}. Still trying.", self.to);
@@ -69,6 +77,19 @@ impl Rtp {
                 }
             }
         }
+    }
+
+    /// Fails if the system has no route, and sends nothing.
+    fn find_way(&self) -> io::Result<()> {
+        let probe = Socket::new(Domain::for_address(self.to), Type::DGRAM, None)?;
+        if let IpAddr::V4(group) = self.to.ip()
+            && group.is_multicast()
+        {
+            // An adapter that is plugged in again is a new interface. On the old one this fails.
+            let _ = join(&SockRef::from(&self.socket), group, self.interface);
+            probe.set_multicast_if_v4(&self.interface)?;
+        }
+        probe.connect(&self.to.into())
     }
 
     /// Gives the call what arrives, until the process ends.
@@ -101,17 +122,20 @@ impl Rtp {
     }
 }
 
-fn bind(listen: SocketAddr, to: IpAddr, options: &RadioOptions) -> io::Result<UdpSocket> {
+fn join(socket: &Socket, group: Ipv4Addr, interface: Ipv4Addr) -> io::Result<()> {
+    socket.set_multicast_if_v4(&interface)?;
+    socket.join_multicast_v4(&group, &interface)
+}
+
+fn bind(listen: SocketAddr, to: IpAddr, interface: Ipv4Addr, ttl: u8) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(listen), Type::DGRAM, None)?;
     socket.set_reuse_address(to.is_multicast())?;
     socket.set_nonblocking(true)?;
     socket.bind(&listen.into())?;
     match to {
         IpAddr::V4(group) if group.is_multicast() => {
-            let interface = options.rtp_interface.unwrap_or(Ipv4Addr::UNSPECIFIED);
-            socket.join_multicast_v4(&group, &interface)?;
-            socket.set_multicast_if_v4(&interface)?;
-            socket.set_multicast_ttl_v4(options.rtp_ttl.into())?;
+            join(&socket, group, interface)?;
+            socket.set_multicast_ttl_v4(ttl.into())?;
         }
         IpAddr::V6(group) if group.is_multicast() => {
             return Err(io::Error::other("a multicast group must be of IPv4"));

@@ -1,0 +1,207 @@
+//! A gateway whose rig, source or far network does not do as it was told.
+
+use std::net::UdpSocket;
+
+use super::*;
+use crate::sound::pcm;
+
+/// Stands in for a `rigctld` whose key cannot be read, and notes its orders.
+struct BlindRig {
+    address: String,
+    orders: Arc<Mutex<Vec<String>>>,
+}
+
+impl BlindRig {
+    /// `kind` is Hamlib's number for the kind of key.
+    fn start(kind: u8) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let it =
+            Self { address: listener.local_addr().unwrap().to_string(), orders: Arc::default() };
+        let orders = it.orders.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                for line in BufReader::new(&client).lines().map_while(Result::ok) {
+                    let answer = match &*line {
+                        "\\chk_vfo" => "0\n".into(),
+                        "+\\dump_state" => format!("1\nptt_type={kind:#x}\ndone\nRPRT 0\n"),
+                        "t" => "RPRT -4\n".into(),
+                        _ => "RPRT 0\n".to_owned(),
+                    };
+                    let _ = (&client).write_all(answer.as_bytes());
+                    orders.lock().unwrap().push(line);
+                }
+            }
+        });
+        it
+    }
+
+    fn count(&self, order: &str) -> usize {
+        self.orders.lock().unwrap().iter().filter(|it| *it == order).count()
+    }
+}
+
+impl Rig {
+    /// Behind the gateway's back, as an order that was held up on its way would.
+    fn set_key(&self, state: u8) {
+        let mut stream = TcpStream::connect(&self.address).unwrap();
+        stream.write_all(format!("T {state}\n").as_bytes()).unwrap();
+        assert_eq!(BufReader::new(stream).lines().next().unwrap().unwrap(), "RPRT 0");
+    }
+}
+
+fn until_listeners_are(device: &Device, count: usize) {
+    eventually(|| {
+        (device.ask(&["status"])["calls"][0]["listeners"].as_array()?.len() == count).then_some(())
+    });
+}
+
+#[test]
+fn a_key_that_goes_down_unwanted_is_let_go() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = ops(&ann);
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    say_tune(&ann, "Ops");
+    gateway.becomes("idle");
+    rig.until(false);
+    rig.set_key(1);
+    rig.until(false);
+}
+
+#[test]
+fn a_key_that_comes_up_during_talk_is_reported_and_pressed_again() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = endless_talk(&ann);
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    gateway.becomes("transmitting");
+    rig.set_key(0);
+    rig.until(true);
+    for condition in ["failed", "working"] {
+        gateway.until(|it| it["part"] == "radio" && it["condition"] == condition);
+    }
+}
+
+#[test]
+fn a_gateway_that_has_timed_out_is_no_listener() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = endless_talk(&ann);
+    let args = [&ticket, "--timeout", "1", "--rigctld", &rig.address];
+    let gateway = Gateway::start(&radio, &args, 0.0);
+    gateway.becomes("timed_out");
+    until_listeners_are(&ann, 0);
+}
+
+#[test]
+fn the_data_input_is_keyed_only_where_the_rig_has_one_and_the_sound_is_on_it() {
+    let (two_inputs, cm108) = (5, 6);
+    for (kind, options, order) in [
+        (two_inputs, &[][..], "T 3"),
+        (two_inputs, &["--input", "mic"], "T 1"),
+        (cm108, &[], "T 1"),
+    ] {
+        let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), BlindRig::start(kind));
+        let (_anns, ticket) = endless_talk(&ann);
+        let args = [&[&ticket, "--rigctld", &rig.address], options].concat();
+        let _gateway = Gateway::start(&radio, &args, 0.0);
+        let first = eventually(|| ["T 1", "T 3"].into_iter().find(|it| rig.count(it) > 0));
+        assert_eq!(first, order);
+    }
+}
+
+#[test]
+fn a_key_that_cannot_be_read_has_not_failed_and_is_let_go_again_and_again() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), BlindRig::start(6));
+    let (_anns, ticket) = ops(&ann);
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    eventually(|| {
+        assert!(!radio.words(&["status"]).contains("Cannot work the radio"));
+        (rig.count("t") >= 4 && rig.count("T 0") >= 4).then_some(())
+    });
+    assert!(!gateway.events.lock().unwrap().iter().any(|it| it["part"] == "radio"));
+}
+
+#[test]
+fn the_serial_line_that_is_not_the_key_is_lowered_unless_it_powers_the_cable() {
+    let library = Preload::of("serial");
+    for (key, other, options) in
+        [("rts", "dtr", &[][..]), ("dtr", "rts", &[]), ("rts", "dtr", &["--raise-other-line"])]
+    {
+        let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+        let (_anns, ticket) = endless_talk(&ann);
+        let line = |name: &str| radio.home.with_file_name(name);
+        fs::write(line(other), "").unwrap();
+        let args = [&[&ticket, "--serial", "/dev/ptmx", "--ptt", key], options].concat();
+        let mut command = library.under(Gateway::command(&radio, &args));
+        command.env("SERIAL_LINES", line(""));
+        let gateway = Gateway::spawn(command, 0.0);
+        gateway.becomes("transmitting");
+        assert_eq!([key, other].map(|it| line(it).exists()), [true, !options.is_empty()]);
+    }
+}
+
+#[test]
+fn each_transmission_of_a_source_that_pauses_is_one_of_its_own() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = ops(&ann);
+    let mut command = peer(&radio, &["gateway", &ticket, "--rigctld", &rig.address]);
+    command.args(["--timeout", "4", "--mic", "-", "--speaker", "out.wav", "--rate", "8000"]);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    gateway.next("view");
+    for _ in 0..3 {
+        (0..2).for_each(|_| drop(gateway.next("hearing")));
+        for lump in pcm(tune(8_000)).chunks(1_600).take(10) {
+            thread::sleep(Duration::from_millis(100));
+            gateway.child.stdin.as_ref().unwrap().write_all(lump).unwrap();
+        }
+        assert_eq!(gateway.next("radio")["state"], "receiving");
+        assert_eq!(gateway.next("radio")["state"], "idle");
+    }
+    eventually(|| {
+        (talk_rows(&ann).iter().filter(|row| row["name"] == "Radio").count() > 0).then_some(())
+    });
+    let frames = ann.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64().unwrap();
+    assert!(frames > 140, "{frames}");
+}
+
+#[test]
+fn an_rtp_gateway_is_a_listener_just_while_it_has_a_route_though_nobody_talks() {
+    let ([ann, radio], library) = (["Ann", "Radio"].map(Device::new), Preload::of("route"));
+    let ((_anns, ticket), far) = (ops(&ann), UdpSocket::bind("127.0.0.9:0").unwrap());
+    let (to, cut) = (far.local_addr().unwrap().to_string(), radio.home.with_file_name("cut"));
+    let mut command = library.under(peer(&radio, &["gateway", &ticket, "--rtp", &to]));
+    command.args(["--rtp-listen", "127.0.0.1:0"]).env("NO_ROUTE", &cut);
+    let _gateway = Process::spawn(command);
+    until_listeners_are(&ann, 1);
+    fs::write(&cut, "").unwrap();
+    until_listeners_are(&ann, 0);
+    fs::remove_file(&cut).unwrap();
+    say_tune(&ann, "Ops");
+    far.set_nonblocking(true).unwrap();
+    (0..100).for_each(|_| _ = eventually(|| far.recv(&mut [0; 1_500]).ok()));
+}
+
+#[test]
+fn a_keyer_is_started_again_under_its_name_once_the_program_s_file_has_gone() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = endless_talk(&ann);
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let usual = Gateway::command(&radio, &[&ticket, "--rigctld", &rig.address]);
+    fs::hard_link(usual.get_program(), folder.path().join("muster")).unwrap();
+    let mut command = Command::new(folder.path().join("muster"));
+    command.args(usual.get_args());
+    let gateway = Gateway::spawn(command, 0.0);
+    gateway.becomes("transmitting");
+    let parent = format!("PPid:\t{}\n", gateway.process.child.id());
+    let keyer = || {
+        fs::read_dir("/proc").unwrap().flatten().find_map(|it| {
+            let status = fs::read_to_string(it.path().join("status")).ok()?;
+            let is_it = status.contains(&parent) && status.starts_with("Name:\tmuster\n");
+            it.file_name().to_str()?.parse().ok().filter(|_| is_it)
+        })
+    };
+    let first = eventually(keyer);
+    drop(folder);
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(first), Signal::SIGKILL).unwrap();
+    gateway.becomes("transmitting");
+    assert_ne!(eventually(keyer), first);
+}
