@@ -64,6 +64,8 @@ pub(super) enum SimInput {
     Datagram(SocketAddr, Vec<u8>),
     Order(Order),
     Alarm,
+    /// Whether what follows has waited through a long pause.
+    Backlog(bool),
 }
 
 impl SimHost {
@@ -157,10 +159,15 @@ impl SimHost {
     }
 
     /// Gives what has waited. A real process may notice its timers before its socket, or after.
-    pub fn resume(&mut self) -> Vec<SimInput> {
+    pub fn resume(&mut self, now: Time) -> Vec<SimInput> {
         let backlog = self.process.as_mut().and_then(|process| process.backlog.take());
         let mut inputs = backlog.unwrap_or_default().inputs;
         inputs.insert(self.dice.random_range(0..=inputs.len().min(64)), SimInput::Alarm);
+        let due_at = self.process.as_ref().and_then(|process| process.peer.poll_timeout());
+        if due_at.is_some_and(|at| now - at > Peer::STOPPED) {
+            inputs.insert(0, SimInput::Backlog(true));
+            inputs.push(SimInput::Backlog(false));
+        }
         inputs
     }
 
@@ -205,6 +212,10 @@ impl SimHost {
                 peer.handle_datagram(now, from, &mut bytes)
             }
             SimInput::Datagram(..) => {}
+            SimInput::Backlog(is_backlog) => {
+                peer.set_backlog(is_backlog);
+                return false;
+            }
             SimInput::Order(order) => actor.handle_order(now, peer, order),
             SimInput::Alarm => {
                 while let Some((_, write)) = writes.pop_front_if(|(ends, ..)| *ends <= now) {
@@ -307,7 +318,7 @@ impl Unread {
             SimInput::Alarm => return,
             SimInput::Datagram(..) if self.buffered >= SOCKET_BUFFER => return,
             SimInput::Datagram(_, bytes) => self.buffered += bytes.len() + DATAGRAM_OVERHEAD,
-            SimInput::Order(_) => {}
+            SimInput::Order(_) | SimInput::Backlog(_) => {}
         }
         self.inputs.push(input);
     }

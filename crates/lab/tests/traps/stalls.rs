@@ -164,3 +164,18 @@ fn two_who_hear_a_majority_that_cannot_hear_them_talk_on_when_it_drops_both() {
         &["0.2, do = 'split', sides = ['5,8', '0-4,6-7'], one_way = true"],
     );
 }
+
+#[test]
+fn a_relay_that_was_stopped_passes_on_no_old_sound() {
+    let mut call = Incident::with_members(3);
+    call.split(&["1", "2"]).advance(3_000);
+    assert!(call.hears(2, 1));
+    call.make("0", "pause").advance(1_500);
+    let (before, said) = (call.last_played(2, 1), call.last_sealed(1));
+    call.make("0", "resume");
+    for _ in 0..1_000 {
+        let played = call.advance(1).last_played(2, 1);
+        assert!(played == before || played + 25 >= said, "frame {played}, after {said} was said");
+    }
+    call.within(3_000, |call| call.hears(2, 1));
+}

@@ -143,6 +143,9 @@ impl Links {
 
     /// Repeats a fresh multicast of the member in `sender`, or keeps it in case we are asked to.
     pub(super) fn pass_on(&mut self, now: Time, sender: Slot, datagram: &[u8]) {
+        if self.reads_backlog {
+            return;
+        }
         if now < self.repeating.until {
             self.repeat(now, datagram.to_vec());
             return self.announce_repeating(now, false);
@@ -154,7 +157,7 @@ impl Links {
 
     /// Repeats a little of what we have no view's key for, if it comes `from` a member's address.
     pub(super) fn pass_on_unopened(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
-        let repeats = now < self.repeating.until && self.is_in_camp(from);
+        let repeats = now < self.repeating.until && !self.reads_backlog && self.is_in_camp(from);
         if repeats && self.repeating.unopened.take(now, 1) {
             self.repeat(now, datagram.to_vec());
         }

@@ -26,7 +26,8 @@ impl Listening {
         (bundle, signature): (&Bundle, Signature),
         onward: Onward,
     ) {
-        let late = cx.now - came.at > FORWARD_WITHIN || cx.is_overloaded();
+        let late =
+            cx.now - came.at > FORWARD_WITHIN || cx.links.reads_backlog || cx.is_overloaded();
         if onward.seats.is_empty() || late || cx.keys.with(id.view, &came.from).is_none() {
             return;
         }
