@@ -118,7 +118,7 @@ impl Reader {
         if self.input.limit() > 0 || !self.may_go_on {
             return Ok(false);
         }
-        let Some(header) = Format::read_next(self.input.get_mut())? else { return Ok(false) };
+        let Some(header) = self.format.read_next(self.input.get_mut())? else { return Ok(false) };
         let rest = std::mem::replace(self.input.get_mut(), Box::new(io::empty()));
         let (format, input) = sound_after(header, rest)?;
         self.resampler = Resampler::new(checked(format.rate)?, RATE);

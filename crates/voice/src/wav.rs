@@ -8,8 +8,12 @@ use crate::from_pcm;
 /// The tag of a format whose real tag follows in an extension.
 const EXTENSIBLE: u16 = 0xfffe;
 const MAX_CHANNELS: u16 = 64;
-/// The bytes of tags that may follow a WAV's sound.
+/// The bytes that may follow a WAV's end, as tags that its header does not count do.
 const MAX_TRAILER: usize = 1 << 20;
+/// `RIFF`, a length, and `WAVE`.
+const OPENING: usize = 12;
+/// Some writers count the first bytes of a file into its length, which leaves them out.
+const MISCOUNTED: usize = 8;
 
 /// How a stream's samples are laid out.
 pub struct Format {
@@ -18,12 +22,14 @@ pub struct Format {
     /// Bytes a sample.
     width: usize,
     sample: fn(&[u8]) -> f32,
+    /// The bytes of the file that follow its sound.
+    tags: u64,
 }
 
 impl Format {
     /// 16-bit mono.
     pub fn raw(rate: u32) -> Self {
-        Self { rate, channels: 1, width: 2, sample: integer }
+        Self { rate, channels: 1, width: 2, sample: integer, tags: 0 }
     }
 
     /// Reads from after a WAV's first four bytes up to its sound, and returns the sound's length.
@@ -35,33 +41,38 @@ impl Format {
     }
 
     /// The same for the next WAV, from the end of the last one's sound. None if the stream ends.
-    pub fn read_next(stream: &mut impl Read) -> io::Result<Option<(Self, u64)>> {
-        let mut word = [0; 4];
-        for _ in 0..MAX_TRAILER {
-            word.rotate_left(1);
-            match stream.read_exact(&mut word[3..]) {
+    pub fn read_next(&self, stream: &mut impl Read) -> io::Result<Option<(Self, u64)>> {
+        let mut last = [0; OPENING];
+        for count in 1..MAX_TRAILER {
+            last.rotate_left(1);
+            match stream.read_exact(&mut last[OPENING - 1..]) {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
                 read => read?,
             }
-            if matches!(&word, b"RIFF" | b"RF64") {
-                return Self::read(stream).map(Some);
+            if matches!(&last[..4], b"RIFF" | b"RF64") && last.ends_with(b"WAVE") {
+                return Self::read(&mut last[4..].chain(stream)).map(Some);
+            } else if count == OPENING + 1 {
+                // No WAV follows at once, or after a byte of padding, so the tags are really there.
+                let rest = self.tags.saturating_sub((count + MISCOUNTED) as u64);
+                io::copy(&mut stream.take(rest), &mut io::sink())?;
             }
         }
         Err(io::Error::other("what follows a WAV must be another"))
     }
 
     fn find_sound(stream: &mut impl Read) -> io::Result<(Self, u64)> {
-        if two_words(stream)?[1] != *b"WAVE" {
+        let [size, kind] = two_words(stream)?;
+        if kind != *b"WAVE" {
             return Err(not_a_wav());
         }
-        let mut format = None;
+        let (mut format, mut left) = (None, known(size).unwrap_or(0).saturating_sub(4));
         loop {
             let head = two_words(stream)?;
             let length = u64::from(u32::from_le_bytes(head[1]));
+            left = left.saturating_sub(8 + length);
             if head[0] == *b"data" {
-                // A writer that was cut short, or wrote to a pipe, may leave a huge number.
-                let known = length < 0x7fff_0000;
-                return Ok((format.ok_or_else(damaged)?, if known { length } else { u64::MAX }));
+                let format = Self { tags: left, ..format.ok_or_else(damaged)? };
+                return Ok((format, known(head[1]).unwrap_or(u64::MAX)));
             }
             let mut chunk = stream.take(length.next_multiple_of(2));
             if head[0] == *b"fmt " {
@@ -93,7 +104,7 @@ impl Format {
             _ => return Err(io::Error::other("it is compressed: save it as 16-bit PCM")),
         };
         let rate = u32::from(high) << 16 | u32::from(low);
-        Ok(Self { rate, channels: channels.into(), width, sample })
+        Ok(Self { rate, channels: channels.into(), width, sample, tags: 0 })
     }
 
     /// The bytes that `count` instants take.
@@ -108,6 +119,11 @@ impl Format {
         let sum = |instant: &[u8]| instant.chunks(self.width).map(self.sample).sum::<f32>();
         Ok(bytes.chunks_exact(size).map(|instant| sum(instant) / self.channels as f32).collect())
     }
+}
+
+/// A writer that was cut short, or wrote to a pipe, may leave a huge number for a length.
+fn known(length: [u8; 4]) -> Option<u64> {
+    Some(u32::from_le_bytes(length).into()).filter(|it| *it < 0x7fff_0000)
 }
 
 fn two_words(stream: &mut impl Read) -> io::Result<[[u8; 4]; 2]> {

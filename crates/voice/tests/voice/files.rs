@@ -185,3 +185,18 @@ fn a_message_is_read_whole_or_refused_with_the_cause() {
     let endless = Reader::pipe(io::repeat(7), 8_000).unwrap();
     assert_eq!(cause(endless.read_whole(Duration::from_secs(9))), "it lasts over 9 s");
 }
+
+#[test]
+fn nothing_in_a_wav_s_tags_is_taken_for_sound() {
+    let one = wav(1, 16, 1, 8_000, &pcm(&note(440.0, 8_000)));
+    let clean = whole(one.repeat(2), 3).unwrap();
+    let artist = b"INFOIART\x10\0\0\0COUNTY SHERIFF\0\0".to_vec();
+    for (tags, is_counted) in
+        [(&artist, true), (&artist, false), (&vec![7; 1_500_000], true), (&one, true)]
+    {
+        let mut tagged = [&one[..], b"LIST", &(tags.len() as u32).to_le_bytes(), tags].concat();
+        let size = if is_counted { tagged.len() } else { one.len() } - 8;
+        tagged[4..8].copy_from_slice(&(size as u32).to_le_bytes());
+        assert!(whole(tagged.repeat(2), 3).unwrap() == clean, "{} bytes", tags.len());
+    }
+}
