@@ -8,7 +8,7 @@ use muster_node::{DeviceId, Kind, Name, View};
 use unicode_normalization::UnicodeNormalization;
 
 use self::looks::Looks;
-pub use self::looks::as_seen;
+pub use self::looks::{as_seen, outline};
 use crate::failure::{Failure, Reason};
 use crate::report::ViewReport;
 

@@ -1,9 +1,9 @@
 //! The channels' column of a roster. A wrong channel is silent: its people wait where nobody talks.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use muster_node::{Channel, MAX_CHANNELS};
-use muster_session::names::as_seen;
+use muster_session::names::{as_seen, outline};
 
 use super::spaces::{Reading, Spaces};
 use super::{is_placeholder, tidy};
@@ -24,17 +24,21 @@ pub struct Known {
     names: HashSet<String>,
     /// How to read a roster that stands alone. None if the channels are declared.
     spaces: Option<Spaces>,
+    /// Those that only other letters tell from another, each with that one.
+    twins: HashMap<String, String>,
 }
 
 impl Known {
     pub fn new<'a>(cells: impl Iterator<Item = &'a str>, declared: &BTreeSet<Channel>) -> Self {
         if !declared.is_empty() {
-            return Self { names: declared.iter().map(Channel::to_string).collect(), spaces: None };
+            let names = declared.iter().map(Channel::to_string).collect();
+            return Self { names, spaces: None, twins: HashMap::new() };
         }
         let cells = Vec::from_iter(HashSet::<_>::from_iter(cells));
         let cells = in_parallel(&cells, |cell| parts(&cell.to_uppercase()));
         let sure = cells.iter().flat_map(|parts| &parts[..parts.len() - shorthand(parts).len()]);
-        Self { names: sure.cloned().collect(), spaces: Some(Spaces::of(&cells)) }
+        let names = sure.cloned().collect();
+        Self { names, spaces: Some(Spaces::of(&cells)), twins: twins(cells.iter().flatten()) }
     }
 
     pub fn is_declared(&self) -> bool {
@@ -127,10 +131,28 @@ impl Known {
                 return Err(format!(
                     "{plain:.40?} is spelt with unseen or wide characters here, which makes it another channel: type it again"
                 ));
+            } else if let Some(twin) = self.twins.get(&name.to_uppercase()) {
+                return Err(format!(
+                    "{name:.40?} reads as {twin:.40?} but has other letters, which makes it another channel: spell each one way, or {DECLARE}"
+                ));
             }
         }
         Ok(names)
     }
+}
+
+/// `TAC-1` and `TAC-I` are told apart by whoever types them, so no name in plain ASCII is at fault.
+fn twins<'a>(parts: impl Iterator<Item = &'a String>) -> HashMap<String, String> {
+    let mut alike = HashMap::<String, Vec<(&str, Channel)>>::new();
+    for name in BTreeSet::from_iter(parts.flat_map(|part| part.split(' ').chain([&part[..]]))) {
+        alike.entry(outline(name)).or_default().extend(name.parse().ok().map(|it| (name, it)));
+    }
+    let pairs = alike.values().flat_map(|all| {
+        all.iter().filter(|(name, _)| !name.is_ascii()).filter_map(|(name, channel)| {
+            Some((name.to_string(), all.iter().find(|it| it.1 != *channel)?.0.to_owned()))
+        })
+    });
+    pairs.collect()
 }
 
 pub fn parts(cell: &str) -> Vec<String> {

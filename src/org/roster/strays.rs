@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::Person;
+use muster_node::{Name, Person};
 use muster_session::org::news::NearMiss;
 
 use super::channels::is_numbered;
@@ -28,6 +28,12 @@ pub fn strays(people: &[Person]) -> Vec<NearMiss> {
         group.or_default().push((channel, letters, people.len()));
     }
     let mut strays = Vec::new();
+    let slip = |channel: &str, resembles: &str| NearMiss {
+        channel: channel.to_owned(),
+        callsign: members[channel][0].callsign.to_string(),
+        people: members[channel].len(),
+        resembles: resembles.to_owned(),
+    };
     for group in by_number.values() {
         for (channel, letters, _) in group.iter().filter(|it| it.2 == 1).take(MAX_COMPARED) {
             let slips = match letters.chars().count() {
@@ -38,23 +44,26 @@ pub fn strays(people: &[Person]) -> Vec<NearMiss> {
             let near = group.iter().filter(|(other, like, _)| {
                 other != channel && strsim::osa_distance(letters, like) <= slips
             });
-            strays.extend(near.max_by_key(|it| it.2).map(|(other, ..)| NearMiss {
-                channel: channel.to_string(),
-                callsign: members[*channel][0].callsign.to_string(),
-                resembles: other.to_string(),
-            }));
+            strays.extend(near.max_by_key(|it| it.2).map(|(other, ..)| slip(channel, other)));
+        }
+        // Marks and accents alone are a slip however many have made it.
+        let (mut largest_first, mut meant) = (Vec::from_iter(group), BTreeMap::new());
+        largest_first.sort_by_key(|it| std::cmp::Reverse(it.2));
+        for (channel, letters, _) in largest_first {
+            let spelling = (Name::plain(letters), channel.starts_with(char::is_numeric));
+            let other = *meant.entry(spelling).or_insert(channel);
+            let mut known = strays.iter().rev().take(2 * MAX_COMPARED);
+            if other != channel && !known.any(|it| it.channel == **channel) {
+                strays.push(slip(channel, other));
+            }
         }
     }
     // As in MED-1(lead) and MED-1-3.
-    for (channel, people) in members.iter().filter(|(_, people)| people.len() == 1) {
+    for (channel, _) in members.iter().filter(|(_, people)| people.len() == 1) {
         let cuts = channel.match_indices(|c: char| !c.is_alphanumeric());
         let mut stems = cuts.map(|(at, _)| &channel[..at]);
         let stem = stems.rfind(|stem| is_numbered(stem) && members.contains_key(*stem));
-        strays.extend(stem.map(|stem| NearMiss {
-            channel: channel.clone(),
-            callsign: people[0].callsign.to_string(),
-            resembles: stem.to_owned(),
-        }));
+        strays.extend(stem.map(|stem| slip(channel, stem)));
     }
     strays
 }

@@ -329,3 +329,32 @@ fn a_plan_as_people_save_it_gives_the_same_channels() {
         assert!(plan(saved).unwrap_err().contains(cause), "{saved:?}");
     }
 }
+
+fn two_on_each(one: &str, other: &str) -> Result<Vec<Person>, String> {
+    let rows = format!("Ana Berg,M-1,{one}\nBen Cole,M-2,{one}\nCy Dunn,M-3,{other}");
+    parse(&format!("name,callsign,channels\n{rows}\nDee Ek,M-4,{other}"))
+}
+
+#[test]
+fn channels_that_read_alike_in_other_letters_are_refused() {
+    for (one, other) in
+        [("TAC-1", "\u{422}\u{410}\u{421}-1"), ("İTFAİYE", "itfaiye"), ("OPS", "\u{39f}PS")]
+    {
+        let problem = two_on_each(one, other).unwrap_err();
+        assert!(problem.starts_with("rows ") && problem.contains("other letters"), "{problem}");
+    }
+    for (one, other) in [("ZONE-I", "ZONE-L"), ("ЗОНА-А", "ЗОНА-Б"), ("ÉQUIPE", "équipe")]
+    {
+        assert!(strays(&two_on_each(one, other).unwrap()).is_empty(), "{one}");
+    }
+}
+
+#[test]
+fn channels_that_differ_only_in_marks_are_pointed_out_however_many_are_on_them() {
+    for (one, other) in
+        [("MED-1", "MED1"), ("LOG", "#LOG"), ("MED-1", "MED-01"), ("ÉQUIPE", "equipe")]
+    {
+        let strays = strays(&two_on_each(one, other).unwrap());
+        assert_eq!(Vec::from_iter(strays.iter().map(|it| it.people)), [2], "{other}");
+    }
+}

@@ -56,6 +56,13 @@ impl Looks {
     }
 }
 
+/// What texts in upper case have in common if they read alike. That takes in Turkish's dotted `İ`,
+/// whose lower case has the plain `I` for its upper.
+pub fn outline(upper_case: &str) -> String {
+    const DOT_ABOVE: char = '\u{307}';
+    skeleton(upper_case).filter(|it| *it != DOT_ABOVE).collect()
+}
+
 /// Without what shows nothing, and with wide letters and the like made plain.
 pub fn as_seen(name: &str) -> String {
     if name.is_ascii() {

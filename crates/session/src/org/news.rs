@@ -85,6 +85,8 @@ pub struct Overfull {
 pub struct NearMiss {
     pub channel: String,
     pub callsign: String,
+    /// How many are on it, of whom that is the first.
+    pub people: usize,
     pub resembles: String,
 }
 
@@ -239,8 +241,12 @@ impl Display for EnrolReport {
             let advice = "These earlier cards still work, until `muster org revoke DEVICE`:";
             write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
         }
-        for NearMiss { channel, callsign, resembles } in &self.strays {
-            write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
+        for NearMiss { channel, callsign, people, resembles } in &self.strays {
+            let who = match people {
+                1 => format!("Only {callsign} is"),
+                _ => format!("{callsign} and {} more are", people - 1),
+            };
+            write!(f, "\n{who} on {channel}. Is {resembles} meant?")?;
         }
         for Overfull { channel, people } in &self.overfull {
             let seats = muster_node::MAX_MEMBERS;
