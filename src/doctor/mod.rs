@@ -60,8 +60,8 @@ impl Doctor {
         };
         let mut given = Vec::from_iter(address);
         for via in self.network.via() {
-            match via.address() {
-                Ok(address) => given.push(address),
+            match via.addresses() {
+                Ok(addresses) => given.push(addresses),
                 Err(why) => tell(Report::Check(
                     Check::ok("address", muster_session::wording::sentence(&why))
                         .fail(Reason::Unreachable, "Check its spelling and the name server."),
@@ -85,7 +85,7 @@ impl Doctor {
         failure.map_or(Ok(()), Err)
     }
 
-    fn target(&self) -> Result<(Option<Ticket>, Option<SocketAddr>), Failure> {
+    fn target(&self) -> Result<(Option<Ticket>, Option<Vec<SocketAddr>>), Failure> {
         let text = self.target.join(" ");
         match text.parse() {
             _ if text.is_empty() => Ok((None, None)),
@@ -93,7 +93,7 @@ impl Doctor {
             Err(TicketError::Missing) => text
                 .parse::<Via>()
                 .map_err(String::from)
-                .and_then(|via| via.address())
+                .and_then(|via| via.addresses())
                 .map(|address| (None, Some(address)))
                 .map_err(|why| Reason::BadAddress.because(format!("this is no ticket: {why}"))),
             Err(error) => Err(Reason::DamagedTicket.because(error)),

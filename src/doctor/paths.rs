@@ -25,8 +25,8 @@ pub struct Examination<'a> {
     pub listen: Option<SocketAddr>,
     pub discovery: bool,
     pub ticket: Option<Ticket>,
-    /// Addresses that must answer.
-    pub given: Vec<SocketAddr>,
+    /// Devices that must answer, each at one of its addresses.
+    pub given: Vec<Vec<SocketAddr>>,
 }
 
 impl Examination<'_> {
@@ -43,7 +43,7 @@ impl Examination<'_> {
         let named: Vec<_> = self.ticket.iter().flat_map(Ticket::addresses).collect();
         let typed = self.peer.map(|peer| peer.typed.clone()).unwrap_or_default();
         let met: Vec<_> = remembered(self.home).into_iter().map(|(_, address)| address).collect();
-        let mut all = [&named[..], &self.given, &typed, &nearby, &met].concat();
+        let mut all = [&named[..], &self.given.concat(), &typed, &nearby, &met].concat();
         all.sort();
         all.dedup();
         let call = self.ticket.as_ref().map(Ticket::call);
@@ -56,10 +56,14 @@ impl Examination<'_> {
             let ours = found.iter().filter(|one| one.other_version.is_none());
             ours.filter(|one| addresses.contains(&one.address)).copied().collect()
         };
+        let answers = |at: &&SocketAddr| of(&[**at]).iter().any(|one| one.reply.is_some());
+        let given = Vec::from_iter(self.given.iter().flat_map(|all| {
+            all.iter().find(answers).map_or_else(|| all.clone(), |one| vec![*one])
+        }));
         for one in &found {
             let Some(version) = one.other_version else { continue };
             let other = Check::ok("version", other_version(one.address, version));
-            let wanted = self.given.contains(&one.address) || named.contains(&one.address);
+            let wanted = given.contains(&one.address) || named.contains(&one.address);
             check(if wanted {
                 other.fail(Reason::OtherVersion, SAME_VERSION)
             } else {
@@ -67,8 +71,8 @@ impl Examination<'_> {
             });
         }
         neighbours(&of(&nearby), &of(&met)).into_iter().for_each(&mut check);
-        of(&self.given).iter().for_each(|one| check(address(one, &own, true)));
-        let also = of(&typed).into_iter().filter(|one| !self.given.contains(&one.address));
+        of(&given).iter().for_each(|one| check(address(one, &own, true)));
+        let also = of(&typed).into_iter().filter(|one| !given.contains(&one.address));
         also.for_each(|one| check(address(&one, &own, false)));
         if call.is_some() && (named.is_empty() || !of(&named).is_empty()) {
             check(ticket(&of(&named), &found));

@@ -137,3 +137,18 @@ fn a_name_is_found_once_it_can_be_and_followed_to_a_new_address() {
     }
     assert_eq!(hosts.spawn(bob.command(&["via", &name])).next("via")["addresses"], json!([second]));
 }
+
+#[test]
+fn a_name_leads_to_a_device_at_whichever_of_its_addresses_that_answers() {
+    for host in ["[::1]", "127.0.0.3"] {
+        let ([ann, bob], hosts) =
+            (enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED")]), Hosts::new());
+        let listen = format!("{host}:0");
+        let (_anns, at) = ann.up(&["--listen", &listen]);
+        hosts.set("ann.test", &format!("127.0.0.2 {}", host.trim_matches(['[', ']'])));
+        let name = at.replace(host, "ann.test");
+        let mut bobs = hosts.spawn(bob.peer(&["up", "--listen", &listen, "--via", &name]));
+        bobs.until("view", |it| it["members"].as_array().unwrap().len() == 2);
+        assert_eq!(hosts.spawn(bob.command(&["doctor", "--no-sound", &name])).exit(), 0);
+    }
+}

@@ -30,6 +30,8 @@ struct Lists {
 impl Neighbours {
     /// The most addresses that a person can type. The oldest goes first.
     pub const MAX_TYPED: usize = 16;
+    /// The most addresses that each of those stands for, if it is a name.
+    pub const OF_A_NAME: usize = 4;
     /// The most introducers that are kept. The one that was found first goes first.
     pub const MAX_INTRODUCERS: usize = 4;
     /// The most addresses that are taken from the LAN.
@@ -79,7 +81,7 @@ impl Neighbours {
         self.change(|lists| {
             lists.typed.retain(|other| *other != address);
             lists.typed.insert(0, address);
-            lists.typed.truncate(Self::MAX_TYPED);
+            lists.typed.truncate(Self::MAX_TYPED * Self::OF_A_NAME);
         });
     }
 

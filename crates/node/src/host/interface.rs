@@ -67,17 +67,32 @@ pub(super) fn addresses_among(bound: SocketAddr, found: &[Interface]) -> Vec<Soc
     if found.is_empty() { vec![at([127, 0, 0, 1].into())] } else { found }
 }
 
-/// The best address of each interface that leads to other hosts. A network that has only link-local
-/// addresses cannot work without multicast, so discovery leads in there.
+/// The best address of each version, on each interface that leads to other hosts. A network that has
+/// only link-local addresses cannot work without multicast, so discovery leads in there.
 pub(super) fn ways_in_among(bound: SocketAddr, found: &[Interface]) -> Vec<SocketAddr> {
     let (mut found, mut seen) = (found.to_vec(), BTreeSet::new());
-    found.retain(|one| !one.is_host_only() && !is_link_local(one.ip) && seen.insert(one.index));
+    found.retain(|one| !one.is_host_only() && !is_link_local(one.ip));
+    found.retain(|one| seen.insert((one.index, one.ip.is_ipv6())));
     found.iter().map(|one| SocketAddr::new(one.ip, bound.port())).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_version_of_each_interface_is_a_way_in() {
+        let all =
+            [(1, "192.0.2.1"), (1, "fd00::1"), (1, "fd00::2"), (2, "10.8.0.2"), (2, "fe80::1")];
+        let all = all.map(|(index, ip)| {
+            let ip = ip.parse().unwrap();
+            Interface { name: String::new(), ip, mask: ip, index, shared: true }
+        });
+        let bound: SocketAddr = "[::]:9".parse().unwrap();
+        let ways = ways_in_among(bound, &usable(bound.ip(), all));
+        let ways = Vec::from_iter(ways.iter().map(ToString::to_string));
+        assert_eq!(ways, ["192.0.2.1:9", "10.8.0.2:9", "[fd00::1]:9"]);
+    }
 
     #[test]
     fn an_interface_reaches_its_own_subnet_only() {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 
-use muster_node::DEFAULT_PORT;
+use muster_node::{DEFAULT_PORT, Neighbours};
 use serde::{Deserialize, Serialize};
 
 const EXPECTED: &str = "expected a device's address, such as 192.168.1.20, 192.168.1.20:7460 or \
@@ -21,20 +21,28 @@ pub enum Via {
 }
 
 impl Via {
-    /// Its addresses, the best first. This takes as long as the system's resolver does.
+    /// Its first addresses of each version, since nothing here tells which lead to it. This takes as
+    /// long as the system's resolver does.
     pub fn look_up(&self) -> Vec<SocketAddr> {
         let found = match self {
             Self::Address(address) => return vec![*address],
             Self::Name { host, port } => (host.as_str(), *port).to_socket_addrs(),
         };
-        let mut found = Vec::from_iter(found.into_iter().flatten().filter_map(of_one_device));
-        found.sort_by_key(SocketAddr::is_ipv6);
-        found
+        let (old, new): (Vec<_>, _) =
+            found.into_iter().flatten().filter_map(of_one_device).partition(SocketAddr::is_ipv4);
+        let first = |mut all: Vec<SocketAddr>| {
+            // Some servers give the same addresses in another order each time.
+            all.sort();
+            all.dedup();
+            all.into_iter().take(Neighbours::OF_A_NAME / 2)
+        };
+        first(old).chain(first(new)).collect()
     }
 
-    /// The best of those, for a command that can wait.
-    pub fn address(&self) -> Result<SocketAddr, String> {
-        self.look_up().first().copied().ok_or_else(|| format!("cannot look up {self}"))
+    /// At least one of those, for a command that can wait.
+    pub fn addresses(&self) -> Result<Vec<SocketAddr>, String> {
+        let found = Some(self.look_up()).filter(|it| !it.is_empty());
+        found.ok_or_else(|| format!("cannot look up {self}"))
     }
 }
 

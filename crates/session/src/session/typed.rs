@@ -18,8 +18,8 @@ const AFTER_FAILURE: Duration = Duration::from_secs(3);
 
 pub struct Typed {
     via: Via,
-    /// It outlasts a failure of the resolver, which says nothing of the device.
-    address: Option<SocketAddr>,
+    /// They outlast a failure of the resolver, which says nothing of the device.
+    addresses: Vec<SocketAddr>,
     /// Whether the person has been told that it has no address.
     is_missed: bool,
     /// Its thread ends when this is dropped.
@@ -28,37 +28,45 @@ pub struct Typed {
 
 impl Session {
     pub fn add_typed(&mut self, cx: &mut Context, all: Vec<Via>) -> Report {
-        let mut addresses = Vec::new();
+        let mut given = Vec::new();
         for via in all {
             let (_watch, stopped) = mpsc::channel();
             let typed = &mut self.whereabouts.typed;
-            let address = typed.extract_if(.., |it| it.via == via).last().and_then(|it| it.address);
-            typed.insert(0, Typed { via: via.clone(), address, is_missed: false, _watch });
-            typed.truncate(Neighbours::MAX_TYPED);
+            let known = typed.extract_if(.., |it| it.via == via).flat_map(|it| it.addresses);
+            let mut addresses = Vec::from_iter(known);
             if let Via::Address(address) = via {
-                addresses.push(address);
-                typed[0].address = Some(address);
+                given.push(address);
+                addresses = vec![address];
             } else if let Some(session) = self.whereabouts.handle.clone() {
+                let via = via.clone();
                 thread::spawn(move || watch(&via, &session, &stopped));
             }
-            typed[0].address.inspect(|known| cx.peer.add_typed(*known));
+            addresses.iter().for_each(|it| cx.peer.add_typed(*it));
+            typed.insert(0, Typed { via, addresses, is_missed: false, _watch });
+            for oldest in typed.split_off(typed.len().min(Neighbours::MAX_TYPED)) {
+                self.forget_unused(cx, oldest.addresses);
+            }
         }
-        Report::Via { addresses }
+        Report::Via { addresses: given }
+    }
+
+    fn forget_unused(&self, cx: &mut Context, mut addresses: Vec<SocketAddr>) {
+        addresses.retain(|old| self.whereabouts.typed.iter().all(|it| !it.addresses.contains(old)));
+        addresses.into_iter().for_each(|old| cx.peer.remove_typed(old));
     }
 
     fn handle_look_up(&mut self, cx: &mut Context, via: &Via, found: &[SocketAddr]) {
-        let all = &mut self.whereabouts.typed;
-        let Some(typed) = all.iter_mut().find(|it| it.via == *via) else { return };
-        match (typed.address, found.first()) {
-            (None, None) if !typed.is_missed => typed.is_missed = true,
-            // Some servers give the same addresses in another order each time.
-            (old, Some(new)) if old.is_none_or(|old| !found.contains(&old)) => {
-                typed.address = Some(*new);
-                let is_unused = |old: &SocketAddr| all.iter().all(|it| it.address != Some(*old));
-                old.filter(is_unused).inspect(|old| cx.peer.remove_typed(*old));
-                cx.peer.add_typed(*new);
-            }
-            _ => return,
+        let Some(typed) = self.whereabouts.typed.iter_mut().find(|it| it.via == *via) else {
+            return;
+        };
+        if found.is_empty() && typed.addresses.is_empty() && !typed.is_missed {
+            typed.is_missed = true;
+        } else if !found.is_empty() && found != typed.addresses {
+            let old = std::mem::replace(&mut typed.addresses, found.to_vec());
+            self.forget_unused(cx, old);
+            found.iter().rev().for_each(|new| cx.peer.add_typed(*new));
+        } else {
+            return;
         }
         self.tell_once_begun(Report::LookedUp {
             host: via.to_string(),
