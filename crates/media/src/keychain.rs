@@ -248,7 +248,10 @@ impl Keychain {
 
     /// The device of `peer`, if it may be sent our frames and their keys.
     pub fn listener(&self, peer: &Incarnation) -> Option<DeviceId> {
-        let allowed = self.seated_in().is_none() || self.is_member(peer);
+        let allowed = match self.seated_in() {
+            Some(_) => self.is_member(peer),
+            None => self.companions.may_hear(peer),
+        };
         self.with(ViewNumber::default(), peer).filter(|it| allowed && !self.shut_out.contains(it))
     }
 

@@ -286,3 +286,34 @@ fn a_member_that_the_leader_does_not_answer_listens_to_the_dropped() {
     let missed = (end - start) as usize - call.heard(6, 5, &(start..end));
     assert!(missed * 20 <= 400, "{missed} frames");
 }
+
+/// Peer 6 is dropped, and then peer 5, which has sat in the view between for so many `millis`.
+fn dropped_in_turn(millis: u32, has_key: bool, talks: bool) -> (Call, Range<u32>) {
+    let mut call = Call::new(7, 7);
+    call.run(2_000);
+    call.talk((0..7).filter(|peer| talks || *peer != 5));
+    let between = call.decide([Drop(6)]);
+    call.install(0..5 + usize::from(has_key), &between);
+    call.tell(5, KeyEvent::Certified(between.0));
+    call.run(millis);
+    let view = call.decide([Drop(5)]);
+    call.install(0..7, &view);
+    call.talk(0..7);
+    let frames = call.listen(1_000);
+    (call, frames)
+}
+
+#[test]
+fn a_speaker_that_loses_its_seat_does_not_go_back_to_one_who_was_dropped_before() {
+    for (has_key, talks) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (call, frames) = dropped_in_turn(1_000, has_key, talks);
+        assert_eq!(call.heard(5, 6, &frames), 0);
+        assert!(hears_all(&call, 6, 5, frames));
+    }
+}
+
+#[test]
+fn a_view_that_a_speaker_only_catches_up_through_parts_it_from_nobody() {
+    let (call, frames) = dropped_in_turn(0, false, true);
+    assert_eq!(call.gap_ms(5..7, &frames), 0);
+}
