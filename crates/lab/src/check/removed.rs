@@ -1,6 +1,6 @@
 //! Holds every frame that was played against what its speaker knew when it sealed it: nobody hears a
 //! seated speaker from outside that speaker's newest view, or one who knows them to be barred, or any
-//! from outside the view whose key it used.
+//! from outside the view whose key it used. One that has lost its seat goes back behind no view that it sat in.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +23,8 @@ struct Seal<'a> {
     under: Option<&'a Commit>,
     /// The speaker's newest view of that call, if that seats this incarnation.
     seated_in: Option<&'a Commit>,
+    /// The last such view that it did not just catch up through.
+    sat_in: Option<&'a Commit>,
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -44,12 +46,15 @@ pub fn check(case: &Case, findings: &mut Findings) {
                     [earliest, latest].map(|at| seats.partition_point(|it| it.0 <= at));
                 let first = (earliest, seats[..from].last().and_then(|(_, view)| *view));
                 let moments = [first].into_iter().chain(seats[from..until].iter().copied());
+                let left = seats[..from].windows(2).rev().filter(|it| it[0].0 < it[1].0);
+                let sat_in = left.filter_map(|it| it[0].1).next();
                 seals.extend(moments.map(|(at, seated_in)| Seal {
                     sequence,
                     at,
                     life,
                     under,
                     seated_in,
+                    sat_in,
                 }));
             }
         }
@@ -87,6 +92,10 @@ fn flaw(
     let omits = |view: &Commit| !view.seats.contains_key(&listener);
     if seal.seated_in.is_some_and(omits) {
         return Some("whose newest view omits it");
+    }
+    let goes_back = seal.under.zip(seal.sat_in).is_some_and(|(a, b)| a.id.number < b.id.number);
+    if seal.seated_in.is_none() && goes_back {
+        return Some("who had gone back to an older view's list");
     }
     seal.under.is_some_and(omits).then_some("under a view that omits it")
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use muster_node::{Action, Event};
 
 use super::relatives::RELATIVE;
+use super::removed::dropped_in_turn;
 use super::story::{CALL, Change, Story, change};
 use crate::record::{Deed, PeerIndex};
 use crate::report::Promise;
@@ -72,4 +73,11 @@ fn a_speaker_who_has_moved_on_owes_nothing_only_to_those_who_were_seated_after_t
 #[test]
 fn whoever_was_seated_after_a_member_moved_on_still_owes_it_audio() {
     assert!(is_gap(back_behind_a_mover(2800), 3, 2, 3500..5000));
+}
+
+#[test]
+fn a_dropped_speaker_owes_nothing_behind_the_last_view_that_it_sat_in_until_it_is_back() {
+    assert!(!is_gap(dropped_in_turn(true), 3, 4, 2060..4560));
+    assert!(is_gap(dropped_in_turn(true), 3, 4, 2060..5200));
+    assert!(is_gap(dropped_in_turn(false), 3, 4, 3100..4560));
 }

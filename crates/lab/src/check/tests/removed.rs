@@ -123,3 +123,33 @@ fn audio_is_owed_before_a_vote_to_expel_and_once_the_people_have_said_no() {
     overtaken.commit(change(3000, &[1, 2], &[0, 1, 2]));
     assert_breaks(overtaken, Promise::Progress, "missed");
 }
+
+/// Peer 4 is dropped, and then peer 3, which learns that at 3,100 and is back at 4,560.
+pub fn dropped_in_turn(sits_between: bool) -> Story {
+    let mut story = Story::new(5, 6000);
+    let untold = if sits_between { Vec::new() } else { vec![3] };
+    let first = Change { dropped: vec![4], untold, ..change(2000, &[0, 1, 2], &[0, 1, 2, 3]) };
+    let proof = story.commit(first);
+    if !sits_between {
+        story.trace(3100, 3, Trace::Installed(story.last(), Some(proof)));
+    }
+    let proof =
+        story.commit(Change { dropped: vec![3, 4], ..change(3000, &[0, 1, 2], &[0, 1, 2]) });
+    story.trace(3100, 3, Trace::Installed(story.last(), Some(proof)));
+    story.commit(change(4500, &[0, 1, 2], &[0, 1, 2, 3, 4]));
+    story
+}
+
+#[test]
+fn a_speaker_with_no_seat_goes_back_behind_no_view_that_it_sat_in() {
+    let goes_back = |sits_between| {
+        let mut story = dropped_in_turn(sits_between);
+        let (speaker, shared) = (story.log.devices[3], story.views[story.views.len() - 4].clone());
+        let sequence = next_sequence(&speaker, ms(3500));
+        story.silent.push(3);
+        story.act(3520, 3, story.seal(3, &shared, sequence, sequence));
+        story.act(3600, 4, Action::Play(CALL, speaker, story.frame(3, sequence)));
+        story.check().violations.iter().any(|it| it.detail.contains("gone back"))
+    };
+    assert!(goes_back(true) && !goes_back(false));
+}
