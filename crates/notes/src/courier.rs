@@ -71,6 +71,8 @@ pub struct Scope<'a> {
     pub origin: Origin,
     /// Whether a device may read what is said here. Nothing is taken from one that may not.
     pub may_hear: &'a dyn Fn(&DeviceId) -> bool,
+    /// Whether the person would be played this device's voice. No note by or from any other is taken.
+    pub is_heard: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether this is the person's call. In a relative we only take notes, and say that we have.
     pub gives: bool,
     /// Whether our alerts and roll calls may go to those whom they were not written for.

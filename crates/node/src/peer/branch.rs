@@ -1,5 +1,7 @@
 //! One branch of a call: its links, its membership and its media, and the traffic between the three.
 
+mod line;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +15,10 @@ use muster_membership::{
 use muster_net::LinkEvent;
 use muster_notes::Courier;
 
+pub(super) use self::line::Line;
 use super::Action;
 use super::audience::{Audience, Stale};
-use super::call::{Consent, Overlap};
+use super::call::{Consent, Context, Overlap};
 
 /// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
 const CHANGE: Duration = ms(400);
@@ -36,7 +39,8 @@ pub(super) struct Branch {
     pub outlived: Option<CallId>,
     /// The person has founded another since they were in it, and so no longer asks to return.
     pub is_forsaken: bool,
-    /// They have been told that it has ended. It is held only for its vote.
+    /// They have been told that it has ended. It is held only for its vote, and has no key for
+    /// frames or notes. The peer never goes back to it as it is.
     pub is_let_go: bool,
     /// The revoked who have been shown their notices, since we left them behind here.
     told: Vec<DeviceId>,
@@ -85,13 +89,12 @@ pub(super) struct Shared {
 
 impl Branch {
     pub fn new(membership: Membership, links: Links, who: &Who, random: Random) -> Self {
-        let incarnation = links.incarnation();
-        let media = Media::new(who.identity.clone(), incarnation, who.probe, random);
+        let (media, courier) = keyless(&links, who, random);
         Self {
             links,
             membership,
             media,
-            courier: Courier::new((who.identity.device(), incarnation)),
+            courier,
             role: Role::Tried(None),
             given_up_at: None,
             leads: VecDeque::new(),
@@ -137,13 +140,8 @@ impl Branch {
         events.chain(status.refusal.map(Event::Refused)).map(move |it| Action::Event(id, it))
     }
 
-    /// The branch as which to play `speaker`, if at all.
-    pub fn played_as(&self, speaker: &DeviceId) -> Option<CallId> {
-        let knows = |own: &&Arc<View>| own.seat(speaker).is_some() || own.dropped(speaker);
-        match &self.role {
-            Role::Tried(own) => own.as_ref().filter(knows).map(|own| own.call()),
-            _ => self.heard_as(),
-        }
+    pub fn line(&self) -> Line<'_> {
+        Line::of(&self.membership, &self.role, self.awaits_bars)
     }
 
     /// The branch whose audio this one carries, as the application knows it.
@@ -176,7 +174,7 @@ impl Branch {
     ) -> Result<(), Stale> {
         self.work(now, shared, actions);
         let fresh = self.audience.admits(began);
-        if !self.is_over() && self.membership.is_off_hook() && !self.membership.awaits_press() {
+        if !self.is_over() && self.line().is_open() {
             self.shut_out(now);
             let links = &mut self.links;
             let stale = fresh.is_err().then(|| self.audience.view_at(began));
@@ -290,14 +288,6 @@ impl Branch {
         self.media.handle_packet(now, &mut self.links, from, packet)
     }
 
-    /// The call in which to play `speaker`, if at all. One whom we shut out is heard only while it has
-    /// a seat in the person's own call, whose people have yet to put it out.
-    fn heard_in(&self, speaker: &DeviceId) -> Option<CallId> {
-        let seated = || self.membership.view().is_some_and(|view| view.seat(speaker).is_some());
-        let welcome = !self.membership.shuts_out(speaker) || (self.is_shown() && seated());
-        self.played_as(speaker).filter(|_| welcome && self.membership.is_off_hook())
-    }
-
     fn tell_held(&mut self, held: bool, actions: &mut VecDeque<Action>) {
         self.held = held;
         actions.extend(self.heard_as().map(|call| Action::Event(call, Event::Held(held))))
@@ -313,12 +303,12 @@ impl Branch {
         match event {
             MediaEvent::Play(speaker, frame, life) => {
                 let repeats = |life| shared.overlap.repeats(now, (speaker, life), frame.sequence);
-                let call = self.heard_in(&speaker).filter(|_| !life.is_some_and(repeats));
+                let call = self.line().heard_in(&speaker).filter(|_| !life.is_some_and(repeats));
                 actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
             }
             MediaEvent::Held(held) => self.tell_held(held, actions),
             MediaEvent::Urgent(speaker, first) => {
-                let call = self.heard_in(&speaker);
+                let call = self.line().heard_in(&speaker);
                 actions.extend(call.map(|call| Action::Event(call, Event::Urgent(speaker, first))));
             }
             MediaEvent::Behind(peer, view) => self.membership.handle_sign(peer, view),
@@ -340,6 +330,9 @@ impl Branch {
                 // Even a view that we were only shown, or that ends the call.
                 if let KeyEvent::Certified(view) = &event {
                     self.new_bars = Some(view.barred.clone());
+                }
+                if self.is_let_go {
+                    return;
                 }
                 self.audience.handle_key(now, &event);
                 self.give_key_to_courier(now, &event);
@@ -375,12 +368,13 @@ impl Branch {
     }
 
     /// The same, unless we have tried to go back. It may then have given us a seat, and count on our vote.
-    pub fn let_go(&mut self, actions: &mut VecDeque<Action>) {
+    pub fn let_go(&mut self, Context { who, random, actions, .. }: &mut Context) {
         if self.membership.is_retired() {
             return self.close(actions);
         }
         actions.push_back(Action::Event(self.id(), Event::Ended(Ending::Moved)));
         (self.role, self.is_let_go) = (Role::Tried(None), true);
+        (self.media, self.courier) = keyless(&self.links, who, random.fork());
     }
 
     pub fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
@@ -402,4 +396,9 @@ impl Branch {
     pub fn is_writing(&self) -> bool {
         self.writing
     }
+}
+
+fn keyless(links: &Links, who: &Who, random: Random) -> (Media, Courier) {
+    let media = Media::new(who.identity.clone(), links.incarnation(), who.probe, random);
+    (media, Courier::new((who.identity.device(), links.incarnation())))
 }

@@ -108,7 +108,8 @@ impl Peer {
 
     /// The view that seats a `speaker` who is played in `call`. It may be that of a related call.
     pub fn heard_through(&self, call: CallId, speaker: &DeviceId) -> Option<&crate::View> {
-        let playing = self.calls.branches().filter(|held| held.played_as(speaker) == Some(call));
+        let playing =
+            self.calls.branches().filter(|held| held.line().heard_in(speaker) == Some(call));
         let mut views = playing.filter_map(|held| Some(&**held.membership.view()?));
         views.find(|view| view.seat(speaker).is_some())
     }

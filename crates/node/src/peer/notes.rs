@@ -6,6 +6,7 @@ use muster_base::{CallId, DeviceId, Origin, Time};
 use muster_membership::{KeyEvent, Write};
 use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
 
+use super::branch::Line;
 use super::{Action, Branch, Peer};
 
 impl Peer {
@@ -84,14 +85,16 @@ impl Peer {
             let (origin, gives) = (call.id().origin(), call.is_shown());
             if call.courier.is_due(now, &self.board, origin) {
                 has_worked = true;
+                let line = Line::of(&call.membership, &call.role, call.awaits_bars);
                 call.courier.work(Scope {
                     now,
                     net: &mut call.links,
                     board: &mut self.board,
                     origin,
                     may_hear: &|device| call.membership.may_hear(device),
+                    is_heard: &|device| line.heard_in(device).is_some(),
                     gives,
-                    repeats: call.membership.is_off_hook() && !call.membership.awaits_press(),
+                    repeats: line.is_open(),
                     traces: self.who.probe.trace,
                 });
             }
@@ -113,7 +116,7 @@ impl Peer {
         write: impl FnOnce(&mut Board, Writer) -> Result<R, NoteError>,
     ) -> Result<R, NoteError> {
         let is_it = |it: &&Branch| it.id() == call && it.is_shown() && it.membership.is_off_hook();
-        let Branch { membership, links, .. } =
+        let branch @ Branch { membership, links, .. } =
             self.calls.branches().find(is_it).ok_or(NoteError::NoSuchCall)?;
         let me = self.who.identity.device();
         let view = membership.view().filter(|view| view.seat(&me).is_some() || view.dropped(&me));
@@ -123,7 +126,7 @@ impl Peer {
             return Err(NoteError::Unverified);
         }
         let seated = view.iter().flat_map(|view| &view.seats).map(|seat| seat.device);
-        let readers = seated.filter(|it| *it != me && membership.may_hear(it)).collect();
+        let readers = seated.filter(|it| *it != me && branch.line().reaches(it)).collect();
         let (identity, name, incarnation) =
             (&self.who.identity, &self.who.name, links.incarnation());
         let writer = Writer { identity, name, incarnation, origin: call.origin(), readers, stamp };

@@ -87,6 +87,7 @@ impl Courier {
     fn read(&mut self, cx: &mut Scope, letter: &mut Letter, word: Word) {
         let (now, origin, from) = (cx.now, cx.origin, letter.from);
         let id = match word {
+            Word::Give(..) | Word::Offers(_) if !(cx.is_heard)(&from.device) => return,
             Word::Give(content, signature) => {
                 let content = content.map(|devices| devices.unpack(letter.view));
                 return self.take_note(cx, letter, content, signature);
@@ -184,7 +185,7 @@ impl Courier {
         let is_first_hand = author == from.device;
         let is_welcome = content.origin == cx.origin
             && (is_first_hand || author == me || content.is_for(&me))
-            && (author == me || (cx.may_hear)(&author));
+            && (author == me || (cx.may_hear)(&author) && (cx.is_heard)(&author));
         let id = match Note::check(content, signature, |id| cx.board.has_had(id)) {
             Some(Err(id)) if !letter.is_overheard => id,
             Some(Ok(note)) if is_welcome => {

@@ -1,0 +1,33 @@
+//! Notes go where voice goes.
+
+use muster_node::Body;
+
+use crate::{call_of, move_to_expel, notes, write};
+
+#[test]
+fn one_who_has_hung_up_in_a_frozen_call_takes_no_note_and_is_not_counted() {
+    let mut call = call_of(4, 4);
+    let origin = call.calls(0)[0].origin();
+    call.split(&["0,3", "1-2"]).advance(3_000);
+    call.command(3, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(1_000);
+    for body in [Body::Text("a".repeat(900)), Body::ALERT, Body::RollCall] {
+        write(&mut call, 0, body);
+    }
+    assert_eq!(notes(call.advance(8_000), 3, origin), 0);
+    assert!(call.operate(0, |peer, _| peer.board().notes(origin).all(|it| it.got().is_empty())));
+}
+
+#[test]
+fn an_alert_in_an_unverified_call_waits_for_a_press() {
+    let mut call = call_of(4, 5);
+    let ticket = call.advance(1_000).invite(0);
+    call.split(&["0-2", "3", "4"]).becomes_call_of("0-2", 5_000);
+    move_to_expel(&mut call, 0, 3);
+    call.vote("1", true).advance(2_000);
+    call.command(3, |peer, now, id| peer.regroup(now, id)).unwrap();
+    call.split(&["0-2", "3-4"]).join("4", &ticket).within(10_000, |it| it.hears(4, 3));
+    write(&mut call, 4, Body::ALERT);
+    assert_eq!(notes(call.advance(5_000), 3, ticket.call().origin()), 0);
+    call.press("4").within(1_000, |it| notes(it, 3, ticket.call().origin()) == 1);
+}
