@@ -292,7 +292,8 @@ fn a_device_s_next_holder_stays_out_of_no_channel_that_the_last_one_left() {
     let office = Office::new(ROSTER);
     let tablet = office.member("A1");
     muster_node::save_setting(&tablet.home, "left-channels", "MED-1\n").unwrap();
-    let left = || muster_node::read_setting(&tablet.home, "left-channels").unwrap().unwrap();
+    let left =
+        || muster_node::read_setting(&tablet.home, "left-channels").unwrap().unwrap_or_default();
     tablet.ask(&["init", &office.card("A1")]);
     assert_eq!(left(), "MED-1\n");
     tablet.ask(&["init", "--replace", &office.card("S1")]);
