@@ -1,5 +1,6 @@
 //! What an organisation remembers: which cards it has made, and which it has revoked.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
@@ -23,7 +24,7 @@ pub struct Register {
     plan: Plan,
 }
 
-/// The declared channels. Of two copies, the one that was declared more often stands.
+/// The declared channels. Of two copies, the one that was declared more often stands, and in a tie both do.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Plan {
     edition: u64,
@@ -117,8 +118,10 @@ impl Register {
     pub fn merge(&mut self, other: &Self) {
         other.notices.iter().for_each(|notice| self.recall(notice));
         other.issued().for_each(|entry| self.record(entry));
-        if other.plan.edition > self.plan.edition {
-            self.plan = other.plan.clone();
+        match other.plan.edition.cmp(&self.plan.edition) {
+            Ordering::Greater => self.plan = other.plan.clone(),
+            Ordering::Equal => self.plan.channels.extend(other.plan.channels.iter().cloned()),
+            Ordering::Less => {}
         }
     }
 
