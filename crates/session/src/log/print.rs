@@ -184,19 +184,39 @@ fn time(row: &Row, zone: &TimeZone) -> String {
     row.time.to_zoned_datetime(zone.clone()).strftime("%Y-%m-%d %H:%M:%S%:z").to_string()
 }
 
-/// Marks as text whatever a spreadsheet would run, also one that splits lines at semicolons.
+/// Marks as text whatever a spreadsheet would run. One that splits lines at commas heeds the quotes
+/// around a cell, but one that splits them at semicolons or tabs does not.
 fn defused(cell: &str) -> String {
     let runs = |part: &str| {
         part.trim_start_matches([' ', '"'])
             .starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
     };
-    let parts = cell.split_inclusive([';', ',', '\t', '\r', '\n']);
-    parts.flat_map(|part| [if runs(part) { "'" } else { "" }, part]).collect()
+    let parts = cell.split_inclusive([';', '\t', '\r', '\n']).enumerate();
+    let mark = |at, part| if runs(part) && (at == 0 || !is_prose(part)) { "'" } else { "" };
+    parts.flat_map(|(at, part)| [mark(at, part), part]).collect()
+}
+
+/// Whether it is a space, a number with its sign, and then nothing that computes or calls.
+fn is_prose(part: &str) -> bool {
+    let number = part.strip_prefix(' ').and_then(|it| it.strip_prefix(['+', '-']));
+    number.is_some_and(|it| {
+        it.starts_with(|first: char| first.is_ascii_digit())
+            && it.chars().all(|it| it.is_alphanumeric() || " .,;°".contains(it))
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_position_or_a_telephone_number_inside_a_text_stays_as_it_was_typed() {
+        for text in ["at 51.507, -0.128", "at 51.507,-0.128", "depot; +44 20 7946 0000", "go, @Ann"]
+        {
+            assert_eq!(defused(text), text);
+        }
+        assert_eq!(defused("x; -1+cmd|a!b"), "x;' -1+cmd|a!b");
+    }
 
     #[test]
     fn no_part_of_a_cell_starts_a_formula() {
