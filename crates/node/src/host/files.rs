@@ -21,6 +21,16 @@ pub struct FileId {
     number: u64,
 }
 
+/// Whether `file` has been deleted, moved or replaced since it was opened at `path`. A file manager
+/// deletes by renaming, so it is the name that counts.
+pub fn has_left(file: &File, path: &Path) -> bool {
+    match (id_at(path), id_of(file)) {
+        (Ok(named), Ok(open)) => named != open,
+        (Err(error), _) => error.kind() == io::ErrorKind::NotFound,
+        _ => false,
+    }
+}
+
 /// The disk of the system that this process runs on.
 pub(super) struct SystemFiles;
 

@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
 
-use muster_node::files::{create_new, open_or_create, open_to_sync, write_at};
+use muster_node::files::{create_new, has_left, open_or_create, open_to_sync, write_at};
 use muster_node::{Frame, Time, now};
 use muster_voice::{REORDER, Reel};
 
@@ -219,6 +219,8 @@ impl Job {
 
     fn try_to_write(&mut self, now: Time) -> io::Result<()> {
         let folder = self.path.parent().expect("it is in a day's folder");
+        // All of it is still in memory, so a file that has been taken away is written anew.
+        self.open.take_if(|open| has_left(&open.file, &self.path));
         let open = match &mut self.open {
             Some(open) => open,
             none => {

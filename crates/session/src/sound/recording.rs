@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, SyncSender, TrySendError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use muster_node::files::{make_private, open_or_create, open_to_sync};
+use muster_node::files::{has_left, make_private, open_or_create, open_to_sync};
 use muster_voice::file::Writer;
 use muster_voice::{BLOCK, Block};
 
@@ -39,7 +39,7 @@ pub enum Taken {
 
 impl Recording {
     /// Records to `wanted`, or beside it if that holds anything, and goes on in a new file whenever
-    /// one has `capacity` samples. `announce` is given the path of each.
+    /// one has `capacity` samples or is taken away. `announce` is given the path of each.
     pub fn start(
         wanted: &Path,
         rate: u32,
@@ -53,15 +53,18 @@ impl Recording {
             let folder = path.canonicalize().and_then(|it| open_to_sync(&it.with_file_name(".")));
             folder.into_iter().chain([file.try_clone()?]).for_each(|it| drop(opened.send(it)));
             announce(&path);
-            io::Result::Ok(file)
+            io::Result::Ok((file, path))
         };
-        let mut wav = Writer::wav(next_file()?, rate)?;
+        let (mut file, mut path) = next_file()?;
+        let mut wav = Writer::wav(file.try_clone()?, rate)?;
         let write = move |block: Option<&Block>| {
             let Some(block) = block else { return wav.flush() };
-            if wav.samples() >= capacity {
+            if wav.samples() >= capacity || has_left(&file, &path) {
                 // A file is synced for the last time once the next has been opened.
                 wav.flush()?;
-                wav.go_on_in(next_file()?, rate)?;
+                path.parent().map_or(Ok(()), fs::create_dir_all)?;
+                (file, path) = next_file()?;
+                wav.go_on_in(file.try_clone()?, rate)?;
             }
             wav.write(block)
         };
@@ -190,6 +193,18 @@ mod tests {
         };
         let whole = samples(&record(&path("whole.wav"), u32::MAX, 250));
         assert!(whole.len() > 110_000 && samples(&parts) == whole);
+    }
+
+    #[test]
+    fn a_recording_whose_folder_is_taken_away_goes_on_in_a_new_file() {
+        let top = tempfile::tempdir().unwrap();
+        let path = |name: &str| top.path().join("day").join(name);
+        fs::create_dir(path("")).unwrap();
+        let recording = Recording::start(&path("call.wav"), 48_000, u32::MAX, |_| {}).unwrap();
+        fs::remove_dir_all(path("")).unwrap();
+        (0..100).for_each(|at| _ = recording.write(at, &[0.5; BLOCK]));
+        recording.finish().unwrap();
+        assert!(hound::WavReader::open(path("call-2.wav")).unwrap().len() > 47_900);
     }
 
     #[test]
