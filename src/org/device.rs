@@ -5,12 +5,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use muster_node::{
-    Card, Entry, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store, read_setting,
-    save_setting,
+    Card, Clearance, Entry, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store,
+    read_setting,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{Cardholder, Disowned, OrgReport};
-use muster_session::session::{ControlRequest, Standby};
+use muster_session::session::ControlRequest;
 
 use super::files;
 use crate::output::Printer;
@@ -37,40 +37,40 @@ pub fn check_card(path: &Path, text: &str) -> Result<Card, Failure> {
     }
 }
 
-/// Makes a home nobody's. The card goes last, so a crash cannot leave the rest to the next person.
+/// Makes a home nobody's.
 pub fn end_shift(path: &Path) -> Result<(), Failure> {
-    let (home, failed) = (Home::open(path)?, |error| HomeError::Io(path.to_owned(), error));
-    let mut store = Store::new(home.calls()?);
-    store.load()?.iter().try_for_each(|record| store.forget(record.call))?;
-    store.forget_notes()?;
-    Standby::forget(path).and_then(|()| save_setting(path, NAME, "")).map_err(failed)?;
-    Ok(home.disown().map_err(failed)?)
+    Ok(Home::open(path)?.disown().map_err(|error| HomeError::Io(path.to_owned(), error))?)
 }
 
 pub fn take_card(path: &Path, card: &Card, replace: bool) -> Result<(), Failure> {
-    match Home::open(path) {
+    let clearance = match Home::open(path) {
         Ok(home) if home.identity().device() != card.credential().device => {
             make_way(path, home.card(), card, replace)?
         }
-        Ok(home) => give_up_channels(path, home.card(), card)?,
+        // A record that cannot be read refuses the card now, and not half way.
+        Ok(home) => Store::new(home.calls()?).load().map(|_| Clearance::Channels)?,
         Err(HomeError::DamagedCard(_)) => mend(path, card, replace)?,
         Err(HomeError::DamagedIdentity(_)) => make_way(path, None, card, replace)?,
         Err(error @ HomeError::InUse(_)) => {
             return Err(Reason::HomeInUse.because(format!("{error}: stop that one first")));
         }
         Err(error) => return Err(error.into()),
-    }
-    Home::enrol(path, card)?;
+    };
     // A peer cannot start without it, and the disk may be full by then.
     muster_node::Folder::open(path.join(muster_session::control::FOLDER))?;
+    Home::hand_over(path, card, clearance)?;
     Ok(())
 }
 
 /// The home becomes another device, and its saved calls are of no use to that. A person's own
 /// replacement card needs no leave, and nor does a home with nothing to lose.
-fn make_way(home: &Path, old: Option<&Card>, card: &Card, replace: bool) -> Result<(), Failure> {
-    let mut store = Store::new(Home::calls_of(home)?);
-    let calls = store.load()?;
+fn make_way(
+    home: &Path,
+    old: Option<&Card>,
+    card: &Card,
+    replace: bool,
+) -> Result<Clearance, Failure> {
+    let calls = Store::new(Home::calls_of(home)?).load()?;
     let (held, new) = (old.map(Card::credential), card.credential());
     // A callsign may have passed to somebody else.
     let holder = |it: &Entry| (it.organisation, it.callsign.folded(), it.name.folded());
@@ -86,43 +86,21 @@ fn make_way(home: &Path, old: Option<&Card>, card: &Card, replace: bool) -> Resu
             "this home has {loss}: --replace gives that up, and --home makes a second device"
         )));
     }
-    if replace && same_holder.is_none() {
-        Standby::forget(home).map_err(|error| HomeError::Io(home.to_owned(), error))?;
-    }
-    store.forget_notes()?;
-    Ok(calls.iter().try_for_each(|record| store.forget(record.call))?)
+    Ok(if replace && same_holder.is_none() { Clearance::Everything } else { Clearance::Calls })
 }
 
 /// With its card damaged, a home tells whose it is by the name that it last used and by its calls.
 /// The calls alone would not do: they seat that person's colleagues too.
-fn mend(home: &Path, card: &Card, replace: bool) -> Result<(), Failure> {
+fn mend(home: &Path, card: &Card, replace: bool) -> Result<Clearance, Failure> {
     let Entry { name, device, .. } = &**card.credential();
     let last = read_setting(home, NAME).ok().flatten().and_then(|it| it.parse::<Name>().ok());
     let calls = Store::new(Home::calls_of(home)?).load()?;
     let is_named = last.is_some_and(|last| last.folded() == name.folded());
-    if !is_named && (replace || calls.is_empty()) {
-        Standby::forget(home).map_err(|error| HomeError::Io(home.to_owned(), error))?;
+    if is_named && calls.iter().any(|record| record.seats(device)) {
+        return Ok(Clearance::Channels);
     }
-    match is_named && calls.iter().any(|record| record.seats(device)) {
-        true => give_up_channels(home, None, card),
-        false => make_way(home, None, card, replace),
-    }
-}
-
-/// A saved call would lead back, with no card, to a channel that the new card takes away. An old
-/// card that cannot be read may have had any.
-fn give_up_channels(home: &Path, old: Option<&Card>, card: &Card) -> Result<(), Failure> {
-    let mut store = Store::new(Home::calls_of(home)?);
-    for record in store.load()? {
-        if let Some((organisation, channel)) = record.channel()
-            && organisation == card.organisation()
-            && old.is_none_or(|old| old.channels().contains(&channel))
-            && !card.channels().contains(&channel)
-        {
-            store.forget(record.call)?;
-        }
-    }
-    Ok(())
+    let clearance = make_way(home, None, card, replace)?;
+    Ok(if is_named { clearance } else { Clearance::Everything })
 }
 
 /// The whole ones are taken even if others are damaged, and the command then fails.

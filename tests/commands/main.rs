@@ -7,6 +7,7 @@ mod channels;
 mod copies;
 mod damage;
 mod gateway;
+mod handover;
 mod ics309;
 mod levels;
 mod log;

@@ -1,0 +1,93 @@
+//! A home that changes hands does so wholly or not at all, and what is saved is in the home.
+
+use std::fs;
+
+use muster_node::{Disk, Folder, Home, Person};
+
+use crate::support::{Device, authority};
+
+/// Ann's home with a saved call and an alert, and the file of Bob's card.
+fn crashed_with_an_alert() -> (Device, String) {
+    let ann = Device::enrolled("Ann", "A1", "MED");
+    let _anns = ann.call(&[]);
+    ann.ask(&["alert"]);
+    let (name, callsign) = ("Bob".parse().unwrap(), "B1".parse().unwrap());
+    let card = authority().card(&Person { name, callsign, channels: Vec::new() }, 0);
+    let file = ann.home.with_file_name("bob.card");
+    fs::write(&file, card.text().as_bytes()).unwrap();
+    (ann, file.display().to_string())
+}
+
+/// Whose card it has, and whether it has a call and notes.
+fn contents(device: &Device) -> (Option<String>, bool, bool) {
+    let card = Home::peek_card(&device.home).unwrap().map(|it| it.credential().name.to_string());
+    let files = Home::calls_of(&device.home).unwrap().list().unwrap();
+    let has = |end| files.iter().any(|it| it.ends_with(end));
+    (card, has(".call"), has("notes"))
+}
+
+#[test]
+fn a_card_that_cannot_be_written_costs_the_last_holder_nothing() {
+    let (ann, card) = crashed_with_an_alert();
+    fs::create_dir(ann.home.join("card.new")).unwrap();
+    ann.run(&["init", &card, "--replace"]).fails(23, "bad_home");
+    assert_eq!(contents(&ann), (Some("Ann".into()), true, true));
+}
+
+#[test]
+fn a_handover_that_is_broken_off_is_finished_before_the_home_is_used() {
+    for obstacle in ["calls/notes.damaged", "desk.new"] {
+        let (ann, card) = crashed_with_an_alert();
+        fs::create_dir(ann.home.join(obstacle)).unwrap();
+        let message = ann.run(&["init", &card, "--replace"]).fails(23, "bad_home");
+        assert!(message.contains("has changed hands"), "{message}");
+        assert!(Home::open(&ann.home).is_err());
+        fs::remove_dir(ann.home.join(obstacle)).unwrap();
+        drop(Home::open(&ann.home).unwrap());
+        assert_eq!(contents(&ann), (Some("Bob".into()), false, false));
+    }
+}
+
+#[test]
+fn the_end_of_a_shift_takes_the_card_before_anything_can_fail() {
+    let (ann, _) = crashed_with_an_alert();
+    let obstacle = ann.home.join("calls/notes.damaged");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(Home::open(&ann.home).unwrap().disown().is_err());
+    assert_eq!(contents(&ann).0, None);
+    fs::remove_dir(obstacle).unwrap();
+    drop(Home::open(&ann.home).unwrap());
+    assert_eq!(contents(&ann), (None, false, false));
+    let files = Folder::open(&ann.home).unwrap().list().unwrap();
+    assert!(!files.iter().any(|it| it.starts_with("card") || it == "name"), "{files:?}");
+}
+
+#[test]
+fn nothing_counts_as_saved_in_a_file_whose_name_a_copy_has_taken() {
+    let top = tempfile::tempdir().unwrap();
+    let (mut folder, path) = (Folder::open(top.path()).unwrap(), top.path().join("record"));
+    folder.replace("record", b"one").unwrap();
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, b"one").unwrap();
+    assert!(folder.write("record", 3, b"two").and_then(|()| folder.sync("record")).is_err());
+    folder.replace("record", b"onetwo").unwrap();
+    assert_eq!(fs::read(path).unwrap(), b"onetwo");
+}
+
+#[test]
+fn two_offices_that_declared_channels_equally_often_end_with_both_lists() {
+    let [one, two] = ["one", "two"].map(Device::new);
+    let stick = one.home.with_file_name("stick").display().to_string();
+    one.ask(&["org", "create", "Relief"]);
+    one.ask(&["org", "backup", &stick]);
+    two.ask(&["org", "restore", &stick]);
+    for (office, channel) in [(&one, "SAR"), (&two, "AIR")] {
+        office.ask(&["org", "channels", "MED", channel]);
+        office.ask(&["org", "backup", &stick]);
+    }
+    for office in [&one, &two] {
+        office.ask(&["org", "restore", &stick]);
+        let declared = office.ask(&["org", "channels"]);
+        assert_eq!(declared["channels"], serde_json::json!(["AIR", "MED", "SAR"]));
+    }
+}
