@@ -12,10 +12,10 @@
 An alert skipped the test of consent along with that of a seat.
 
 **Fix.** One `Line` (`crates/node/src/peer/branch/line.rs`) says what passes between the person and a branch, each way, and frames and notes both ask it.
-A branch that the person has moved on from loses its keys for frames and notes once it is let go, and every way back into it starts afresh.
 
-**Not done.** A branch in which the person has hung up keeps its keys until the leave is recorded. A minority refuses that leave, so they may take it back, and nobody there could give them a key.
-It also keeps its MLS state for as long as it may have to lead a vote.
+**What failed.** Taking the keys from a branch once it is let go, and entering it afresh on any way back. That cost its vote, and froze the call that a mover was on its way back to
+(`a_mover_that_is_cut_off_on_its_way_back_keeps_its_vote_in_the_call_that_it_had_left`). Nor can a branch lose its keys at a hang-up: a minority refuses that leave, so the person
+may take it back, and nobody there could give them a key. So such a branch keeps its keys in memory, and its line is closed.
 
 **Tests.** `crates/lab/tests/secrecy/audience.rs`.
 

@@ -18,7 +18,7 @@ use muster_notes::Courier;
 pub(super) use self::line::Line;
 use super::Action;
 use super::audience::{Audience, Stale};
-use super::call::{Consent, Context, Overlap};
+use super::call::{Consent, Overlap};
 
 /// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
 const CHANGE: Duration = ms(400);
@@ -39,8 +39,7 @@ pub(super) struct Branch {
     pub outlived: Option<CallId>,
     /// The person has founded another since they were in it, and so no longer asks to return.
     pub is_forsaken: bool,
-    /// They have been told that it has ended. It is held only for its vote, and has no key for
-    /// frames or notes. The peer never goes back to it as it is.
+    /// They have been told that it has ended. It is held only for its vote.
     pub is_let_go: bool,
     /// The revoked who have been shown their notices, since we left them behind here.
     told: Vec<DeviceId>,
@@ -89,12 +88,13 @@ pub(super) struct Shared {
 
 impl Branch {
     pub fn new(membership: Membership, links: Links, who: &Who, random: Random) -> Self {
-        let (media, courier) = keyless(&links, who, random);
+        let incarnation = links.incarnation();
+        let media = Media::new(who.identity.clone(), incarnation, who.probe, random);
         Self {
             links,
             membership,
             media,
-            courier,
+            courier: Courier::new((who.identity.device(), incarnation)),
             role: Role::Tried(None),
             given_up_at: None,
             leads: VecDeque::new(),
@@ -331,9 +331,6 @@ impl Branch {
                 if let KeyEvent::Certified(view) = &event {
                     self.new_bars = Some(view.barred.clone());
                 }
-                if self.is_let_go {
-                    return;
-                }
                 self.audience.handle_key(now, &event);
                 self.give_key_to_courier(now, &event);
                 // Frames may wait for this key, from before we knew of a bar.
@@ -368,13 +365,12 @@ impl Branch {
     }
 
     /// The same, unless we have tried to go back. It may then have given us a seat, and count on our vote.
-    pub fn let_go(&mut self, Context { who, random, actions, .. }: &mut Context) {
+    pub fn let_go(&mut self, actions: &mut VecDeque<Action>) {
         if self.membership.is_retired() {
             return self.close(actions);
         }
         actions.push_back(Action::Event(self.id(), Event::Ended(Ending::Moved)));
         (self.role, self.is_let_go) = (Role::Tried(None), true);
-        (self.media, self.courier) = keyless(&self.links, who, random.fork());
     }
 
     pub fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
@@ -396,9 +392,4 @@ impl Branch {
     pub fn is_writing(&self) -> bool {
         self.writing
     }
-}
-
-fn keyless(links: &Links, who: &Who, random: Random) -> (Media, Courier) {
-    let media = Media::new(who.identity.clone(), links.incarnation(), who.probe, random);
-    (media, Courier::new((who.identity.device(), links.incarnation())))
 }

@@ -115,7 +115,7 @@ impl Call {
         for branch in self.branches.iter_mut().filter(|it| it.heard_as() == Some(id)) {
             match branch.role {
                 Role::Own => branch.membership.leave(cx.now),
-                _ => branch.let_go(cx),
+                _ => branch.let_go(cx.actions),
             }
         }
     }
@@ -123,8 +123,7 @@ impl Call {
     /// Asks at the branch of `ticket`, or asks there again with it. False if the peer had it already.
     pub(super) fn enter(&mut self, cx: &mut Context, ticket: &Ticket) -> bool {
         let id = ticket.call();
-        let is_spent = |it: &&mut Branch| it.membership.is_retired() || it.is_let_go;
-        if let Some(branch) = self.branch_mut(id).filter(is_spent) {
+        if let Some(branch) = self.branch_mut(id).filter(|it| it.membership.is_retired()) {
             branch.close(cx.actions);
         }
         match self.branch_mut(id).filter(|it| !it.is_over()) {
@@ -143,6 +142,10 @@ impl Call {
     /// Puts the person at the door of the branch of `ticket`.
     fn ask_at(&mut self, cx: &mut Context, ticket: &Ticket) {
         let id = ticket.call();
+        // Its key may be long out of date, and must seal nothing that has been said since.
+        if let Some(ended) = self.branch_mut(id).filter(|it| it.is_let_go && !it.is_over()) {
+            ended.close(cx.actions);
+        }
         let is_new = self.enter(cx, ticket);
         // It may be one that we had tried, and given up.
         let unshown = self.branch(id).filter(|it| !is_new && !it.is_shown());

@@ -83,7 +83,7 @@ impl Call {
         };
         let is_free = crossing.is_none() && self.own().is_some_and(|own| own.id() == successor);
         let Some([old, next]) = self.pair(id, successor).filter(|[_, next]| next.is_shown()) else {
-            self.branches[at].let_go(cx);
+            self.branches[at].let_go(cx.actions);
             return true;
         };
         // A guest may be warned only after the move.
@@ -111,7 +111,7 @@ impl Call {
         if is_sought {
             return false;
         } else if is_due {
-            old.let_go(cx);
+            old.let_go(cx.actions);
         } else if old.membership.has_outlived_closing()
             && !old.is_forsaken
             && is_free
