@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Cursor, Read, Take, Write};
+use std::io::{self, BufReader, BufWriter, Read, Take, Write};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use hound::{SampleFormat, WavSpec, WavWriter};
 
 use crate::resample::Resampler;
-use crate::wav::{Format, not_a_wav};
+use crate::wav::{Format, OPENING, is_opening, not_a_wav};
 use crate::{BLOCK, BLOCK_TIME, Block, RATE, to_pcm};
 
 /// The sample rates that can be read and written.
@@ -20,7 +20,11 @@ pub const MAX_WAV_SAMPLES: u32 = u32::MAX / 2 - RATES.end().next_power_of_two();
 /// How often a WAV's header is brought up to date: even a crash loses only a quarter second.
 const BLOCKS_PER_HEADER: u32 = 25;
 
-type Bytes = Box<dyn Read + Send>;
+/// A stream whose next bytes can be looked at.
+struct Bytes {
+    seen: VecDeque<u8>,
+    rest: Box<dyn Read + Send>,
+}
 
 /// Reads sound, and converts it to mono at [`RATE`].
 pub struct Reader {
@@ -50,13 +54,11 @@ impl Reader {
         Self::new(pipe, Some(rate))
     }
 
-    fn new(mut bytes: impl Read + Send + 'static, raw: Option<u32>) -> io::Result<Self> {
-        let magic = first_word(&mut bytes)?;
-        let (header, input): (_, Bytes) = match (&magic[..], raw) {
-            (b"RIFF" | b"RF64", _) => (Format::read(&mut bytes)?, Box::new(bytes)),
-            (_, Some(rate)) => {
-                ((Format::raw(rate), u64::MAX), Box::new(Cursor::new(magic).chain(bytes)))
-            }
+    fn new(bytes: impl Read + Send + 'static, raw: Option<u32>) -> io::Result<Self> {
+        let mut input = Bytes { seen: VecDeque::new(), rest: Box::new(bytes) };
+        let header = match (input.peek(4)?, raw) {
+            (b"RIFF" | b"RF64", _) => Format::read(&mut input)?,
+            (_, Some(rate)) => (Format::raw(rate), u64::MAX),
             (b"RIFX", None) => return Err(io::Error::other("it is big-endian: save it as usual")),
             (_, None) => return Err(not_a_wav()),
         };
@@ -90,6 +92,13 @@ impl Reader {
         let (mut parts, mut seconds) = (vec![(self.format.rate, Vec::new())], 0.0);
         while let Some((rate, part)) = parts.last_mut() {
             let tenth = *rate as usize / 10;
+            // Only the next WAV shows where one ends whose writer never knew its length.
+            if self.input.limit() > u32::MAX.into() {
+                let ahead =
+                    self.input.get_mut().peek(self.format.size(tenth) as usize + OPENING)?;
+                let end = ahead.windows(OPENING).position(is_opening);
+                end.inspect(|at| self.input.set_limit(*at as u64));
+            }
             let samples = self.format.read_mono(&mut self.input, tenth)?;
             seconds += samples.len() as f64 / f64::from(*rate);
             if seconds > (limit + BLOCK_TIME).as_secs_f64() {
@@ -119,7 +128,8 @@ impl Reader {
             return Ok(false);
         }
         let Some(header) = self.format.read_next(self.input.get_mut())? else { return Ok(false) };
-        let rest = std::mem::replace(self.input.get_mut(), Box::new(io::empty()));
+        let nothing = Bytes { seen: VecDeque::new(), rest: Box::new(io::empty()) };
+        let rest = std::mem::replace(self.input.get_mut(), nothing);
         let (format, input) = sound_after(header, rest)?;
         self.resampler = Resampler::new(checked(format.rate)?, RATE);
         (self.format, self.input, self.is_at_end) = (format, input, false);
@@ -141,20 +151,29 @@ fn flush(rate: u32) -> Vec<f32> {
 fn sound_after(header: (Format, u64), mut rest: Bytes) -> io::Result<(Format, Take<Bytes>)> {
     let (mut format, mut length) = header;
     while length == 0 {
-        let word = first_word(&mut rest)?;
-        if matches!(&word[..], b"RIFF" | b"RF64") {
+        if matches!(rest.peek(4)?, b"RIFF" | b"RF64") {
             (format, length) = Format::read(&mut rest)?;
         } else {
-            (rest, length) = (Box::new(Cursor::new(word).chain(rest)), u64::MAX);
+            length = u64::MAX;
         }
     }
     Ok((format, rest.take(length)))
 }
 
-/// Four bytes, or fewer at the end.
-fn first_word(bytes: &mut impl Read) -> io::Result<Vec<u8>> {
-    let mut word = Vec::new();
-    bytes.take(4).read_to_end(&mut word).map(|_| word)
+impl Bytes {
+    /// So many, or fewer at the end.
+    fn peek(&mut self, count: usize) -> io::Result<&[u8]> {
+        let lacking = count.saturating_sub(self.seen.len()) as u64;
+        io::copy(&mut self.rest.by_ref().take(lacking), &mut self.seen)?;
+        let seen = self.seen.make_contiguous();
+        Ok(&seen[..count.min(seen.len())])
+    }
+}
+
+impl Read for Bytes {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.seen.is_empty() { self.rest.read(buffer) } else { self.seen.read(buffer) }
+    }
 }
 
 fn checked(rate: u32) -> io::Result<u32> {

@@ -3,7 +3,7 @@
 
 use std::io::{self, ErrorKind, Read};
 
-use crate::from_pcm;
+use crate::{from_pcm, power};
 
 /// The tag of a format whose real tag follows in an extension.
 const EXTENSIBLE: u16 = 0xfffe;
@@ -11,7 +11,7 @@ const MAX_CHANNELS: u16 = 64;
 /// The bytes that may follow a WAV's end, as tags that its header does not count do.
 const MAX_TRAILER: usize = 1 << 20;
 /// `RIFF`, a length, and `WAVE`.
-const OPENING: usize = 12;
+pub const OPENING: usize = 12;
 /// Some writers count the first bytes of a file into its length, which leaves them out.
 const MISCOUNTED: usize = 8;
 
@@ -32,7 +32,7 @@ impl Format {
         Self { rate, channels: 1, width: 2, sample: integer, tags: 0 }
     }
 
-    /// Reads from after a WAV's first four bytes up to its sound, and returns the sound's length.
+    /// Reads from a WAV's start up to its sound, and returns the sound's length.
     pub fn read(stream: &mut impl Read) -> io::Result<(Self, u64)> {
         Self::find_sound(stream).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => damaged(),
@@ -49,8 +49,8 @@ impl Format {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
                 read => read?,
             }
-            if matches!(&last[..4], b"RIFF" | b"RF64") && last.ends_with(b"WAVE") {
-                return Self::read(&mut last[4..].chain(stream)).map(Some);
+            if is_opening(&last) {
+                return Self::read(&mut last.chain(stream)).map(Some);
             } else if count == OPENING + 1 {
                 // No WAV follows at once, or after a byte of padding, so the tags are really there.
                 let rest = self.tags.saturating_sub((count + MISCOUNTED) as u64);
@@ -61,13 +61,13 @@ impl Format {
     }
 
     fn find_sound(stream: &mut impl Read) -> io::Result<(Self, u64)> {
-        let [size, kind] = two_words(stream)?;
+        let [_, size, kind] = words(stream)?;
         if kind != *b"WAVE" {
             return Err(not_a_wav());
         }
         let (mut format, mut left) = (None, known(size).unwrap_or(0).saturating_sub(4));
         loop {
-            let head = two_words(stream)?;
+            let head = words::<2>(stream)?;
             let length = u64::from(u32::from_le_bytes(head[1]));
             left = left.saturating_sub(8 + length);
             if head[0] == *b"data" {
@@ -112,13 +112,23 @@ impl Format {
         (count * self.channels * self.width) as u64
     }
 
-    /// Reads `count` instants, or fewer at the end, each as the mean of its channels.
+    /// Reads `count` instants, or fewer at the end, each as the mean of its channels. Where those
+    /// cancel each other, as after a cable that is wired the wrong way, the first stands for all.
     pub fn read_mono(&self, stream: &mut impl Read, count: usize) -> io::Result<Vec<f32>> {
         let (mut bytes, size) = (Vec::new(), self.channels * self.width);
         stream.take(self.size(count)).read_to_end(&mut bytes)?;
         let sum = |instant: &[u8]| instant.chunks(self.width).map(self.sample).sum::<f32>();
-        Ok(bytes.chunks_exact(size).map(|instant| sum(instant) / self.channels as f32).collect())
+        let mean =
+            Vec::from_iter(bytes.chunks_exact(size).map(|it| sum(it) / self.channels as f32));
+        let first = bytes.chunks_exact(size).map(|it| (self.sample)(&it[..self.width]));
+        let first = Vec::from_iter(first);
+        let is_cancelled = power(&mean) * (5.0 * self.channels as f32).powi(2) < power(&first);
+        Ok(if is_cancelled { first } else { mean })
     }
+}
+
+pub fn is_opening(bytes: &[u8]) -> bool {
+    matches!(&bytes[..4], b"RIFF" | b"RF64") && bytes.ends_with(b"WAVE")
 }
 
 /// A writer that was cut short, or wrote to a pipe, may leave a huge number for a length.
@@ -126,8 +136,8 @@ fn known(length: [u8; 4]) -> Option<u64> {
     Some(u32::from_le_bytes(length).into()).filter(|it| *it < 0x7fff_0000)
 }
 
-fn two_words(stream: &mut impl Read) -> io::Result<[[u8; 4]; 2]> {
-    let mut words = [[0; 4]; 2];
+fn words<const N: usize>(stream: &mut impl Read) -> io::Result<[[u8; 4]; N]> {
+    let mut words = [[0; 4]; N];
     stream.read_exact(words.as_flattened_mut()).map(|()| words)
 }
 

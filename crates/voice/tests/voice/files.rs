@@ -200,3 +200,20 @@ fn nothing_in_a_wav_s_tags_is_taken_for_sound() {
         assert!(whole(tagged.repeat(2), 3).unwrap() == clean, "{} bytes", tags.len());
     }
 }
+
+#[test]
+fn a_message_s_wav_of_unknown_length_ends_where_the_next_begins() {
+    let mut wavs =
+        [48_000, 8_000, 44_100].map(|rate| wav(1, 16, 1, rate, &pcm(&note(440.0, rate))));
+    let clean = whole(wavs.concat(), 4).unwrap();
+    for unknown in [u32::MAX, 0x7fff_f000, 0] {
+        wavs.iter_mut().for_each(|it| it[52..56].copy_from_slice(&unknown.to_le_bytes()));
+        assert!(whole(wavs.concat(), 4).unwrap() == clean, "{unknown}");
+    }
+}
+
+#[test]
+fn sides_in_opposite_phase_are_not_silence() {
+    let both = Vec::from_iter(note(440.0, 8_000).into_iter().flat_map(|it| [it, -it]));
+    assert_is_the_note(&whole(wav(1, 16, 2, 8_000, &pcm(&both)), 1).unwrap());
+}
