@@ -57,6 +57,21 @@ struct Key {
     /// The same, since it last failed.
     up: Option<Time>,
     sounded_at: Time,
+    /// When the call played the last block that was taken for it.
+    reached: Option<Time>,
+}
+
+impl Key {
+    /// The next block, unless the call paused before it for so long that the key would have come up.
+    fn take(&mut self, waiting: &mut VecDeque<(Time, Block)>) -> Option<Block> {
+        let (at, block) = waiting.pop_front_if(|it| self.goes_on_with(it))?;
+        self.reached = Some(at);
+        Some(block)
+    }
+
+    fn goes_on_with(&self, (at, _): &(Time, Block)) -> bool {
+        self.reached.is_none_or(|last| *at - last <= TAIL)
+    }
 }
 
 /// What has happened at a radio. The first three are states.
@@ -105,7 +120,12 @@ impl Duplex {
         let is_clear = now >= self.clear_at;
         if self.key.is_none() && !self.waiting.is_empty() && is_clear {
             // A key that is still down from the last time may be about to come up.
-            self.key = (!is_keyed).then_some(Key { first_up: None, up: None, sounded_at: now });
+            self.key = (!is_keyed).then_some(Key {
+                first_up: None,
+                up: None,
+                sounded_at: now,
+                reached: None,
+            });
             self.deaf_until = now + RECOVERY;
         }
         if is_keyed {
@@ -115,15 +135,14 @@ impl Duplex {
         if let Some(key) = &mut self.key {
             key.up = is_keyed.then(|| key.up.unwrap_or(now));
             key.first_up = key.first_up.or(key.up);
+            let has_more = self.waiting.front().is_some_and(|next| key.goes_on_with(next));
             if key.first_up.is_some_and(|at| now - at >= self.limit) {
-                self.waiting.clear();
-                (self.key, self.is_locked_out) = (None, true);
+                while key.take(&mut self.waiting).is_some() {}
+                (self.key, self.is_locked_out) = (None, self.waiting.is_empty());
                 self.events.push_back(RadioEvent::TimedOut);
-            } else if key.up.is_some_and(|at| now - at >= self.lead) && !self.waiting.is_empty() {
-                (aired, key.sounded_at) = (self.waiting.pop_front(), now);
-            } else if self.waiting.is_empty() && now - key.sounded_at >= TAIL
-                || !is_keyed && !is_clear
-            {
+            } else if key.up.is_some_and(|at| now - at >= self.lead) && has_more {
+                (aired, key.sounded_at) = (key.take(&mut self.waiting), now);
+            } else if !has_more && now - key.sounded_at >= TAIL || !is_keyed && !is_clear {
                 self.key = None;
             }
         }
@@ -133,7 +152,7 @@ impl Duplex {
         }
         self.has_dropped &= !self.waiting.is_empty();
         self.note_state();
-        aired.map_or(SILENCE, |(_, block)| block)
+        aired.unwrap_or(SILENCE)
     }
 
     fn queue(&mut self, now: Time, block: &Block) {

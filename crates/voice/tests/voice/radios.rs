@@ -111,3 +111,18 @@ fn talk_waits_half_a_minute_for_a_rig_that_is_away_and_the_radio_is_heard_meanwh
     assert_eq!(outcome.sent, Vec::from_iter(1_000..1_100));
     assert_eq!(outcome.events, [Receiving, Idle, Dropped, Transmitting, Idle]);
 }
+
+#[test]
+fn short_talks_that_have_waited_together_do_not_time_out_as_one() {
+    let talks = [200..600, 800..1_200, 1_400..1_800, 2_000..2_400];
+    let outcome = run(&talks, &[100..1_000, 0..0], 0..6_000, false);
+    assert!(!outcome.events.contains(&TimedOut), "{:?}", outcome.events);
+    assert_eq!(outcome.words(), Vec::from_iter(talks.into_iter().flatten()));
+}
+
+#[test]
+fn a_time_out_spares_the_talk_that_waits_behind_the_long_one() {
+    let outcome = run(&[200..1_400, 1_600..1_700], &[100..1_000, 0..0], 0..6_000, false);
+    assert!(outcome.events.contains(&TimedOut));
+    assert!(outcome.words().ends_with(&Vec::from_iter(1_600..1_700)));
+}
