@@ -3,9 +3,11 @@
 
 mod cot;
 mod gpsd;
+mod map;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,8 +18,9 @@ use muster_node::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::cot::{Map, Marker};
+use self::cot::Marker;
 use self::gpsd::Receiver;
+use self::map::Map;
 use super::notes::{stamp, time_of};
 use super::serving::fail_unless_kept;
 use super::{Session, Subscriber};
@@ -147,11 +150,11 @@ impl Session {
             cot: address(asked.cot, cot),
         };
         let wrong = |problem| Reason::BadAddress.because(problem);
-        sharing.gpsd.iter().try_for_each(|it| cot::check_host(it)).map_err(wrong)?;
+        sharing.gpsd.iter().try_for_each(|it| map::check_host(it)).map_err(wrong)?;
         sharing
             .cot
             .iter()
-            .try_for_each(|it| it.parse::<cot::Address>().map(drop))
+            .try_for_each(|it| it.parse::<map::Address>().map(drop))
             .map_err(wrong)?;
         let positions = &mut self.standby.positions;
         if sharing != positions.sharing {
@@ -246,7 +249,13 @@ impl Session {
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
         let position =
             self.standby.positions.of(note.origin, &note.author).or(note.body.position());
+        // Where somebody was before an alert that has no position may be anywhere.
+        let is_placed = note.body.position().or(self.standby.positions.since(note)).is_some();
+        let position = position.filter(|_| is_placed);
         let title = self.calls.get(&call).map_or("", |call| call.title());
-        map.show(cot::event(marker, &note.author, &callsign, title, position, Timestamp::now()));
+        let xml = cot::event(marker, &note.author, &callsign, title, position, Timestamp::now());
+        let own =
+            self.listen.parse().map_or(Ipv6Addr::UNSPECIFIED.into(), |it: SocketAddr| it.ip());
+        map.show(map::Event { device: note.author, marker, xml, own });
     }
 }

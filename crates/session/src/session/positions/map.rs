@@ -1,0 +1,229 @@
+//! The way to a map. It keeps the latest event about each thing until that has gone out.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
+use std::str::FromStr;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use muster_node::{DeviceId, Interface, interfaces};
+use socket2::{Domain, Socket, Type};
+
+use super::REMIND;
+use super::cot::{LIFE, Marker};
+use crate::sound::lock;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_secs(1);
+
+pub struct Event {
+    pub device: DeviceId,
+    pub marker: Marker,
+    pub xml: String,
+    /// The address that the peer listens on. Multicast goes to the networks of that.
+    pub own: IpAddr,
+}
+
+struct Pending {
+    event: Event,
+    made: Instant,
+    due: Instant,
+}
+
+/// Where the map listens.
+pub struct Address {
+    is_tcp: bool,
+    host: String,
+}
+
+/// Sends events on a thread, until it is dropped.
+pub struct Map {
+    events: Sender<Event>,
+    trouble: Arc<Mutex<Option<String>>>,
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (scheme, host) = text.split_once("://").unwrap_or(("udp", text));
+        let is_tcp = match &*scheme.to_ascii_lowercase() {
+            "udp" => false,
+            "tcp" => true,
+            _ => return Err(format!("{text:?} is neither udp://HOST:PORT nor tcp://HOST:PORT")),
+        };
+        let host = host.trim_end_matches('/');
+        check_host(host).map(|()| Self { is_tcp, host: host.to_owned() })
+    }
+}
+
+/// A name is looked up at each use, since there may be no name server yet.
+pub fn check_host(text: &str) -> Result<(), String> {
+    let parts =
+        text.rsplit_once(':').filter(|(host, _)| !host.is_empty() && !host.contains([' ', '/']));
+    match parts.and_then(|(_, port)| port.parse::<u16>().ok()) {
+        Some(1..) => Ok(()),
+        _ => Err(format!("{text:?} is not HOST:PORT")),
+    }
+}
+
+impl Map {
+    pub fn start(address: Address) -> Self {
+        let ((events, queue), trouble) = (mpsc::channel(), Arc::<Mutex<_>>::default());
+        let told = trouble.clone();
+        thread::spawn(move || address.serve(&queue, &told));
+        Self { events, trouble }
+    }
+
+    pub fn show(&self, event: Event) {
+        let _ = self.events.send(event);
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        lock(&self.trouble).clone()
+    }
+}
+
+impl Address {
+    fn serve(&self, queue: &Receiver<Event>, trouble: &Mutex<Option<String>>) {
+        let (mut pending, mut stream) = (BTreeMap::new(), None);
+        loop {
+            let first = match queue.recv_timeout(RETRY) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
+            };
+            let now = Instant::now();
+            for event in first.into_iter().chain(queue.try_iter()) {
+                // Alerts go first.
+                let thing = (event.marker == Marker::Person, event.device);
+                pending.insert(thing, Pending { event, made: now, due: now });
+            }
+            let mut is_reached = true;
+            pending.retain(|_, Pending { event, made, due }| {
+                if now - *made >= LIFE.unsigned_abs() {
+                    return false;
+                } else if now < *due || !is_reached {
+                    return true;
+                }
+                let failure = self.send(&mut stream, event).err();
+                is_reached = failure.is_none();
+                *lock(trouble) =
+                    failure.map(|it| format!("Cannot reach the map at {}: {it}.", self.host));
+                *due = if is_reached { now + REMIND } else { now };
+                // Nothing confirms an alert's end, so that is repeated until the alert is stale anyway.
+                !is_reached || event.marker == Marker::Cancelled
+            });
+        }
+    }
+
+    fn send(&self, stream: &mut Option<TcpStream>, event: &Event) -> io::Result<()> {
+        let xml = event.xml.as_bytes();
+        if stream.as_mut().is_some_and(|open| pass(open, xml).is_ok()) {
+            return Ok(());
+        }
+        *stream = None;
+        let mut addresses = Vec::from_iter(self.host.to_socket_addrs()?);
+        addresses.sort_by_key(SocketAddr::is_ipv6);
+        let mut send_to = |to| {
+            if !self.is_tcp {
+                return send_datagram(xml, event.own, to);
+            }
+            let open = stream.insert(TcpStream::connect_timeout(&to, PATIENCE)?);
+            open.set_write_timeout(Some(PATIENCE))?;
+            pass(open, xml)
+        };
+        let none = Err(io::Error::other("it has no address"));
+        addresses.into_iter().fold(none, |sent, to| sent.or_else(|_| send_to(to)))
+    }
+}
+
+/// A group is sent to on each LAN of `own`. The routes would lead nowhere, or to the uplink.
+fn send_datagram(xml: &[u8], own: IpAddr, to: SocketAddr) -> io::Result<()> {
+    let socket = Socket::new(Domain::for_address(to), Type::DGRAM, None)?;
+    let send = || socket.send_to(xml, &to.into()).map(drop);
+    let mut ways = BTreeMap::new();
+    if to.ip().is_multicast() {
+        let lans = interfaces(own).into_iter().filter(|it| it.shared || it.ip == own);
+        let all = lans.rev().map(|Interface { index, ip, .. }| (index, ip));
+        let all = all.chain(own.is_loopback().then_some((0, own)));
+        ways.extend(all.filter(|(_, ip)| ip.is_ipv4() == to.is_ipv4()));
+    }
+    let sent = ways.into_iter().map(|(index, ip)| {
+        match ip {
+            IpAddr::V4(ip) => socket.set_multicast_if_v4(&ip)?,
+            IpAddr::V6(_) => socket.set_multicast_if_v6(index)?,
+        }
+        send()
+    });
+    sent.reduce(Result::or).unwrap_or_else(send)
+}
+
+/// A server sends us everybody's events, and drops a client that leaves them unread. Reading also
+/// shows that it has hung up, where one write would still seem to succeed.
+fn pass(stream: &mut TcpStream, event: &[u8]) -> io::Result<()> {
+    stream.set_nonblocking(true)?;
+    let unread = io::copy(stream, &mut io::sink());
+    stream.set_nonblocking(false)?;
+    match unread {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => stream.write_all(event),
+        closed => closed.and(Err(io::ErrorKind::ConnectionReset.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+
+    use super::*;
+
+    fn event(marker: Marker, xml: &str) -> Event {
+        Event {
+            device: DeviceId([1; 32]),
+            marker,
+            xml: xml.into(),
+            own: Ipv4Addr::LOCALHOST.into(),
+        }
+    }
+
+    #[test]
+    fn a_server_that_was_away_is_told_how_an_alert_stands_now() {
+        // Until it listens, it keeps its port and refuses.
+        let server = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        server.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        server.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let address = server.local_addr().unwrap().as_socket().unwrap();
+        let map = Map::start(format!("tcp://{address}").parse().unwrap());
+        map.show(event(Marker::Alert, "help"));
+        map.show(event(Marker::Cancelled, "over"));
+        while map.trouble().is_none() {
+            thread::yield_now();
+        }
+        server.listen(1).unwrap();
+        let mut told = [0; 4];
+        TcpListener::from(server).accept().unwrap().0.read_exact(&mut told).unwrap();
+        assert_eq!(&told, b"over");
+    }
+
+    #[test]
+    fn multicast_leaves_where_the_peer_listens_whatever_the_routes_say() {
+        let (group, chart) = (Ipv4Addr::new(239, 2, 3, 1), UdpSocket::bind("0.0.0.0:0").unwrap());
+        chart.join_multicast_v4(&group, &Ipv4Addr::LOCALHOST).unwrap();
+        chart.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let port = chart.local_addr().unwrap().port();
+        let map = Map::start(format!("{group}:{port}").parse().unwrap());
+        map.show(event(Marker::Alert, "help"));
+        assert_eq!(chart.recv(&mut [0; 9]).unwrap(), 4);
+    }
+
+    #[test]
+    fn an_address_needs_a_port_and_a_known_scheme() {
+        let is_tcp = |text: &str| text.parse::<Address>().ok().map(|it| it.is_tcp);
+        let good = ["239.2.3.1:6969", "udp://[::1]:4242", "TCP://tak.example:8087/"];
+        assert_eq!(good.map(is_tcp), [Some(false), Some(false), Some(true)]);
+        assert_eq!(["tak.example", "tls://a:1", ":80", "a:0", "a b:1"].map(is_tcp), [None; 5]);
+    }
+}
