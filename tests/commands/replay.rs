@@ -52,6 +52,7 @@ fn what_was_missed_is_told_to_both_ends_and_can_be_said_again_and_played_again()
     bobs.until("replay", |it| it["state"] == "playing");
     assert_eq!(ann.ask(&["replay", "--say-again"])["state"], "said");
     again.until("replay", |it| it["state"] == "interrupted");
+    again.fails(3, "not_possible");
     eventually(|| (recorded_notes(&cy) == TUNE).then_some(()));
 }
 
@@ -73,4 +74,19 @@ fn a_recorder_sounds_an_alert_and_its_acknowledgement_does_not_count() {
         ann.ask(&["status"])["calls"][0]["alerts"][0]["answered_by"].as_array().unwrap().len(),
         1
     );
+}
+
+#[test]
+fn a_replay_with_nothing_to_play_it_on_is_refused() {
+    let [ann, bob, log] = ["Ann", "Bob", "Log"].map(Device::new);
+    let (_anns, ticket) = ann.call(&[]);
+    let _peers = [(&bob, &[][..]), (&log, &["--record", "talk"])]
+        .map(|(it, more)| (it, Process::spawn(peer(it, &[&["join", &ticket], more].concat()))));
+    for device in [&bob, &log] {
+        eventually(|| {
+            let listed = device.words(&["replay", "--list", "--json"]);
+            listed.contains("Ann").then_some(())
+        });
+        device.run(&["replay"]).fails(25, "no_sound");
+    }
 }

@@ -201,6 +201,7 @@ impl Session {
     ) -> Result<(), Failure> {
         let (call, number, clip) =
             self.choose_clip(cx, name, number, |it| number.is_some() || it.reach.is_none())?;
+        self.sound.iter().try_for_each(|sound| sound.check_output())?;
         self.sound.iter().for_each(|sound| sound.replay(Some(clip.clone())));
         self.tell_of_replay(call, number, ReplayState::Playing, &mut sink);
         self.transmissions.replays.push_back((number, call, sink));
@@ -214,9 +215,14 @@ impl Session {
 
     /// The ears are done with the oldest replay that they were given.
     pub fn end_replay(&mut self, is_whole: bool) {
-        let state = if is_whole { ReplayState::Played } else { ReplayState::Interrupted };
+        let outcome = match is_whole {
+            true => self.sound.iter().try_for_each(|sound| sound.check_output()),
+            false => Err(Reason::NotPossible.because("the replay was interrupted")),
+        };
+        let state = if outcome.is_ok() { ReplayState::Played } else { ReplayState::Interrupted };
         if let Some((number, call, mut sink)) = self.transmissions.replays.pop_front() {
             self.tell_of_replay(call, number, state, &mut sink);
+            outcome.unwrap_or_else(|failure| _ = sink.send(Report::Error(failure)));
         }
     }
 

@@ -7,12 +7,20 @@ use muster_node::{Context, DeviceId};
 use muster_voice::{Clip, Ears};
 
 use super::{Message, Sound, ToPlay};
+use crate::failure::{Failure, Reason};
 use crate::session::Session;
 
 impl Sound {
     /// Says that the speaker's next frame is of an urgent press.
     pub fn handle_urgent(&self, speaker: DeviceId) {
         let _ = self.inbox.try_send(ToPlay::Urgent(speaker));
+    }
+
+    /// Fails if a clip would be played to nobody.
+    pub fn check_output(&self) -> Result<(), Failure> {
+        let problem = "this device has nothing to play it on: no loudspeaker works, and no page";
+        let is_heard = self.has_speaker() && !self.options.only_records();
+        is_heard.then_some(()).ok_or_else(|| Reason::NoSound.because(problem))
     }
 
     /// Plays a clip, or stops one. [`Session::end_replay`] follows each clip.
