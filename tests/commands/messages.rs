@@ -122,3 +122,38 @@ fn what_cannot_be_said_is_refused_with_the_cause() {
     queue.iter_mut().for_each(|message| until_it_is(message, "queued"));
     assert!(say_the_tune(&ann, &[]).fails(3, "not_possible").contains("16 messages"));
 }
+
+#[test]
+fn a_message_whose_reader_has_gone_is_still_said_whole() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let (_bobs, file) = (bob.join(&anns.ticket()), ann.home.with_file_name("in.wav"));
+    save_tune(&file);
+    let mut command = ann.command(&["say", file.to_str().unwrap(), "--json"]);
+    command.stdout(std::io::pipe().unwrap().1);
+    assert_eq!(Process::adopt(command.spawn().unwrap()).exit(), 0);
+    eventually(|| (frames_heard(&bob) == FRAMES).then_some(()));
+}
+
+#[test]
+fn a_message_pauses_beside_a_member_who_cannot_hear_and_goes_back_over_what_was_lost() {
+    let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let ticket = anns.ticket();
+    let bobs = bob.join(&ticket);
+    let _cats = Process::spawn(peer(&cat, &["join", &ticket, "--audio", "none"]));
+    anns.view_of(&["Ann", "Bob", "Cat"]);
+    eventually(|| {
+        (ann.ask(&["status"])["calls"][0]["listeners"].as_array()?.len() == 1).then_some(())
+    });
+    let mut message = begin_to_say(&ann, &[]);
+    message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(3)).unwrap();
+    until_it_is(&mut message, "playing");
+    let before = frames_heard(&bob);
+    drop(bobs);
+    until_it_is(&mut message, "waiting");
+    let _bobs = bob.start(&["join"]);
+    assert_eq!(message.exit(), 0);
+    // Those that came between the count and the kill are in neither figure.
+    eventually(|| (before + frames_heard(&bob) + 25 >= 200 + FRAMES).then_some(()));
+}

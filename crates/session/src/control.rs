@@ -62,7 +62,12 @@ pub fn converse(
         match serde_json::from_str(&line).map_err(|_| other_version())? {
             Report::Error(failure) => return Err(failure),
             report => match take(report) {
-                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+                // A reader's going changes neither a deed nor its status.
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => {
+                    if request.lasts_until_stopped() {
+                        return Ok(());
+                    }
+                }
                 result => result?,
             },
         }

@@ -46,3 +46,14 @@ fn a_listener_who_was_cut_off_in_mid_talk_counts_again_before_the_next() {
         call.within(3_000, |call| listeners(call).len() == members - 1);
     }
 }
+
+#[test]
+fn a_speaker_with_no_seat_does_not_count_the_dead() {
+    let mut call = Incident::with_members(4);
+    call.advance(1_000).split(&["0-2", "3"]).becomes_call_of("0-2", 5_000);
+    call.make("1,2", "kill").advance(3_000).heal().advance(6_000);
+    let listeners = |call: &mut Incident| call.command(3, |it, now, id| it.listeners(now, id));
+    assert!(listeners(&mut call).keys().all(|it| *it == call.device(0)));
+    call.make("0", "kill").advance(4_000);
+    assert!(listeners(&mut call).is_empty());
+}

@@ -91,6 +91,11 @@ impl Peer {
         deaf
     }
 
+    /// Whether one of those listens, and only gets too few of the frames.
+    pub fn is_half_heard(&self, now: Time, call: CallId) -> bool {
+        self.earshots(now, call).any(|(_, earshot)| earshot.is_half_heard)
+    }
+
     /// Which of [`RUNGS`] the network has room for in `call`: the bytes that the next frame of speech
     /// should have. Whoever asks must do so for every frame, and is held back only on the lowest.
     pub fn rung(&mut self, now: Time, call: CallId) -> usize {

@@ -2,8 +2,9 @@
 //! on only as its frames go out, and lasts only as long as its command waits.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use muster_node::{CallId, Context};
+use muster_node::{CallId, Context, View};
 use muster_voice::Spoken;
 
 use super::Session;
@@ -16,6 +17,8 @@ use crate::sound::{Message, Turn};
 
 /// The most messages that wait.
 const MAX_QUEUED: usize = 16;
+/// The frames that may have gone to nobody by the time that the last listener is missed.
+const HINDSIGHT: usize = 75;
 const UNVERIFIED: &str =
     "nothing proves who is in this call: check its members, and `muster talk` if you trust them";
 
@@ -35,6 +38,17 @@ struct Queued {
     /// The frames that have gone out.
     said: usize,
     state: MessageState,
+    stretch: Option<Stretch>,
+    /// Where it last went back to. It never does so twice, so a listener who comes and goes gets to its end.
+    went_back_to: Option<usize>,
+}
+
+/// What has been played of a message since it last lacked listeners.
+struct Stretch {
+    /// Its first frame that all who are seated in `view` could have heard.
+    from: usize,
+    view: Arc<View>,
+    has_lost_listeners: bool,
 }
 
 impl Session {
@@ -75,7 +89,14 @@ impl Session {
         }
         *count += 1;
         let until = Until::Said(*count);
-        let queued = Queued { until, message, said: 0, state: MessageState::Queued };
+        let queued = Queued {
+            until,
+            message,
+            said: 0,
+            state: MessageState::Queued,
+            stretch: None,
+            went_back_to: None,
+        };
         sink.send(queued.report(call));
         queue.push_back(queued);
         if !std::mem::replace(is_played, true) {
@@ -130,18 +151,17 @@ impl Session {
     /// The call of the message `at` that place in the queue, if somebody there would hear it now.
     fn audible_call(&mut self, cx: &Context, at: usize) -> Option<CallId> {
         let id = self.audience.waiter(self.messages.queue[at].until)?.call;
-        self.calls.get(&id).filter(|call| call.is_shown() && call.view.is_some())?;
+        let view = self.calls.get(&id).filter(|call| call.is_shown())?.view.clone()?;
         if !cx.peer.has_consent(id) {
             self.refuse_messages(id);
             return None;
         }
         // Listeners who lose frames do not count as following. Pausing for them would only chop it up.
-        let goes_on = self.messages.queue[at].state == MessageState::Playing
-            && cx.peer.not_following(cx.now, id).iter().any(|device| *device != self.device);
-        if !goes_on && cx.peer.listeners(cx.now, id).is_empty() {
-            return None;
-        }
-        Some(id)
+        let queued = &mut self.messages.queue[at];
+        let goes_on = queued.state == MessageState::Playing && cx.peer.is_half_heard(cx.now, id);
+        let is_heard = goes_on || !cx.peer.listeners(cx.now, id).is_empty();
+        queued.follow_listeners(view, is_heard);
+        is_heard.then_some(id)
     }
 
     fn set_state(&mut self, at: usize, state: MessageState) {
@@ -155,6 +175,24 @@ impl Session {
 }
 
 impl Queued {
+    /// Once listeners are back, goes back over what they may have lost. A newcomer hears none of that.
+    fn follow_listeners(&mut self, view: Arc<View>, is_heard: bool) {
+        if !is_heard {
+            return self.stretch.iter_mut().for_each(|it| it.has_lost_listeners = true);
+        }
+        let has_newcomer = |old: &Arc<View>| {
+            !Arc::ptr_eq(old, &view) && view.seats.iter().any(|it| old.seat(&it.device).is_none())
+        };
+        self.stretch.take_if(|it| has_newcomer(&it.view));
+        if let Some(Stretch { from, .. }) = self.stretch.take_if(|it| it.has_lost_listeners) {
+            let back = self.said.saturating_sub(HINDSIGHT).max(from);
+            if self.went_back_to.replace(back) != Some(back) {
+                self.said = back;
+            }
+        }
+        self.stretch.get_or_insert(Stretch { from: self.said, view, has_lost_listeners: false });
+    }
+
     fn report(&self, call: CallId) -> Report {
         Report::Message {
             state: self.state,

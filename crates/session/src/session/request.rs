@@ -89,6 +89,11 @@ impl ControlRequest {
             || matches!(self, Self::Note { request, .. } if request.waits_for_disk())
     }
 
+    /// Whether being stopped is how it is meant to end.
+    pub fn lasts_until_stopped(&self) -> bool {
+        matches!(self, Self::Events) || matches!(self.undoing(), Some(Self::Mute))
+    }
+
     /// What the client's going away comes to, if it has not had its last report.
     pub fn undoing(&self) -> Option<Self> {
         match self {

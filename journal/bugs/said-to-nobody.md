@@ -1,0 +1,13 @@
+# `say` played on to nobody, and reported `said`
+
+**Found by** two testers (models), with real processes.
+
+**How it showed.** The only listener was out of reach for 12 s of a message of 14 s, beside a member with no loudspeaker. `say` did not pause. Where it did pause, each outage still cost 1.2 s of the message.
+
+**Cause.** It went on for any member who was not following, which was meant for those who lose frames. And it never went back over the time that it takes to miss a listener.
+
+**Fix.** It goes on only for somebody who listens. When listeners return it goes back 1.5 s, unless a newcomer has been seated, and never twice to one place.
+
+**Test.** `a_message_pauses_beside_a_member_who_cannot_hear_and_goes_back_over_what_was_lost`.
+
+**Cost.** A listener may hear a word twice after an outage. An outage in a message's last second is still not noticed by the command, only by `not_heard`.
