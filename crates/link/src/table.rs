@@ -14,12 +14,18 @@ use crate::seal::Tag;
 /// Closed links whose replay floor is kept.
 const MAX_CLOSED: usize = 256;
 
-/// A link's place in the table. It is reused after the link is closed.
-pub(crate) type Slot = usize;
+/// Names one link. A later link may get its place in the table, but never its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Slot {
+    place: usize,
+    /// How many links were opened before it.
+    serial: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct Table {
-    slots: Vec<Option<Box<Link>>>,
+    places: Vec<Option<(Slot, Box<Link>)>>,
+    opened: u64,
     by_peer: LiteMap<Incarnation, Slot>,
     /// The same in no order, which is quicker to search.
     index: IdMap<Incarnation, Slot>,
@@ -41,15 +47,17 @@ impl Table {
     }
 
     pub fn insert(&mut self, link: Link) -> Slot {
-        let slot = self.slots.iter().position(Option::is_none).unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() - 1
+        let place = self.places.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.places.push(None);
+            self.places.len() - 1
         });
+        let slot = Slot { place, serial: self.opened };
+        self.opened += 1;
         self.by_peer.insert(link.peer, slot);
         self.index.insert(link.peer, slot);
         let entry = (link.seal.tag(), slot);
         self.by_tag.insert(self.by_tag.partition_point(|other| *other < entry), entry);
-        self.slots[slot] = Some(Box::new(link));
+        self.places[place] = Some((slot, Box::new(link)));
         self.count(slot, 1);
         slot
     }
@@ -65,7 +73,7 @@ impl Table {
         self.closed.push_back((*peer, received));
         self.by_tag.retain(|entry| entry.1 != slot);
         self.count(slot, -1);
-        self.slots[slot] = None;
+        self.places[slot.place] = None;
         self.forget_relay(slot);
     }
 
@@ -101,7 +109,7 @@ impl Table {
 
     /// Takes every link off the relay in `slot`.
     pub fn forget_relay(&mut self, slot: Slot) {
-        self.slots.iter_mut().flatten().for_each(|link| link.paths.forget_relay(slot));
+        self.links_mut().for_each(|link| link.paths.forget_relay(slot));
     }
 
     pub fn find(&self, peer: &Incarnation) -> Option<Slot> {
@@ -123,25 +131,43 @@ impl Table {
         self.by_peer.keys().copied()
     }
 
+    /// The open links, in the order of their places.
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Link)> {
+        self.places.iter().flatten().map(|(slot, link)| (*slot, &**link))
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.iter().map(|(slot, _)| slot)
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = &Link> {
+        self.iter().map(|(_, link)| link)
+    }
+
     pub fn links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
-        self.slots.iter_mut().flatten().map(|link| &mut **link)
+        self.places.iter_mut().flatten().map(|(_, link)| &mut **link)
     }
 
     pub fn len(&self) -> usize {
         self.by_peer.len()
     }
 
-    /// Every slot is below this.
-    pub fn bound(&self) -> Slot {
-        self.slots.len()
+    /// Every link's place is below this.
+    pub fn places(&self) -> usize {
+        self.places.len()
     }
 
+    pub fn at_place(&mut self, place: usize) -> Option<(Slot, &mut Link)> {
+        self.places[place].as_mut().map(|(slot, link)| (*slot, &mut **link))
+    }
+
+    /// `None` once that link has been closed.
     pub fn get(&self, slot: Slot) -> Option<&Link> {
-        self.slots[slot].as_deref()
+        self.places[slot.place].as_ref().filter(|it| it.0 == slot).map(|it| &*it.1)
     }
 
     pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Link> {
-        self.slots[slot].as_deref_mut()
+        self.at_place(slot.place).filter(|it| it.0 == slot).map(|it| it.1)
     }
 }
 

@@ -137,7 +137,6 @@ impl Links {
     }
 
     fn member_sites(&self) -> impl Iterator<Item = (Slot, Option<Site>)> {
-        let links = (0..self.table.bound()).filter_map(|slot| Some((slot, self.table.get(slot)?)));
-        links.filter(|it| it.1.is_member()).map(|(slot, link)| (slot, link.reception.site))
+        self.links().filter(|it| it.1.is_member()).map(|(slot, link)| (slot, link.reception.site))
     }
 }

@@ -200,16 +200,11 @@ impl Links {
         self.common.bridge(now).is_some() && self.crosses(slot) && !self.pressure(now).filled
     }
 
-    /// The link in `slot` is closing, and another may get its place.
+    /// The link in `slot` is closing, so no other should take it as its relay.
     pub(super) fn forget_bridge(&mut self, slot: Slot) {
-        let Searching { sounded, fellows, overheard, offered, complaints, .. } = &mut self.search;
-        for known in [&mut self.common.bridge, &mut self.common.repeater, overheard] {
+        for known in [&mut self.common.bridge, &mut self.common.repeater] {
             known.take_if(|it| it.0 == slot);
         }
-        sounded.take_if(|it| it.0.contains(&slot));
-        offered.take_if(|it| [it.0, it.1].contains(&slot));
-        fellows.retain(|it| ![it.0, it.1].contains(&slot));
-        complaints.retain(|it| it.0 != slot);
     }
 
     /// The size of the call, for a search. Guests and past lives relay nothing, but take a shared radio's air.
@@ -219,7 +214,7 @@ impl Links {
     }
 
     pub(super) fn links(&self) -> impl Iterator<Item = (Slot, &Link)> {
-        (0..self.table.bound()).filter_map(|slot| Some((slot, self.table.get(slot)?)))
+        self.table.iter()
     }
 
     pub(super) fn own_prefix(&self) -> Prefix {

@@ -50,7 +50,7 @@ impl Links {
         }
         let Some(group) = &mut self.group else { return Vec::new() };
         let (began, table) = (group.trial.talk_began, &self.table);
-        let links = (0..table.bound()).filter_map(|slot| table.get(slot));
+        let links = table.links();
         let talkers: Vec<_> = links.filter(|it| now - it.reception.media_at < FLOWING).collect();
         let is_before = |it: &&Link| !it.reception.is_undecided || it.peer < me;
         // In a small call, receipts cost too little to rely on one other talker's mention.

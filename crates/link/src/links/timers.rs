@@ -45,10 +45,10 @@ impl Links {
         self.common.is_crowd = self.is_crowd();
         self.common.has_sites = self.has_site_mates() || self.links().any(|it| self.crosses(it.0));
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
-        let first = self.common.random.below(self.table.bound() + 1);
+        let first = self.common.random.below(self.table.places() + 1);
         let mut lost = Vec::new();
-        for slot in (first..self.table.bound()).chain(0..first) {
-            let Some(link) = self.table.get_mut(slot) else { continue };
+        for place in (first..self.table.places()).chain(0..first) {
+            let Some((slot, link)) = self.table.at_place(place) else { continue };
             if link.is_at_rest(&self.common) {
                 continue;
             }

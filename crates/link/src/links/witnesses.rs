@@ -164,7 +164,7 @@ impl Links {
                 && !witness.unanswered.is_some_and(silent)
         });
         while serving.len() < WITNESSES {
-            let links = (0..table.bound()).filter_map(|slot| table.get(slot));
+            let links = table.links();
             let free =
                 |link: &&Link| can_serve(link) && serving.iter().all(|it| it.peer != link.peer);
             let mut links: Vec<_> = links.filter(free).collect();

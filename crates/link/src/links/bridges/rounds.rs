@@ -46,9 +46,10 @@ impl Links {
         if everybody {
             // The next round must wait, so this one names those too who have only just been missed.
             self.common.round_at = now + STAGGER;
-            for slot in 0..self.table.bound() {
-                let link = self.table.get_mut(slot).filter(|it| it.is_sought());
-                if let Some(search) = link.and_then(|it| it.missed.as_mut())
+            for place in 0..self.table.places() {
+                if let Some((slot, link)) = self.table.at_place(place)
+                    && link.is_sought()
+                    && let Some(search) = link.missed.as_mut()
                     && (search.need, search.round) == (Need::Talk, 0)
                     && lost.len() < NAMES
                 {

@@ -45,7 +45,7 @@ impl Links {
             let named = |slot: &Slot| {
                 self.table.get(*slot).is_some_and(|link| shard.name_of(&link.peer) == name)
             };
-            let named: Vec<_> = (0..self.table.bound()).filter(named).collect();
+            let named: Vec<_> = self.table.slots().filter(named).collect();
             share
                 .extend(named.into_iter().filter(|slot| !share.contains(slot)).collect::<Vec<_>>());
         }

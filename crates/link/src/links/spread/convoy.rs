@@ -86,6 +86,6 @@ impl Links {
         let is_abroad = self.is_for_circle(cut.id) && camp.is_some() && camp != self.site();
         let is_there =
             |slot: &Slot| self.table.get(*slot).is_some_and(|it| it.reception.site == camp);
-        (0..self.table.bound()).filter(|it| is_abroad && *it != asker).filter(is_there).collect()
+        self.table.slots().filter(|it| is_abroad && *it != asker).filter(is_there).collect()
     }
 }

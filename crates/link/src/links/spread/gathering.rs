@@ -249,7 +249,7 @@ impl Links {
             let is_sound = held == self.spreading.gathering.indexes(cut, None);
             let origin = origin.filter(|_| is_sound);
             let silent = sender.as_ref().and_then(heard_at).is_some_and(|at| now - at > lull);
-            let others = (0..self.table.bound()).filter(|it| {
+            let others = self.table.slots().filter(|it| {
                 silent
                     && Some(*it) != sender
                     && self.table.get(*it).is_some_and(|it| it.can_relay(now))
@@ -257,7 +257,7 @@ impl Links {
             // In a crowd even that one has only passed it on.
             let is_hub = |slot: &Slot| self.table.get(*slot).is_some_and(|it| it.beats());
             let asks_hub = again && is_sound && self.is_crowd() && self.has_site_mates();
-            let hub = asks_hub.then(|| (0..self.table.bound()).find(is_hub)).flatten();
+            let hub = asks_hub.then(|| self.table.slots().find(is_hub)).flatten();
             if let Some(slot) = hub.or(origin).or(others.max_by_key(heard_at)).or(sender) {
                 let copies = 1 + u32::from(held.count_ones() + 1 == cut.count.into());
                 (0..copies)
