@@ -39,7 +39,7 @@ pub(crate) enum LinkFrame<'a> {
         held: &'a [u8],
     },
     /// To a relay: a datagram sealed for one of its members. `origin`: from a relay too, who
-    /// had it from this member.
+    /// had it from this member, or from a sender who names itself to allow no second relay.
     Forward {
         to: Prefix,
         origin: Option<Prefix>,
@@ -102,6 +102,8 @@ pub(crate) enum LinkFrame<'a> {
     /// Asks for [`Self::Came`] at once, which makes room in the sender's window.
     Timed(u8),
     Came(u8),
+    /// To a first relay: the sender needs a relay of its own to reach this member.
+    TooFar(Prefix),
 }
 
 /// A member to whom the sender seeks a bridge.

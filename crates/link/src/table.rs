@@ -184,3 +184,30 @@ impl IndexMut<Slot> for Table {
         self.get_mut(slot).expect("an open link")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use muster_base::{Random, Time};
+
+    use super::*;
+    use crate::link::Common;
+    use crate::seal::{IncarnationSecret, Seal};
+
+    #[test]
+    fn the_name_of_a_closed_link_never_leads_to_the_next() {
+        let (now, mut random) = (Time::default(), Random::from_seed([1; 32]));
+        let (secret, mut common) =
+            (IncarnationSecret::new(&mut random), Common::new(random.fork()));
+        let mut link = || {
+            let peer = IncarnationSecret::new(&mut random).incarnation;
+            Link::new(now, peer, Seal::new(&secret, &peer, 0).unwrap(), 0, &mut common)
+        };
+        let mut table = Table::default();
+        let closed = table.insert(link());
+        table.remove(&table[closed].peer.clone());
+        let next = table.insert(link());
+        assert_eq!(table.places(), 1);
+        assert!(table.get(closed).is_none() && table.get_mut(closed).is_none());
+        assert!(table.get(next).is_some() && next != closed);
+    }
+}

@@ -127,6 +127,17 @@ impl Link {
         }
     }
 
+    /// The owner has had word from the peer by way of `relay`.
+    pub fn handle_introduction(&mut self, now: Time, relay: Slot, common: &Common) {
+        let is_in_touch = self.vitals.in_touch_at.is_some_and(|at| now - at < 8 * STALL);
+        if self.is_member() && !is_in_touch {
+            self.take_relay(now, relay, common);
+            self.paths.add_guess(relay);
+            self.doubt = None;
+            self.probe(now, common);
+        }
+    }
+
     /// The peer was lost, and has written through `relay`. The first to bring word is kept.
     pub(super) fn handle_bridged(&mut self, now: Time, relay: Slot, common: &mut Common) {
         if (self.has_new_relay(now, common) && !self.paths.is_guessing())

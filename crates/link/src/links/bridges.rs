@@ -51,6 +51,8 @@ pub(super) struct Searching {
     sweeps: Bucket<5, 1>,
     /// For members whom nobody is known to reach. Most of those are gone.
     long_shots: Bucket<4, 6>,
+    /// For word that a datagram would need a third relay.
+    pub refusals: Bucket<4, 10>,
 }
 
 impl Links {
@@ -193,6 +195,18 @@ impl Links {
             self.search(now, vec![(slot, Search::new(Need::Reply, now))]);
         }
         self.settle(now, slot);
+    }
+
+    /// `peer` has just written through `bridge`, which becomes the way there unless another works.
+    pub(super) fn reach_through(&mut self, now: Time, peer: &Incarnation, bridge: &Incarnation) {
+        let Some((slot, bridge)) = self.table.find(peer).zip(self.table.find(bridge)) else {
+            return;
+        };
+        let relay = self.table[bridge].paths.relay().unwrap_or(bridge);
+        if relay != slot && self.table[relay].is_member() {
+            self.table[slot].handle_introduction(now, relay, &self.common);
+            self.settle(now, slot);
+        }
     }
 
     /// Whether `slot` is at another site, while some link is behind a bridge.

@@ -130,6 +130,7 @@ impl Net for Links {
                 self.table.find(&peer).inspect(|slot| self.table[*slot].paths.give_credit(address));
             }
             Fact::Moved(peer, address) => self.hear_of_move(now, &peer, address),
+            Fact::Behind(peer, bridge) => self.reach_through(now, &peer, &bridge),
             Fact::Keyless(peer) => self.spare_multicast(now, &peer),
             Fact::Convener(peer, key) => self.join_circle(now, peer, key),
             Fact::Above(peer) => self.set_above(peer),

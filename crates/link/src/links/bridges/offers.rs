@@ -61,6 +61,10 @@ impl Links {
                 aloud && ours.need == Need::Multicast && (ours.round > 0) == everybody
             };
             link.missed.iter_mut().filter(is_same).for_each(|ours| ours.advance(now, &self.common));
+            if link.paths.is_far(now) {
+                self.seek_shortcut(now, slot);
+                continue;
+            }
             let link = &self.table[slot];
             let is_direct = link.paths.relay().is_none();
             if !answers

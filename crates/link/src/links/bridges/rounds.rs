@@ -190,7 +190,10 @@ impl Links {
         if lost.iter().all(|(_, it)| it.round < 2) {
             self.prefer(&mut helpers, |it| it.paths.relay().is_none());
         }
-        helpers.retain(|&it| !(told && self.in_earshot(now, &self.table[it].peer)));
+        // One who has restarted can relay, but opens no multicast.
+        let has_key = |peer| self.group.as_ref().is_some_and(|group| group.seats(peer));
+        let is_told = |peer| told && self.in_earshot(now, peer) && has_key(peer);
+        helpers.retain(|&it| !is_told(&self.table[it].peer));
         helpers.retain(|&it| !lost.iter().all(|(slot, _)| misses(it, *slot)));
         let is_talker = lost.iter().any(|&(slot, it)| self.talks_to(now, slot, it.need));
         let count = match self.moved_at {
