@@ -8,6 +8,7 @@
 //! nobody counts as silent. Silence is counted only while we reach a quorum: after an outage that
 //! hid everybody from everybody, all clocks start again.
 
+mod beyond;
 mod bulletin;
 mod chasing;
 mod glancing;
@@ -57,6 +58,8 @@ pub(crate) struct Presence {
     publisher: Publisher,
     /// Until when the probes of the late have used up their pace.
     chased_until: Time,
+    /// When we last introduced a member whom the hub has lost.
+    introduced_at: Time,
     /// A bulletin of a view that we have yet to install, from whom and when.
     early: Option<(Incarnation, Time, Bulletin)>,
     /// Whom our last vote expels. That vote must be finished, and without them.
@@ -97,6 +100,10 @@ pub(crate) struct Contact {
     answered_at: Option<Time>,
     /// When it was last given up as the hub, for a stand-in.
     deposed_at: Option<Time>,
+    /// Since when we have heard it and the hub has not, or when we last introduced the two.
+    beyond_since: Option<Time>,
+    /// When it last greeted us through a bridge.
+    greeted_at: Option<Time>,
     used_at: Time,
     chase: Chase,
     role: Role,
@@ -310,8 +317,8 @@ impl Presence {
                 let is_heard = now - heard_at() < patience && net.health(peer).is_some_and(steady);
                 contact.may_be_deaf = is_heard.then_some(view.number);
             }
-            let member = companion
-                || (listed && seat.is_some() && (seated || now - heard_at() < DROP_AFTER));
+            let runs = || now - heard_at().max(contact.greeted_at.unwrap_or_default()) < DROP_AFTER;
+            let member = companion || (listed && seat.is_some() && (seated || runs()));
             let role = if member { Role::Member } else { Role::Guest };
             let keep = now - contact.used_at < GUEST_LIFE;
             if !keep {
@@ -536,6 +543,8 @@ impl Contact {
             seated_at: None,
             answered_at: None,
             deposed_at: None,
+            beyond_since: None,
+            greeted_at: None,
             used_at: now,
             status_at: None,
             informed_at: None,

@@ -132,6 +132,8 @@ pub enum Fact<'a> {
     Home(Incarnation, SocketAddr),
     /// The hub has seen it move to this address.
     Moved(Incarnation, SocketAddr),
+    /// It has just written through the second.
+    Behind(Incarnation, Incarnation),
     /// It lacks our key, and cannot open what we multicast just now.
     Keyless(Incarnation),
     /// It has convened us to a circle with this key, in the place of any other.

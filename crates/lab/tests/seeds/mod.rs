@@ -1,0 +1,18 @@
+//! Playing one story on many seeds.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use rayon::prelude::*;
+
+/// Plays `story` with each seed, and names those that fail.
+#[track_caller]
+pub fn for_seeds(usual: Range<u64>, story: fn(u64)) {
+    let asked = std::env::var("MUSTER_SEEDS").ok().map(|seeds| {
+        let (from, to) = seeds.split_once("..").expect("FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let seeds = asked.unwrap_or(usual).into_par_iter();
+    let failed: Vec<_> = seeds.filter(|seed| catch_unwind(|| story(*seed)).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}

@@ -1,0 +1,7 @@
+//! Incidents after which somebody could stay shut out, deaf or frozen for good.
+//!
+//! `MUSTER_SEEDS=FROM..TO` plays other seeds, and `MUSTER_TIMELINE=views` shows what happens.
+
+mod layouts;
+#[path = "../seeds/mod.rs"]
+mod seeds;
