@@ -517,6 +517,11 @@ impl Reach {
         self.in_touch && !self.status.is(Flag::Closed)
     }
 
+    /// Whether it is there to stay. One who is leaving may only have tried this branch, and be in another.
+    pub fn stays(&self) -> bool {
+        self.in_touch && !self.status.is(Flag::Leaving)
+    }
+
     /// Whether it is there, and would answer a ballot.
     pub fn can_vote(&self) -> bool {
         self.takes_part() && self.standing == Standing::Sure && !self.status.is(Flag::Unwritable)

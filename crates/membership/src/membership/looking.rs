@@ -12,8 +12,7 @@ use muster_net::{Net, Strangers};
 
 use super::Membership;
 use crate::lookout::Prospects;
-use crate::message::{Application, Flag};
-use crate::presence::Reach;
+use crate::message::Application;
 use crate::{Ticket, View};
 
 /// The time between any two knocks of a whole successor.
@@ -83,7 +82,7 @@ impl Membership {
                 Some(view) => self.scout(now, net, &view, neighbours.ranked()),
                 None => Prospects { gap: IDLE_GAP, ..Prospects::default() },
             };
-            let here = self.presence.seats().iter().filter(|seat| is_here(seat));
+            let here = self.presence.seats().iter().filter(|seat| seat.stays());
             field.ours = here.filter_map(|seat| net.health(&seat.voice)?.address).collect();
             // A newcomer with a ticket starts with the best, and all others spread out.
             let [a, b, ..] = self.me.1.0;
@@ -138,7 +137,7 @@ impl Membership {
         let is_early = self.finder.age(now) < idle_gap && self.presence.is_large();
         let seats = self.presence.seats();
         let is_sought = |device: &DeviceId| match is_successor {
-            true => !seats.iter().any(|seat| seat.device == *device && is_here(seat)),
+            true => !seats.iter().any(|seat| seat.device == *device && seat.stays()),
             false => view.dropped(device) && !is_early,
         };
         let missing = self.notes.addresses.iter().filter(|(device, _)| is_sought(device));
@@ -157,9 +156,4 @@ impl Membership {
             ..Prospects::default()
         }
     }
-}
-
-/// One who is leaving may only have tried this branch, and be in another.
-fn is_here(seat: &Reach) -> bool {
-    seat.in_touch && !seat.status.is(Flag::Leaving)
 }

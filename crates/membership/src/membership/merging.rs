@@ -137,7 +137,7 @@ impl Membership {
         self.merger.handle_way_shown(now);
         let (key, way) = (ticket.secret.key(), ticket.without_secret());
         let is_there =
-            |device| winner.presence.seats().iter().any(|it| it.device == device && it.in_touch);
+            |device| winner.presence.seats().iter().any(|it| it.device == device && it.stays());
         for seat in self.others_in_touch() {
             let is_barred = winner.view().is_some_and(|view| view.barred.contains(&seat.device));
             if !(is_there(seat.device) || is_barred || self.revoked(&seat.device)) {
