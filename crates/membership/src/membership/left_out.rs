@@ -180,7 +180,7 @@ impl Membership {
         if self.is_held_up_by_a_full_disk() {
             return Some(Refusal::FullDisk);
         } else if !self.intent.is_in() {
-            return (self.is_counted_on() && !is_quorate).then_some(Refusal::CutOff);
+            return (self.is_listed_with_others() && !is_quorate).then_some(Refusal::CutOff);
         }
         let is_unheard = self.is_unheard(now, net);
         let matters = !is_quorate || self.telling.verdict().is_some();
