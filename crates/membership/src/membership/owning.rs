@@ -24,7 +24,8 @@ impl Membership {
 
     /// Notes another call that the peer holds as it enters this one.
     pub fn meet_parent(&mut self, other: &Self) {
-        if other.notes.retired || other.notes.relatives.contains(&self.call) {
+        // A record may say that it has retired before its successor has one, and so proves nothing.
+        if other.retired || other.notes.relatives.contains(&self.call) {
             return;
         }
         self.parents_heirs.extend(other.notes.lives.heirs());
