@@ -18,6 +18,13 @@ pub(crate) struct Disk {
     has_failed: bool,
     /// When the last of those was asked for.
     tried_at: Option<Time>,
+    /// That one has not ended.
+    is_trying: bool,
+    /// It is the first, and nothing is done unasked that rests on the disk.
+    is_untried: bool,
+    /// The owner has asked for it, and nothing at all is.
+    is_doubted: bool,
+    was_frozen: bool,
 }
 
 impl Disk {
@@ -54,20 +61,51 @@ impl Disk {
         !self.is_writable() || self.has_failed && self.saved.is_none()
     }
 
-    pub fn learn_from(&mut self, relative: &Self) {
-        self.has_failed = relative.seems_full();
+    /// Whether the first write of a new call would fail. A record has room to spare, so its own may not.
+    pub fn lacks_room(&self) -> bool {
+        !self.is_writable() || self.has_failed
     }
 
-    /// Whether a newcomer is due to try a write: once, and again for as long as that fails.
-    pub fn poll_trial(&mut self, now: Time) -> bool {
-        let is_due = |at: Time| self.has_failed && now - at >= WRITE_RETRY;
-        let is_due = !self.has_record() && self.tried_at.is_none_or(is_due);
-        self.tried_at = if is_due { Some(now) } else { self.tried_at };
+    pub fn learn_from(&mut self, relative: &Self) {
+        self.has_failed = relative.lacks_room();
+    }
+
+    /// Whether the first trial write is awaited, which may yet fail or never end.
+    pub fn is_untried(&self) -> bool {
+        self.is_untried
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.is_doubted
+    }
+
+    /// Has a write tried afresh.
+    pub fn doubt(&mut self) {
+        (self.is_doubted, self.tried_at) = (true, None);
+    }
+
+    /// Whether to try a write: once as a newcomer, when the disk is doubted, when the call `is_frozen`,
+    /// since its person may then found another, and again for as long as that fails.
+    pub fn poll_trial(&mut self, now: Time, is_frozen: bool) -> bool {
+        self.is_untried |= !self.has_record() && self.tried_at.is_none();
+        let freezes = !std::mem::replace(&mut self.was_frozen, is_frozen) && is_frozen;
+        let retries = self.has_failed && self.is_writable();
+        let is_due = match self.tried_at {
+            None => self.is_untried || self.is_doubted || freezes || retries,
+            Some(at) => !self.is_trying && (freezes || retries && now - at >= WRITE_RETRY),
+        };
+        if is_due {
+            (self.tried_at, self.is_trying) = (Some(now), true);
+        }
         is_due
     }
 
-    pub fn handle_trial(&mut self, written: bool) {
+    /// Returns whether the result is news.
+    pub fn handle_trial(&mut self, written: bool) -> bool {
+        let is_news = self.is_untried || self.has_failed == written;
         self.has_failed = !written;
+        (self.is_untried, self.is_doubted, self.is_trying) = Default::default();
+        is_news
     }
 
     pub fn is_troubled(&self, now: Time) -> bool {

@@ -351,6 +351,9 @@ pub enum CommandError {
     /// A device that cannot save cannot vote.
     #[error("this device cannot save, so it could not vote in a new call: free its disk first")]
     Unwritable,
+    /// A trial write has yet to end. The command may be given again.
+    #[error("this device's disk does not answer, so it could not vote in a new call")]
+    Untried,
     /// Channels are for the people of an organisation.
     #[error("this device has no card, so it has no channels")]
     NoCard,

@@ -263,7 +263,7 @@ impl SimHost {
             Action::SaveNotes(write @ Write::Replace(_)) => (2, DiskJob::SaveNotes(write)),
             Action::Forget(call) => (1, DiskJob::Forget(call)),
             Action::Archive(call, pages) => (0, DiskJob::Archive(call, pages)),
-            Action::TryDisk => return self.start_job(now, Duration::ZERO, DiskJob::TryDisk),
+            Action::TryDisk => return self.start_job(now, self.sync, DiskJob::TryDisk),
             Action::Keep(notices) => (2, DiskJob::Keep(notices)),
             _ => return,
         };

@@ -7,38 +7,27 @@ mod drills;
 mod former;
 mod left_out;
 mod meetings;
+mod opening;
 mod outcasts;
 mod scenarios;
+#[path = "../seeds/mod.rs"]
+mod seeds;
 mod shut_out;
 mod slow_links;
 mod sweep;
 mod told;
 
-use std::ops::Range;
-use std::panic::catch_unwind;
-
 use muster_lab::sim::Incident;
 use muster_node::Opening::{Alone, WithCompany};
 use muster_node::Refusal;
-use rayon::prelude::*;
+
+use crate::seeds::for_seeds;
 
 const MED: &str = "MED-1";
 /// One or two lost frames, in milliseconds: nobody would notice.
 const UNNOTICED: u128 = 60;
 /// The longest gap that the time promise allows, in milliseconds.
 const PROMISED_GAP: u128 = 500;
-
-/// Plays `story` with each seed, and names those that fail.
-#[track_caller]
-fn for_seeds(usual: Range<u64>, story: fn(u64)) {
-    let asked = std::env::var("MUSTER_SEEDS").ok().map(|seeds| {
-        let (from, to) = seeds.split_once("..").expect("FROM..TO");
-        from.parse().unwrap()..to.parse().unwrap()
-    });
-    let seeds = asked.unwrap_or(usual).into_par_iter();
-    let failed: Vec<_> = seeds.filter(|seed| catch_unwind(|| story(*seed)).is_err()).collect();
-    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
-}
 
 /// Peers `0..people` on one LAN, each with a card for [`MED`], on a network like `network`.
 fn site_with(people: usize, seed: u64, network: &str) -> Incident {

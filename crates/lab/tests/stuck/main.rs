@@ -2,6 +2,7 @@
 //!
 //! `MUSTER_SEEDS=FROM..TO` plays other seeds, and `MUSTER_TIMELINE=views` shows what happens.
 
+mod disks;
 mod layouts;
 #[path = "../seeds/mod.rs"]
 mod seeds;

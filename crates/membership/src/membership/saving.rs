@@ -2,7 +2,7 @@
 
 use super::Membership;
 use crate::record::{AfterWrite, RecordItem, Restored};
-use crate::{Event, Output, Trace, View};
+use crate::{CommandError, Event, Output, Trace, View};
 use muster_base::{Time, ms};
 use muster_net::Net;
 use std::collections::VecDeque;
@@ -52,7 +52,8 @@ impl Membership {
             self.save_notes();
         }
         self.save_expulsions();
-        if self.tried_from.is_none() && !self.is_stand_in() && self.disk.poll_trial(now) {
+        let is_frozen = self.is_stranded(now);
+        if self.tried_from.is_none() && !self.retired && self.disk.poll_trial(now, is_frozen) {
             self.outputs.push_back(Output::TryDisk);
         }
         if self.disk.record().is_some_and(|record| record.watch(now)) {
@@ -89,8 +90,22 @@ impl Membership {
 
     /// Takes the result of an [`Output::TryDisk`].
     pub fn handle_disk_tried(&mut self, written: bool) {
-        self.stirred |= self.disk.seems_full() == written;
-        self.disk.handle_trial(written);
+        self.stirred |= self.disk.handle_trial(written);
+    }
+
+    /// Tries a write. Until that has succeeded, [`Self::regroup`] founds no call.
+    pub fn try_disk(&mut self) {
+        self.disk.doubt();
+        self.stirred = true;
+    }
+
+    /// Fails unless the disk would save a new call, which would otherwise be frozen from the start.
+    pub(super) fn check_disk(&self) -> Result<(), CommandError> {
+        match self.disk.is_doubted() && self.disk.is_writable() {
+            true => Err(CommandError::Untried),
+            false if self.disk.lacks_room() => Err(CommandError::Unwritable),
+            false => Ok(()),
+        }
     }
 
     fn release(&mut self, now: Time, net: &mut dyn Net, released: VecDeque<AfterWrite>) {

@@ -48,6 +48,8 @@ pub enum Until {
     Counted(DeviceId, Time),
     /// The peer is in another call, by this time.
     Moved(Time),
+    /// The same, once the disk has shown by this time that it could save one.
+    Tried(Time),
     Muted,
     /// The message with this number has gone out.
     Said(u64),
@@ -179,6 +181,13 @@ impl Readers {
         std::mem::take(&mut self.leavers)
     }
 
+    /// Each `regroup` that waits for the disk, and until when.
+    pub fn take_untried(&mut self) -> Vec<(Time, Waiter)> {
+        let due = |it: &Waiter| if let Until::Tried(due) = it.until { Some(due) } else { None };
+        let untried = self.waiters.extract_if(.., |it| due(it).is_some());
+        untried.filter_map(|it| Some((due(&it)?, it))).collect()
+    }
+
     /// Tells each `leave` of `call` that a join has overtaken it.
     pub fn fail_leavers(&mut self, call: CallId) {
         let failure = Reason::NotPossible.because("this device has joined the call again");
@@ -198,7 +207,9 @@ impl Readers {
 
     /// Has those who waited on `call` wait on its successor.
     pub fn redirect(&mut self, call: CallId, successor: CallId) {
-        let asked = |it: &mut Waiter| it.call == call && matches!(it.until, Until::Moved(_));
+        let asked = |it: &mut Waiter| {
+            it.call == call && matches!(it.until, Until::Moved(_) | Until::Tried(_))
+        };
         for mut waiter in self.waiters.extract_if(.., asked) {
             waiter.sink.send(super::events::moved(call, successor));
             self.answered.push(waiter.sink);

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, CommandError, Context, DeviceId, Phase, Poll, Refusal};
+use muster_node::{
+    CallId, CallStatus, CommandError, Context, DeviceId, Phase, Poll, Refusal, Time,
+};
 
-use super::audience::Until;
+use super::audience::{Until, Waiter};
 use super::call::CallStage;
 use super::events::moved;
 use super::serving::ControlReply;
@@ -18,6 +20,8 @@ use crate::report::{MotionReport, Report, SoundPart};
 
 /// How long a command waits for a new ticket or for its vote to be counted.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+/// How long the disk has to show that it could save a new call.
+const TRIAL: Duration = Duration::from_secs(8);
 const ALERT_WAITS: &str =
     "nobody can hear this peer yet, but its alert is raised, and goes out as soon as it has a seat";
 
@@ -115,13 +119,23 @@ impl Session {
             }
             CallRequest::Regroup => {
                 self.fallback = None;
-                match cx.peer.regroup(now, call)? {
-                    // It asks for its seat back, on somebody's word.
-                    successor if successor == call => ControlReply::Now(moved(call, call)),
-                    _ => ControlReply::Later(call, Until::Moved(now + PATIENCE)),
-                }
+                cx.peer.try_disk(call)?;
+                regroup(cx, call, now + TRIAL)?
             }
         })
+    }
+
+    /// Gives each `regroup` again that waits for the disk's trial.
+    pub(super) fn review_regroups(&mut self, cx: &mut Context) {
+        for (due, Waiter { call, mut sink, .. }) in self.audience.take_untried() {
+            match regroup(cx, call, due) {
+                Ok(ControlReply::Later(call, until)) => {
+                    self.audience.wait(Waiter { call, until, sink })
+                }
+                Ok(_) => _ = sink.send(moved(call, call)),
+                Err(error) => _ = sink.send(Report::Error(error.into())),
+            }
+        }
     }
 
     pub(super) fn polls(&mut self, cx: &mut Context, calls: &[CallStatus]) -> Report {
@@ -249,4 +263,14 @@ fn pick_subject(
 /// A command that gives no number names a device, and so answers each try that it has open.
 fn is_same(one: &Poll, other: &Poll) -> bool {
     (one.motion, one.subject, &one.name) == (other.motion, other.subject, &other.name)
+}
+
+/// Regroups, or waits until the disk's trial is `due`.
+fn regroup(cx: &mut Context, call: CallId, due: Time) -> Result<ControlReply, CommandError> {
+    Ok(match cx.peer.regroup(cx.now, call) {
+        Err(CommandError::Untried) if cx.now < due => ControlReply::Later(call, Until::Tried(due)),
+        // It asks for its seat back, on somebody's word.
+        successor if successor? == call => ControlReply::Now(moved(call, call)),
+        _ => ControlReply::Later(call, Until::Moved(cx.now + PATIENCE)),
+    })
 }

@@ -22,6 +22,7 @@ impl Session {
         self.report_other_versions(cx);
         self.review_channels(cx);
         self.review_ring(cx);
+        self.review_regroups(cx);
         let statuses = cx.peer.status(cx.now);
         for status in &statuses {
             self.review_call(cx, status);

@@ -1,13 +1,14 @@
 //! Keeping an entrant whose disk is full from taking the call's quorum.
 //!
 //! Its seat would never vote and never be dropped. So where the list would need that vote, a returner
-//! first shows that it can save the newest view, and a newcomer that a trial write has not failed. One
+//! first shows that it can save the newest view, and a newcomer that a trial write has succeeded. One
 //! who follows a regroup, or comes to a call of one, has nobody else to talk to. It is seated all the
-//! same, and a follower last, together with all who then wait.
+//! same, but last, together with all who then wait.
 
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, ms};
+use muster_net::Net;
 
 use crate::membership::Membership;
 use crate::message::{Flag, Status};
@@ -19,38 +20,50 @@ use crate::{Absentee, View, ViewNumber};
 const LAST_CALL: Duration = ms(1_500);
 
 impl Membership {
-    /// Those who follow a regroup with a full disk, if their seats would take the quorum.
+    /// Those who follow a regroup or join a call of one with a bad disk, if their seats would take the quorum.
     fn full_followers(&self, view: &View) -> Vec<(Incarnation, Time)> {
-        let is_full = |status: &Status| status.is(Flag::Unwritable);
+        let is_new = view.seats.len() == 1 && !view.charter.rung;
         let claims = self.agenda.applications().map(|it| &it.request.claim);
         let full = claims.filter(|it| {
-            view.dropped(&it.device)
+            (view.dropped(&it.device) || is_new && view.seat(&it.device).is_none())
                 && !self.returns(view, &it.device)
-                && self.presence.contact(&it.incarnation).is_some_and(|it| is_full(&it.status))
+                && self
+                    .presence
+                    .contact(&it.incarnation)
+                    .is_some_and(|it| may_never_vote(it.status))
         });
         let mut full = Vec::from_iter(
             full.filter_map(|it| Some((it.incarnation, self.agenda.applied_at(it.device)?))),
         );
-        let sound = self.presence.seats().iter().filter(|it| !is_full(&it.status)).count();
+        let sound = self.presence.seats().iter().filter(|it| !may_never_vote(it.status)).count();
         full.sort_by_key(|(_, applied_at)| *applied_at);
         full.split_off((2 * sound).saturating_sub(view.seats.len() + 1).min(full.len()))
     }
 
     /// Whether those are due, since nobody else is missing or has come in time.
     pub(super) fn is_last_call(&self, now: Time, view: &View) -> bool {
-        let mut missing = view.absent.iter().filter(|gone| gone.dropped);
+        let mut missing = view.absent.iter().filter(|gone| gone.dropped).peekable();
         // A lone member seats only those who have had time to show that they hear it.
         let is_here = |at: Time| now - at > PROBE_EVERY + 2 * self.presence.round_trip();
         self.full_followers(view).first().is_some_and(|(_, since)| {
             now - *since >= LAST_CALL
-                || missing.all(|it| self.agenda.applied_at(it.device).is_some_and(is_here))
+                || missing.peek().is_some()
+                    && missing.all(|it| self.agenda.applied_at(it.device).is_some_and(is_here))
         })
     }
 
-    /// Whether `peer` is known to have a full disk, and would freeze the call by its return.
-    pub(in crate::membership) fn would_freeze(&self, view: &View, peer: &Incarnation) -> bool {
+    /// Whether the disk of `peer` has failed or is long overdue, and its seat would freeze the call.
+    pub(in crate::membership) fn would_freeze(
+        &self,
+        now: Time,
+        net: &dyn Net,
+        view: &View,
+        peer: &Incarnation,
+    ) -> bool {
+        let is_overdue = || net.health(peer).is_some_and(|it| now - it.opened_at > SLOW_WRITE);
         self.presence.contact(peer).is_some_and(|contact| {
-            contact.status.is(Flag::Unwritable)
+            (contact.status.is(Flag::Unwritable)
+                || contact.status.is(Flag::Untried) && is_overdue())
                 && self.must_save(view, &contact.device, 0, |_| true)
         })
     }
@@ -66,7 +79,7 @@ impl Membership {
             seat.has_taken_seat && !is_saving
         };
         let Some(contact) = contact else { return false };
-        if contact.status.is(Flag::Unwritable)
+        if may_never_vote(contact.status)
             && self.full_followers(view).iter().any(|(follower, _)| follower == peer)
         {
             return !self.is_last_call(now, view);
@@ -77,10 +90,9 @@ impl Membership {
         let ahead = applicants.filter(|it| view.seat(it).is_none());
         let ahead = ahead.filter(|it| turn(*it) < turn(contact.device));
         if !view.dropped(&contact.device) {
-            let is_full = |status: Status| status.is(Flag::Unwritable);
             // With no full disk among them, the old members are a majority of any new list.
-            return (is_full(contact.status) || contact.status == Status::default())
-                && self.presence.seats().iter().any(|seat| is_full(seat.status))
+            return (may_never_vote(contact.status) || contact.status == Status::default())
+                && self.presence.seats().iter().any(|seat| may_never_vote(seat.status))
                 && self.must_save(view, &contact.device, ahead.count(), |_| true);
         } else if !self.must_save(view, &contact.device, ahead.count(), is_proven) {
             return false;
@@ -105,7 +117,7 @@ impl Membership {
         counts: impl Fn(&Reach) -> bool,
     ) -> bool {
         let sound =
-            self.presence.seats().iter().filter(|it| !it.status.is(Flag::Unwritable) && counts(it));
+            self.presence.seats().iter().filter(|it| !may_never_vote(it.status) && counts(it));
         let is_new = view.seats.len() > 1 && view.seat(device).is_none() && !view.dropped(device);
         (is_new || self.returns(view, device)) && 2 * sound.count() <= view.seats.len() + ahead + 1
     }
@@ -115,4 +127,9 @@ impl Membership {
         let was_dropped = |it: &Absentee| it.since > ViewNumber(0) || self.closings.is_heir;
         view.absentee(device).is_some_and(|it| it.dropped && was_dropped(it))
     }
+}
+
+/// Whether a disk has failed, or has yet to finish any write.
+fn may_never_vote(status: Status) -> bool {
+    status.is(Flag::Unwritable) || status.is(Flag::Untried)
 }

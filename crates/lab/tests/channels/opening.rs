@@ -1,0 +1,59 @@
+//! Nothing that one device brings along keeps a channel from opening.
+
+use muster_lab::sim::Incident;
+use muster_node::Opening::WithCompany;
+use muster_node::{Peer, Phase};
+
+use crate::{MED, for_seeds, gather, site};
+
+/// Whether each of the first `people` is live in a call that lists them all, and all hear each other.
+fn are_together(site: &mut Incident, people: usize) -> bool {
+    let is_in = |person| {
+        let mut calls = site.operate(person, |peer, now| peer.status(now)).into_iter();
+        calls
+            .any(|it| it.phase == Phase::Live && it.view.is_some_and(|it| it.seats.len() == people))
+    };
+    (0..people).all(is_in) && site.all_hear(&format!("0-{}", people - 1))
+}
+
+/// Three hang up in turn, on these `sides`. Later they all ask for the channel in one place.
+fn after_a_shift_that_ended_on(sides: &[&str], seed: u64) {
+    let mut site = site(3, seed);
+    gather(&mut site, "0-2");
+    site.split(sides).advance(6_000);
+    for person in [2, 0, 1] {
+        site.command(person, Peer::leave).unwrap();
+        site.advance(3_000);
+    }
+    if seed.is_multiple_of(2) {
+        site.restart("0-2", "intact").show_lan("0-2", 0);
+    } else {
+        site.advance(60_000);
+    }
+    let (first, late) = [("2", "0,1"), ("0,1", "2")][seed as usize / 2 % 2];
+    site.join_channel(first, MED, WithCompany).advance(3_000);
+    site.join_channel(late, MED, WithCompany).heal().within(10_000, |it| are_together(it, 3));
+}
+
+#[test]
+fn one_who_hung_up_out_of_range_does_not_keep_the_channel_shut() {
+    for_seeds(0..8, |seed| after_a_shift_that_ended_on(&["0,1", "2"], seed));
+}
+
+#[test]
+fn nor_do_three_who_each_hung_up_alone() {
+    for_seeds(0..8, |seed| after_a_shift_that_ended_on(&["0", "1", "2"], seed));
+}
+
+#[test]
+fn nor_does_a_disk_that_is_full_or_hangs_whoever_has_it() {
+    for_seeds(0..20, |seed| {
+        let (mut site, bad) = (site(5, seed / 10), seed as usize % 5);
+        let fault = ["full = true", "sync_ms = 600000"][seed as usize / 5 % 2];
+        site.step(&format!("do = 'disk', who = {bad}, {fault}"));
+        site.join_channel("0-4", MED, WithCompany).advance(5_000);
+        for sound in (0..5).filter(|it| *it != bad) {
+            assert_eq!((site.phase(sound), site.members(sound).len()), (Some(Phase::Live), 5));
+        }
+    });
+}
