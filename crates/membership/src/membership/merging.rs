@@ -44,6 +44,11 @@ impl Membership {
         self.view().is_some_and(|view| self.merger.leads_to(&view.course, relative))
     }
 
+    /// Whether this branch has voted to go, or we have asked it to. That request cannot be recalled.
+    pub fn may_be_headed(&self) -> bool {
+        self.heading().is_some() || self.acts.any(|act| matches!(act, Act::Head(_, Some(_))))
+    }
+
     /// Whether others would come along, if this branch merged into another.
     pub fn has_followers(&self) -> bool {
         self.presence.is_quorate() && self.presence.seats().len() > 1
@@ -137,7 +142,7 @@ impl Membership {
         self.merger.handle_way_shown(now);
         let (key, way) = (ticket.secret.key(), ticket.without_secret());
         let is_there =
-            |device| winner.presence.seats().iter().any(|it| it.device == device && it.stays());
+            |device| winner.presence.seats().iter().any(|it| it.device == device && it.in_touch);
         for seat in self.others_in_touch() {
             let is_barred = winner.view().is_some_and(|view| view.barred.contains(&seat.device));
             if !(is_there(seat.device) || is_barred || self.revoked(&seat.device)) {

@@ -148,7 +148,7 @@ impl Call {
             self.next = None;
             return false;
         }
-        let (own, is_voted) = (own.id(), own.membership.heading().is_some());
+        let (own, is_voted) = (own.id(), own.membership.may_be_headed());
         let is_due = match self.place {
             Place::In(_, rests_until) => cx.now >= rests_until,
             // Of rivals that merge at the same moment, the first that we try may be leaving for this one.
