@@ -197,6 +197,8 @@ pub enum Errand {
     Cancel,
     /// Acknowledges every alert that sounds.
     Acknowledge,
+    /// Calls the roll.
+    RollCall,
     /// Sends texts.
     Text {
         /// How many, in one instant.

@@ -1,22 +1,25 @@
 //! The notes that a device holds, of all its calls, and who has yet to get each.
 
+mod roll;
 mod saving;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Digest, Name, Origin, Time};
+use muster_base::{CallId, DeviceId, Digest, Name, Origin, Time};
 use muster_consensus::ViewNumber;
 use serde::{Deserialize, Serialize};
 
+use self::roll::{Company, Roll};
+pub use self::roll::{RollLine, Sighting};
 pub use self::saving::Page;
 use self::saving::Saving;
 use self::writing::Allowance;
 pub use self::writing::{NoteError, Writer};
 use crate::note::{Body, Devices, Note, NoteId};
 
-/// The most notes that are kept.
+/// The most notes that are kept, besides those that stand or that nobody else has.
 const MAX_HELD: usize = 1_000;
 /// So many ids outlive their notes, so that none is taken for new.
 const MAX_GONE: usize = 8_000;
@@ -34,6 +37,9 @@ pub struct Board {
     gone: VecDeque<NoteId>,
     /// How often the notes of each call have changed.
     revisions: BTreeMap<Origin, u64>,
+    companies: BTreeMap<Origin, Company>,
+    /// What each call was last known as. Its notes may outlive it.
+    titles: BTreeMap<Origin, (CallId, String)>,
     allowance: Allowance,
     written: u32,
     saving: Saving,
@@ -46,13 +52,17 @@ pub struct Held {
     pub note: Arc<Note>,
     pub(crate) marks: Marks,
     saved: bool,
-    /// The disk has failed to take it.
+    /// The disk has failed to take it, or hangs.
     pub(crate) is_refused: bool,
     /// A text is neither shown nor sent until the disk has answered, or a crash could double it.
     pub(crate) is_told: bool,
     pub(crate) came_at: Time,
     /// Its author could not bring it, so others may lack it too.
     pub(crate) is_second_hand: bool,
+    /// Of our own: somebody has said that they have it, if only in memory.
+    pub(crate) has_left: bool,
+    /// Of our own text: the view that named its readers, until that is known not to have been out of date.
+    pub(crate) written_in: Option<(CallId, ViewNumber)>,
 }
 
 /// What is saved with a note.
@@ -69,6 +79,18 @@ pub(crate) struct Marks {
     /// Our person has put it away.
     pub cleared: bool,
     pub over: bool,
+    #[serde(skip)]
+    pub more: MoreMarks,
+}
+
+/// Marks that are saved apart, since homes of format 5 lack them.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MoreMarks {
+    /// A text that has yet to be announced.
+    pub untold: bool,
+    pub roll: Roll,
+    /// Readers who had hung up when it was written, unknown to its author.
+    pub struck: Devices,
 }
 
 /// What has happened to a note.
@@ -76,6 +98,8 @@ pub(crate) struct Marks {
 pub enum News {
     /// It has come, or has been written here. That is told once.
     Came(Arc<Note>),
+    /// A text that was saved just before a crash, which may have come before it was told or after.
+    Recalled(Arc<Note>),
     /// This person has answered it: ours, or anybody if the note is ours.
     Answered(Arc<Note>, DeviceId, Name),
     /// It has been ended, and no other has taken its place.
@@ -84,6 +108,8 @@ pub enum News {
     Saved(NoteId, bool),
     /// So many have saved our own note, of so many.
     Counted(NoteId, usize, usize),
+    /// These are now on our own roll call.
+    Listed(NoteId, Vec<DeviceId>),
     /// Only for the lab: it was sealed under this view, so that these could open it.
     Sealed(NoteId, ViewNumber, Digest, Vec<DeviceId>),
 }
@@ -92,12 +118,48 @@ impl Board {
     /// The empty board of this device.
     pub fn new(me: DeviceId) -> Self {
         let (held, places, gone, revisions, allowance, written, saving, news) = Default::default();
-        Self { me, held, places, gone, revisions, allowance, written, saving, news }
+        let (companies, titles) = Default::default();
+        Self {
+            me,
+            held,
+            places,
+            gone,
+            revisions,
+            companies,
+            titles,
+            allowance,
+            written,
+            saving,
+            news,
+        }
     }
 
     /// The notes of one call, oldest first.
     pub fn notes(&self, origin: Origin) -> impl DoubleEndedIterator<Item = &Held> + Clone {
         self.held.values().filter(move |held| held.note.origin == origin && held.is_told)
+    }
+
+    /// The notes of all calls, oldest first, with the texts that wait for the disk.
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = &Held> + Clone {
+        self.held.values()
+    }
+
+    /// Our own texts, alerts and cancels that nobody else is known to have saved.
+    pub fn unsent(&self) -> impl Iterator<Item = &Held> + Clone {
+        self.all().filter(|held| self.is_unsent(held))
+    }
+
+    /// Notes what a call is known as. That is saved with its notes.
+    pub fn set_title(&mut self, call: CallId, title: String) {
+        if self.titles.len() > MAX_HELD {
+            self.titles.retain(|origin, _| self.held.values().any(|it| it.note.origin == *origin));
+        }
+        self.titles.insert(call.origin(), (call, title));
+    }
+
+    /// The last id and title of a call.
+    pub fn title(&self, origin: Origin) -> Option<&(CallId, String)> {
+        self.titles.get(&origin)
     }
 
     /// One note.
@@ -125,6 +187,7 @@ impl Board {
     /// Our person has put a note away.
     pub fn clear(&mut self, now: Time, id: NoteId) {
         self.mark(now, id, |marks| marks.cleared = true);
+        self.save_now(id);
     }
 
     /// It is 0 until the call has had a note.
@@ -132,7 +195,7 @@ impl Board {
         self.revisions.get(&origin).copied().unwrap_or(0)
     }
 
-    /// Whether we have had it, or have been told not to wait for it.
+    /// Whether we have had it.
     pub(crate) fn has_had(&self, id: NoteId) -> bool {
         self.places.contains_key(&id) || self.gone.contains(&id)
     }
@@ -158,13 +221,9 @@ impl Board {
         if over && !is_replaced {
             self.tell(note.origin, News::Over(note.clone()));
         }
-        let marks = Marks { over, ..self.first_marks(&note) };
-        self.insert(Held {
-            saved: false,
-            is_told,
-            is_second_hand,
-            ..Held::saved(now, &note, marks)
-        });
+        let mut marks = Marks { over, ..self.first_marks(&note) };
+        marks.more.untold = !is_told;
+        self.insert(Held { is_told, is_second_hand, ..Held::new(now, &note, marks) });
         self.save_now(note.id());
         for &id in &note.ends {
             if self.get(id).is_some_and(|held| held.note.author == note.author) {
@@ -188,6 +247,28 @@ impl Board {
         }
     }
 
+    /// The last note that ends `held`, of those that `reader` may be given.
+    pub(crate) fn ending_of(&self, held: &Held, reader: &DeviceId) -> Option<&Held> {
+        let (id, author) = (held.note.id(), held.note.author);
+        let mut endings =
+            self.all().filter(|it| it.note.author == author && it.note.ends.contains(&id));
+        endings.rfind(|it| it.note.body.is_urgent() || it.is_meant_for(reader) || author == *reader)
+    }
+
+    /// For what is not saved.
+    pub(crate) fn get_mut(&mut self, id: NoteId) -> Option<&mut Held> {
+        self.held.get_mut(self.places.get(&id)?)
+    }
+
+    /// Notes that these readers had hung up when a text was written.
+    pub(crate) fn strike(&mut self, now: Time, id: NoteId, readers: &Devices) {
+        if self.mark(now, id, |marks| {
+            marks.more.struck.extend(marks.owed.extract_if(.., |it| readers.contains(it)));
+        }) {
+            self.save_by(now, id);
+        }
+    }
+
     /// Notes that `device` has saved a note, and says whether that is news.
     pub(crate) fn credit(&mut self, now: Time, id: NoteId, device: DeviceId) -> bool {
         let is_ours = self.get(id).is_some_and(|held| held.note.author == self.me);
@@ -207,6 +288,8 @@ impl Board {
         let is_new = |held: &&Held| held.marks.answers.iter().all(|(it, _)| *it != device);
         if let Some(note) = self.get(id).filter(is_new).map(|held| held.note.clone()) {
             self.mark(now, id, |marks| marks.answers.push((device, name.clone())));
+            // Its giver may never be heard from again.
+            self.save_by(now, id);
             self.tell(note.origin, News::Answered(note, device, name.clone()));
         }
     }
@@ -226,13 +309,7 @@ impl Board {
         is_changed
     }
 
-    /// Keeps only the id of a note, which need not be here.
-    pub(crate) fn forget(&mut self, id: NoteId) {
-        self.remove(id);
-        self.saving.note_gone(id);
-    }
-
-    fn tell_count(&mut self, id: NoteId) {
+    pub(crate) fn tell_count(&mut self, id: NoteId) {
         if let Some((origin, (got, of))) = self.get(id).map(|it| (it.note.origin, it.count())) {
             self.tell(origin, News::Counted(id, got, of));
         }
@@ -244,9 +321,22 @@ impl Board {
             .any(|held| held.stands() && held.is_like(note.origin, note.author, &note.body))
     }
 
-    /// Whoever was given a note outside its readers passes it to nobody.
+    fn is_unsent(&self, held: &Held) -> bool {
+        let is_alert = |id: &NoteId| self.get(*id).is_some_and(|it| it.note.body != Body::RollCall);
+        (held.note.author == self.me && held.got().is_empty())
+            && match held.note.body {
+                Body::Alert(_) => held.stands(),
+                Body::Text(_) => !held.owed().is_empty(),
+                Body::End => {
+                    !held.owed().is_empty() && held.note.ends.first().is_some_and(is_alert)
+                }
+                _ => false,
+            }
+    }
+
+    /// Whoever was given a text or a roll call outside its readers passes it to nobody.
     fn first_marks(&self, note: &Note) -> Marks {
-        let passes = note.author == self.me || note.is_for(&self.me);
+        let passes = note.author == self.me || note.is_for(&self.me) || note.body.is_urgent();
         let owed = note.readers().filter(|device| passes && **device != self.me);
         Marks { owed: owed.copied().collect(), ..Marks::default() }
     }
@@ -269,30 +359,51 @@ impl Board {
         if self.held.len() <= MAX_HELD {
             return;
         }
+        let is_kept =
+            |it: &Held| it.stands() && !it.marks.cleared || self.is_unsent(it) || !it.is_told;
+        let spare = self.all().filter(|held| !is_kept(held));
         let mut counts = BTreeMap::<Origin, usize>::new();
-        self.held.values().for_each(|held| *counts.entry(held.note.origin).or_default() += 1);
-        let Some((origin, count)) = counts.into_iter().max_by_key(|(_, count)| *count) else {
-            return;
-        };
-        let older =
-            self.held.values().filter(|it| it.note.origin == origin).take(count.div_ceil(2));
-        let worth =
-            |held: &&Held| (held.stands() && !held.marks.cleared, !held.marks.owed.is_empty());
-        if let Some(id) = older.min_by_key(worth).map(|held| held.note.id()) {
-            self.forget(id);
+        spare.clone().for_each(|held| *counts.entry(held.note.origin).or_default() += 1);
+        let is_full = counts.values().sum::<usize>() > MAX_HELD;
+        let most = counts.into_iter().max_by_key(|(_, count)| *count);
+        let Some((origin, count)) = most.filter(|_| is_full) else { return };
+        let older = spare.filter(|it| it.note.origin == origin).take(count.div_ceil(2));
+        if let Some(id) = older.min_by_key(|it| !it.owed().is_empty()).map(|it| it.note.id()) {
+            self.remove(id);
+            self.saving.note_gone(id);
         }
     }
 }
 
 impl Held {
-    fn saved(now: Time, note: &Arc<Note>, marks: Marks) -> Self {
-        let (saved, is_told, is_refused, is_second_hand) = (true, true, false, false);
-        Self { note: note.clone(), marks, saved, is_refused, is_told, came_at: now, is_second_hand }
+    /// It counts as saved only once a disk has said so.
+    fn new(now: Time, note: &Arc<Note>, marks: Marks) -> Self {
+        Self {
+            note: note.clone(),
+            marks,
+            saved: false,
+            is_refused: false,
+            is_told: true,
+            came_at: now,
+            is_second_hand: false,
+            has_left: false,
+            written_in: None,
+        }
+    }
+
+    /// Whether it names `device` as a reader, and rightly.
+    pub(crate) fn is_for(&self, device: &DeviceId) -> bool {
+        self.note.is_for(device) && !self.marks.more.struck.contains(device)
     }
 
     /// Whether it is an alert or a roll call that has not been ended.
     pub fn stands(&self) -> bool {
         self.note.body.can_stand() && !self.marks.over
+    }
+
+    /// Whether it is an alert that has not been ended.
+    pub fn is_standing_alert(&self) -> bool {
+        self.stands() && matches!(self.note.body, Body::Alert(_))
     }
 
     /// Whether it is on our disk.
@@ -332,9 +443,7 @@ impl Held {
 
     /// Whether `device` is meant to have it: it is a reader, or we as its author have chosen so.
     pub fn is_meant_for(&self, device: &DeviceId) -> bool {
-        self.note.is_for(device)
-            || self.marks.owed.contains(device)
-            || self.marks.got.contains(device)
+        self.is_for(device) || self.marks.owed.contains(device) || self.marks.got.contains(device)
     }
 
     fn is_like(&self, origin: Origin, author: DeviceId, body: &Body) -> bool {

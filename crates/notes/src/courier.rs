@@ -5,8 +5,10 @@
 //! gone, answers for one other: the next reader in touch, in a ring. So a note that anybody has
 //! reaches everybody, and a fault costs a member a few copies and receipts at most.
 
+mod dating;
 mod giving;
 mod pace;
+mod ring;
 mod taking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,7 +20,7 @@ use muster_consensus::{Seat, Seats, View, ViewNumber};
 use muster_keys::EpochSecret;
 use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 
-use self::giving::Flight;
+use self::giving::{Flight, Queue};
 use self::pace::Pace;
 use crate::envelope::{Audience, TAG, ViewKey, Word};
 use crate::{Board, Note, NoteId};
@@ -50,6 +52,12 @@ pub struct Courier {
     untallied: BTreeMap<NoteId, (usize, Time)>,
     /// Our latest position, until it is sent.
     position: Option<Arc<Note>>,
+    /// Texts that a later one need not wait for.
+    waived: Lately,
+    /// Notes that came while their author had a seat and was shut out.
+    refused: Lately,
+    /// How often we have asked who had a seat when we wrote, and when we next do.
+    dating: (u32, Time),
     pace: Pace,
     /// The board's, when we last worked.
     revision: u64,
@@ -75,17 +83,40 @@ pub struct Scope<'a> {
     pub is_heard: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether this is the person's call. In a relative we only take notes, and say that we have.
     pub gives: bool,
-    /// Whether our alerts and roll calls may go to those whom they were not written for.
+    /// Whether alerts, and our roll calls, may go to those whom they were not written for.
     pub repeats: bool,
     /// Whether to tell [`crate::News::Sealed`].
     pub traces: bool,
 }
 
 impl Scope<'_> {
+    /// Whether members may pass on this author's notes. One that is shut out writes no more once it
+    /// has no seat, and what it wrote before is still owed.
+    fn heeds(&self, view: &View, author: &DeviceId) -> bool {
+        (self.may_hear)(author) || view.seat(author).is_none()
+    }
+
     /// Whether a first try, and its receipt, go as one datagram each. A reliable message has a copy
     /// and an acknowledgement besides, and every returner is owed some.
     fn is_air_dear(&self) -> bool {
         self.net.pressure(self.now).shared
+    }
+}
+
+/// The last ids of some kind.
+#[derive(Default)]
+struct Lately(VecDeque<NoteId>);
+
+impl Lately {
+    fn add(&mut self, id: NoteId) {
+        if !self.has(id) {
+            self.0.push_front(id);
+            self.0.truncate(1_000);
+        }
+    }
+
+    fn has(&self, id: NoteId) -> bool {
+        self.0.contains(&id)
     }
 }
 
@@ -99,8 +130,12 @@ struct Arrival {
 /// What is under way with one incarnation of another member.
 struct Contact {
     incarnation: Incarnation,
-    /// The standing notes that it has said it has saved.
+    /// The standing notes that it has said it has saved, and its own that it need not be given back.
     holds: BTreeSet<NoteId>,
+    /// Those that it has said stand there.
+    shows: BTreeSet<NoteId>,
+    /// It passes no alert to anybody new.
+    is_silent: bool,
     /// Those that it has and cannot save. It says so once it can, but that word may be lost. So from
     /// this time on one of them is given again, which draws another.
     unsaved: (BTreeSet<NoteId>, Time),
@@ -111,8 +146,7 @@ struct Contact {
     receipts: BTreeMap<NoteId, bool>,
     /// Set if those came to many, who take turns to answer.
     turn: Option<Time>,
-    /// One for each lane.
-    flights: [Flight; 3],
+    flights: BTreeMap<Queue, Flight>,
 }
 
 impl Courier {
@@ -130,6 +164,9 @@ impl Courier {
             contacts,
             untallied,
             position,
+            waived: Lately::default(),
+            refused: Lately::default(),
+            dating: Default::default(),
             pace,
             revision,
             stirred,
@@ -151,7 +188,7 @@ impl Courier {
             let until = (view.number < self.newest).then_some(now + GRACE);
             let key = ViewKey { view: view.clone(), secret: secret.clone(), seat };
             self.audiences.drain(..(self.audiences.len() + 1).saturating_sub(MAX_AUDIENCES));
-            self.audiences.push_back(Audience::of(&key));
+            self.audiences.push_back(Audience::of(now, &key));
             self.keys.push((key, until));
             self.stirred = true;
         }
@@ -230,8 +267,19 @@ impl Courier {
     fn contact(&mut self, seat: &Seat) -> &mut Contact {
         let new = || {
             let (holds, unsaved, wants, noted, receipts, turn, flights) = Default::default();
-            let incarnation = seat.incarnation;
-            Contact { incarnation, holds, unsaved, wants, noted, receipts, turn, flights }
+            let (incarnation, shows, is_silent) = (seat.incarnation, BTreeSet::new(), false);
+            Contact {
+                incarnation,
+                holds,
+                shows,
+                is_silent,
+                unsaved,
+                wants,
+                noted,
+                receipts,
+                turn,
+                flights,
+            }
         };
         let contact = self.contacts.entry(seat.device).or_insert_with(new);
         if contact.incarnation != seat.incarnation {

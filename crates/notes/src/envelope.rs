@@ -1,15 +1,17 @@
 //! What couriers say to each other, and how it is sealed under a view's key.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
-use muster_base::{DeviceId, Digest, Signature, wire};
+use muster_base::{DeviceId, Digest, Signature, Time, wire};
 use muster_consensus::{Seat, SeatIndex, Seats, View, ViewNumber};
 use muster_keys::EpochSecret;
 use serde::{Deserialize, Serialize};
 
-use crate::note::{Content, Devices, Note, NoteId};
+use crate::Held;
+use crate::note::{Content, Devices, NoteId};
 
 /// The first byte of every envelope. No message of membership's begins with it.
 pub(crate) const TAG: u8 = 0x7f;
@@ -18,9 +20,10 @@ pub(crate) const TAG: u8 = 0x7f;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Word {
     /// A note. No other word proves its origin, so no other is taken from a spread.
-    Give(Box<Content<Packed>>, Signature),
+    Give(Box<Content<Packed>>, Signature, Gloss),
     /// The sender has this note. If it has not saved it, it says so again once it has.
-    Has { id: NoteId, saved: bool, answered: bool },
+    /// It `shows` one that stands there, and `is_silent` while it passes no alert to anybody new.
+    Has { id: NoteId, saved: bool, answered: bool, shows: bool, is_silent: bool },
     /// To a note's author: the sender takes it to stand, and its person has answered or not.
     Stands(NoteId, bool),
     /// The reply to that, if it does.
@@ -29,12 +32,24 @@ pub(crate) enum Word {
     Over(NoteId),
     /// The sender lacks this note.
     Wants(NoteId),
-    /// The reply of an author that keeps it no longer.
+    /// The reply if it is not to be waited for.
     Gone(NoteId),
     /// From a note's author: all but these have it.
     Lacking(NoteId, Packed),
     /// The sender would give this note. The reply is that one has it, or wants it.
     Offers(NoteId),
+    /// The sender wrote this text so long ago, and asks who had a seat then.
+    Dates(NoteId, Duration),
+    /// The reply, with those who had hung up.
+    Dated { id: NoteId, age: Duration, seated: Packed, left: Packed },
+}
+
+/// What the giver of a note says of it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Gloss {
+    pub stands: bool,
+    /// See [`crate::board::MoreMarks`].
+    pub struck: Devices,
 }
 
 /// A set of devices. Those that the envelope's view seats take a bit each.
@@ -72,21 +87,29 @@ pub(crate) struct ViewKey {
 /// view's secret, so a text can still be spread after a join. By itself it opens nothing.
 pub(crate) struct Audience {
     pub view: Arc<View>,
+    /// When we got that view's key.
+    pub since: Time,
     salt: Digest,
 }
 
 impl Audience {
-    pub fn of(ViewKey { view, secret, .. }: &ViewKey) -> Self {
+    pub fn of(since: Time, ViewKey { view, secret, .. }: &ViewKey) -> Self {
         let (secret, mut salt) = (Salt::new(HKDF_SHA256, &[]).extract(&*secret.0), [0; 32]);
         let made = secret.expand(&[b"muster audience"], HKDF_SHA256);
         made.and_then(|it| it.fill(&mut salt)).expect("it is as long as the hash");
-        Self { view: view.clone(), salt: Digest(salt) }
+        Self { view: view.clone(), since, salt: Digest(salt) }
     }
 }
 
 impl Word {
-    pub fn give(view: &View, note: &Note) -> Self {
-        Self::Give(Box::new(note.map(|devices| Packed::new(view, devices))), note.signature)
+    pub fn give(view: &View, note: &crate::Note, held: Option<&Held>) -> Self {
+        let gloss =
+            held.map(|it| Gloss { stands: it.stands(), struck: it.marks.more.struck.clone() });
+        Self::Give(
+            Box::new(note.map(|devices| Packed::new(view, devices))),
+            note.signature,
+            gloss.unwrap_or_default(),
+        )
     }
 }
 

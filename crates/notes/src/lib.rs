@@ -2,7 +2,8 @@
 //! Nothing here does I/O, reads a clock or draws a random number.
 //!
 //! A [`Note`] names those whom its author's newest view seated, and any of them may pass it to any
-//! other. Only its author gives it to anybody else. A device keeps the notes of all its calls on one
+//! other. An alert is for whoever comes, but only its author gives a text to anybody else.
+//! A device keeps the notes of all its calls on one
 //! [`Board`], which outlives restarts and moves. Each incarnation has a [`Courier`], which has the
 //! views' keys and settles what the board owes. While nothing is owed, nothing is sent.
 
@@ -11,6 +12,6 @@ mod courier;
 mod envelope;
 mod note;
 
-pub use board::{Board, Held, News, NoteError, Page, Writer};
+pub use board::{Board, Held, News, NoteError, Page, RollLine, Sighting, Writer};
 pub use courier::{Courier, Scope};
 pub use note::{Alert, Body, MAX_TEXT, Note, NoteId, Position};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Deref;
 
-use muster_base::{DeviceId, Digest, Identity, Name, Origin, Signature};
+use muster_base::{DeviceId, Digest, Identity, Incarnation, Name, Origin, Signature};
 use serde::{Deserialize, Serialize};
 
 /// The most characters in a text.
@@ -118,6 +118,12 @@ impl Note {
         is_good.then_some(Ok(Self { id, content, signature }))
     }
 
+    /// The note that these bytes begin with, if they are one as it is saved.
+    pub(crate) fn at_start_of(bytes: &[u8]) -> Option<Self> {
+        let (Self { id, content, signature }, _) = postcard::take_from_bytes(bytes).ok()?;
+        Self::check(content, signature, |found| found != id)?.ok()
+    }
+
     /// Its id.
     pub fn id(&self) -> NoteId {
         self.id
@@ -145,6 +151,23 @@ impl fmt::Display for NoteId {
 }
 
 impl Content {
+    pub(crate) fn id(&self) -> NoteId {
+        NoteId::of(Digest::of(PURPOSE, self))
+    }
+
+    pub(crate) fn is_by(&self, incarnation: &Incarnation) -> bool {
+        incarnation.0.starts_with(&self.salt.0)
+    }
+
+    /// Whether its author wrote it after that one. Across a restart only their dates can tell.
+    pub fn follows(&self, other: &Self) -> bool {
+        if self.salt.0 == other.salt.0 {
+            self.salt.1 > other.salt.1
+        } else {
+            self.stamp > other.stamp
+        }
+    }
+
     /// Those whom it was written for.
     pub fn readers(&self) -> impl Iterator<Item = &DeviceId> {
         self.readers.iter().flat_map(|(_, devices)| devices)
@@ -201,7 +224,7 @@ impl Body {
         matches!(self, Self::Alert(_) | Self::RollCall)
     }
 
-    /// Whether it waits for nothing.
+    /// Whether it waits for nothing, and any member may pass it to any other.
     pub(crate) fn is_urgent(&self) -> bool {
         matches!(self, Self::Alert(_) | Self::End)
     }

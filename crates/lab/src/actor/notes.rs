@@ -25,6 +25,11 @@ impl<S: Sink> Actor<S> {
                     self.write(now, peer, call, Body::Text(text));
                 }
             }
+            Errand::RollCall => {
+                if let Ok(roll) = peer.write_note(now, call, (Body::RollCall, 0), None) {
+                    self.recorder.memo(now, origin, roll.id(), Memo::Called(call));
+                }
+            }
             Errand::Cancel => {
                 if let Ok(end) = peer.withdraw_note(now, call, (Body::ALERT, 0)) {
                     self.recorder.memo(now, origin, end.id(), Memo::Cancelled);

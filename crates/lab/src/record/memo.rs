@@ -34,6 +34,10 @@ pub(crate) enum Memo {
     Over,
     /// The peer sent it under this view, so that these could open it.
     Sealed(ViewId, Vec<DeviceId>),
+    /// The person called the roll there.
+    Called(CallId),
+    /// The peer had these on that roll.
+    Listed(Vec<DeviceId>),
 }
 
 /// What a note says, and who says so.
@@ -47,7 +51,14 @@ impl Memo {
     /// What the record keeps of the peer's news.
     pub fn of(news: &NoteNews) -> Option<(NoteId, Self)> {
         Some(match news {
-            NoteNews::Came(note) if note.body == Body::End => return None,
+            NoteNews::Came(note) | NoteNews::Answered(note, ..) | NoteNews::Over(note)
+                if matches!(note.body, Body::End | Body::RollCall) =>
+            {
+                return None;
+            }
+            // It is among the restored.
+            NoteNews::Recalled(_) => return None,
+            NoteNews::Listed(id, names) => (*id, Self::Listed(names.clone())),
             NoteNews::Came(note) => (note.id(), Self::Came(Wording::of(&note.author, &note.body))),
             NoteNews::Answered(note, by, _) => (note.id(), Self::Answered(*by)),
             NoteNews::Over(note) => (note.id(), Self::Over),

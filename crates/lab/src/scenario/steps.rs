@@ -14,7 +14,7 @@ use super::{
 type ReadDeed = fn(TomlTable, usize) -> Result<StepAction>;
 
 /// Each `do`, with the keys that only it takes.
-const DEEDS: [(&str, (&[&str], ReadDeed)); 24] = [
+const DEEDS: [(&str, (&[&str], ReadDeed)); 25] = [
     ("join", (&["via", "invite"], join)),
     ("leave", (&[], |_, _| Ok(StepAction::Leave))),
     ("expel", (&["vote_no"], expel)),
@@ -38,6 +38,7 @@ const DEEDS: [(&str, (&[&str], ReadDeed)); 24] = [
     ("cancel", (&[], |_, _| Ok(StepAction::Errand(Errand::Cancel)))),
     ("acknowledge", (&[], |_, _| Ok(StepAction::Errand(Errand::Acknowledge)))),
     ("text", (&["count", "characters"], text)),
+    ("roll_call", (&[], |_, _| Ok(StepAction::Errand(Errand::RollCall)))),
     ("resend", (&[], |_, _| Ok(StepAction::Errand(Errand::Resend)))),
 ];
 

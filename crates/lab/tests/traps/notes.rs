@@ -1,5 +1,7 @@
 //! Alerts and texts among faults. The checker judges each run too.
 
+mod lost;
+
 use std::cell::Cell;
 use std::rc::Rc;
 

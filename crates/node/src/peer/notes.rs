@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Origin, Time};
+use muster_base::{CallId, DeviceId, Incarnation, Origin, Time};
 use muster_membership::{KeyEvent, Write};
 use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
 
@@ -68,9 +68,22 @@ impl Peer {
         &self.board
     }
 
-    /// Takes back what [`Action::SaveNotes`] saved. False if some of it makes no sense.
-    pub fn restore_notes(&mut self, now: Time, entries: &[Vec<u8>]) -> bool {
-        self.board.restore(now, entries)
+    /// The same, for what is none of a call's business.
+    pub fn board_mut(&mut self) -> &mut Board {
+        &mut self.board
+    }
+
+    /// Lets `write` raise or cancel an alert in a call that the peer is not in. It names no new reader.
+    pub fn write_outside<R>(
+        &mut self,
+        call: CallId,
+        stamp: i64,
+        write: impl FnOnce(&mut Board, Writer) -> R,
+    ) -> R {
+        let (identity, name, incarnation) =
+            (&self.who.identity, &self.who.name, Incarnation(self.random.bytes()));
+        let (origin, readers) = (call.origin(), Default::default());
+        write(&mut self.board, Writer { identity, name, incarnation, origin, readers, stamp })
     }
 
     /// Takes the result of an [`Action::SaveNotes`].
@@ -83,6 +96,9 @@ impl Peer {
         let mut has_worked = false;
         for call in self.calls.branches_mut().filter(|call| !call.is_over()) {
             let (origin, gives) = (call.id().origin(), call.is_shown());
+            if gives {
+                call.show_view(now, &mut self.board, self.who.identity.device());
+            }
             if call.courier.is_due(now, &self.board, origin) {
                 has_worked = true;
                 let line = Line::of(&call.membership, &call.role, call.awaits_bars);
@@ -135,6 +151,14 @@ impl Peer {
 }
 
 impl Branch {
+    fn show_view(&self, now: Time, board: &mut Board, me: DeviceId) {
+        match self.membership.view() {
+            _ if !self.membership.is_off_hook() => board.part(self.id()),
+            Some(view) if view.seat(&me).is_some() || view.dropped(&me) => board.follow(now, view),
+            _ => {}
+        }
+    }
+
     pub(super) fn give_key_to_courier(&mut self, now: Time, event: &KeyEvent) {
         match event {
             KeyEvent::Certified(view) => self.courier.handle_view(now, view, None),

@@ -52,20 +52,26 @@ impl<D: Disk> Store<D> {
             Ok((_, entries, tail)) => {
                 // A killed process may have left what is readable but not yet durable, and we are
                 // about to say that we have saved it.
-                let _ = match tail.is_marked() {
+                let synced = match tail.is_marked() {
                     true => self.disk.sync(NOTES).and(self.disk.sync_folder()),
                     false => self.disk.replace(NOTES, &bytes),
                 };
-                !peer.restore_notes(now, &entries)
+                !peer.board_mut().restore(now, &entries, synced.is_ok())
             }
-            Err(Unreadable::Damaged) => true,
+            Err(Unreadable::Damaged) => {
+                peer.board_mut().salvage(now, &bytes);
+                true
+            }
             Err(Unreadable::Version(found)) => {
                 return Err(StoreError::Version { file: NOTES.to_owned(), found });
             }
         };
         if self.has_lost_notes {
-            // If this fails, it is just found again.
-            let _ = self.disk.rename(NOTES, DAMAGED);
+            // If this fails, it is just found again. So it is until what was whole has been written afresh.
+            let _ = match peer.board().all().next() {
+                Some(_) => self.disk.replace(DAMAGED, &bytes),
+                None => self.disk.rename(NOTES, DAMAGED),
+            };
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Records under power loss, full disks and rot.
 
 mod failing;
+mod notes;
 mod saved;
 
 use std::collections::BTreeMap;

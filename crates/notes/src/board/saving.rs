@@ -7,16 +7,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{Time, ms, wire};
+use muster_base::{CallId, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
-use super::{Board, Held, Marks, News};
+use super::{Board, Held, Marks, MoreMarks, News};
 use crate::note::{Note, NoteId};
 
 /// How long marks wait.
 const LAZE: Duration = ms(2_000);
 /// How long a disk that has failed is let be, unless there is a new note.
 const RETRY: Duration = ms(2_000);
+/// A write counts as failed once it has been looked at so often, a second apart. The time for which the
+/// whole process sleeps is not the disk's fault.
+const HUNG: u32 = 10;
+const LOOK: Duration = ms(1_000);
 /// The file is written afresh once it has grown by its own length, and by this.
 const SLACK: usize = 256 * 1024;
 
@@ -34,6 +38,9 @@ enum Change {
     Note(Arc<Note>),
     Marks(NoteId, Marks),
     Gone(NoteId),
+    /// It follows the note's [`Self::Marks`].
+    MoreMarks(NoteId, MoreMarks),
+    Title(CallId, String),
 }
 
 #[derive(Default)]
@@ -45,6 +52,10 @@ pub(super) struct Saving {
     due_at: Option<Time>,
     /// What is awaited of the write that is under way.
     writing: Option<BTreeSet<NoteId>>,
+    /// How often that write has been looked at, and when it next is.
+    looks: (u32, Time),
+    /// Whether the last write has failed, or hangs.
+    has_failed: bool,
     /// How many more bytes may be appended. None, to a file that may not be whole.
     room: usize,
 }
@@ -57,26 +68,68 @@ impl Saving {
 
 impl Board {
     /// Takes back the entries of earlier pages. False if one makes no sense: the rest are taken.
-    pub fn restore(&mut self, now: Time, entries: &[Vec<u8>]) -> bool {
+    /// What is readable need not be on the disk, so they count as saved only if they `are_synced`.
+    pub fn restore(&mut self, now: Time, entries: &[Vec<u8>], are_synced: bool) -> bool {
         let pages = Vec::from_iter(entries.iter().filter_map(|it| wire::decode::<Vec<Change>>(it)));
         let is_whole = pages.len() == entries.len();
         for change in pages.into_iter().flatten() {
             match change {
-                Change::Note(note) if self.get(note.id()).is_some() => {}
-                Change::Note(note) => self.insert(Held::saved(now, &note, self.first_marks(&note))),
+                Change::Note(note) => self.take_back(now, &note),
                 Change::Marks(id, marks) => {
-                    let held = self.places.get(&id).and_then(|place| self.held.get_mut(place));
-                    held.into_iter().for_each(|held| held.marks.clone_from(&marks));
+                    self.get_mut(id).into_iter().for_each(|it| it.marks.clone_from(&marks))
+                }
+                Change::MoreMarks(id, more) => {
+                    self.get_mut(id).into_iter().for_each(|it| it.marks.more.clone_from(&more))
                 }
                 Change::Gone(id) => self.remove(id),
+                Change::Title(call, title) => self.set_title(call, title),
             }
         }
+        for note in
+            Vec::from_iter(self.all().filter(|it| it.marks.more.untold).map(|it| it.note.clone()))
+        {
+            self.mark_told(now, note.id());
+            self.tell(note.origin, News::Recalled(note));
+        }
+        self.settle_restored(now, are_synced && is_whole);
         is_whole
+    }
+
+    /// Takes every note that is whole in a damaged `file`. Each bears its author's signature, so
+    /// nothing else need be trusted. Their marks are lost.
+    pub fn salvage(&mut self, now: Time, file: &[u8]) {
+        let notes = Vec::from_iter((0..file.len()).filter_map(|at| Note::at_start_of(&file[at..])));
+        for note in notes.into_iter().map(Arc::new) {
+            self.take_back(now, &note);
+        }
+        let ends = self.all().flat_map(|it| it.note.ends.iter().map(|id| (it.note.author, *id)));
+        let ended = BTreeSet::from_iter(ends);
+        for held in self.held.values_mut() {
+            held.marks.over |= ended.contains(&(held.note.author, held.note.id()));
+        }
+        self.settle_restored(now, false);
+    }
+
+    fn take_back(&mut self, now: Time, note: &Arc<Note>) {
+        if self.get(note.id()).is_none() {
+            self.insert(Held::new(now, note, self.first_marks(note)));
+        }
+    }
+
+    fn settle_restored(&mut self, now: Time, saved: bool) {
+        self.held.values_mut().for_each(|held| held.saved = saved);
+        if !saved && !self.held.is_empty() {
+            self.saving.due_at = Some(now);
+        }
     }
 
     /// What to write, if anything is due and no write is under way.
     pub fn poll_page(&mut self, now: Time) -> Option<Page> {
         self.poll_timeout().filter(|due| *due <= now)?;
+        if self.saving.writing.is_some() {
+            self.watch(now);
+            return None;
+        }
         let (changed, gone) =
             (std::mem::take(&mut self.saving.changed), std::mem::take(&mut self.saving.gone));
         let some =
@@ -88,36 +141,84 @@ impl Board {
         let unsaved = self.held.values().filter(|held| !held.saved).map(|held| held.note.id());
         saving.writing =
             Some(std::mem::take(&mut saving.awaited).into_iter().chain(unsaved).collect());
-        saving.due_at = None;
+        (saving.due_at, saving.looks) = (None, (0, now + LOOK));
         Some(Page { entry, replaces })
     }
 
     /// Takes the result of the last page.
     pub fn handle_saved(&mut self, now: Time, saved: bool) {
         let Some(awaited) = self.saving.writing.take() else { return };
-        for held in self.held.values_mut().filter(|held| awaited.contains(&held.note.id())) {
-            let (origin, id) = (held.note.origin, held.note.id());
-            (held.saved, held.is_refused) = (held.saved || saved, !saved);
-            *self.revisions.entry(origin).or_default() += 1;
-            // A full disk must not keep a text from its reader. It only is not counted.
-            if !std::mem::replace(&mut held.is_told, true) {
-                self.news.push_back((origin, News::Came(held.note.clone())));
-            }
-            if (held.note.author == self.me || held.marks.answered)
-                && !self.saving.awaited.contains(&id)
-            {
-                self.news.push_back((origin, News::Saved(id, saved)));
-            }
-        }
+        self.take_verdict(now, &awaited, saved);
         if !saved {
             self.saving.room = 0;
             self.saving.due_at.get_or_insert(now + RETRY);
         }
     }
 
-    /// When [`Self::poll_page`] next gives one.
+    /// When [`Self::poll_page`] is next due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.saving.due_at.filter(|_| self.saving.writing.is_none())
+        match self.saving.writing {
+            None => self.saving.due_at,
+            Some(_) if !self.is_hung() => Some(self.saving.looks.1),
+            Some(_) => (!self.saving.awaited.is_empty()).then(Time::default),
+        }
+    }
+
+    /// Whether the disk took the last page.
+    pub fn is_writable(&self) -> bool {
+        !self.saving.has_failed
+    }
+
+    /// Whether it has long failed to answer.
+    pub fn is_hung(&self) -> bool {
+        self.saving.writing.is_some() && self.saving.looks.0 >= HUNG
+    }
+
+    /// Has all that waits written now, as before an exit. True until the disk has answered for it.
+    pub fn flush(&mut self) -> bool {
+        let saving = &mut self.saving;
+        let is_due = saving.due_at.is_some() && !(saving.has_failed && saving.awaited.is_empty());
+        if is_due {
+            saving.due_at = Some(Time::default());
+        }
+        is_due || saving.writing.is_some()
+    }
+
+    /// A disk that hangs is one that has failed, until it answers.
+    fn watch(&mut self, now: Time) {
+        self.saving.looks = (self.saving.looks.0.saturating_add(1), now + LOOK);
+        if self.is_hung() {
+            let mut refused = std::mem::take(&mut self.saving.awaited);
+            refused.extend(self.saving.writing.iter().flatten());
+            self.take_verdict(now, &refused, false);
+        }
+    }
+
+    fn take_verdict(&mut self, now: Time, ids: &BTreeSet<NoteId>, saved: bool) {
+        self.saving.has_failed = !saved;
+        let mut told = Vec::new();
+        for held in self.held.values_mut().filter(|held| ids.contains(&held.note.id())) {
+            let (origin, id) = (held.note.origin, held.note.id());
+            (held.saved, held.is_refused) = (held.saved || saved, !saved);
+            *self.revisions.entry(origin).or_default() += 1;
+            // A full disk must not keep a text from its reader. It only is not counted.
+            if !std::mem::replace(&mut held.is_told, true) {
+                self.news.push_back((origin, News::Came(held.note.clone())));
+                told.push(id);
+            }
+            if (held.note.author == self.me || held.marks.answered || held.marks.cleared)
+                && !self.saving.awaited.contains(&id)
+            {
+                self.news.push_back((origin, News::Saved(id, saved)));
+            }
+        }
+        told.into_iter().for_each(|id| self.mark_told(now, id));
+    }
+
+    /// Until that is written, a crash has the text told again.
+    fn mark_told(&mut self, now: Time, id: NoteId) {
+        self.mark(now, id, |marks| marks.more.untold = false);
+        self.save_by(now, id);
     }
 
     pub(super) fn save_now(&mut self, id: NoteId) {
@@ -129,7 +230,7 @@ impl Board {
         self.save_by(now + LAZE, id);
     }
 
-    fn save_by(&mut self, due: Time, id: NoteId) {
+    pub(super) fn save_by(&mut self, due: Time, id: NoteId) {
         self.saving.changed.insert(id);
         self.saving.due_at = Some(self.saving.due_at.map_or(due, |other| other.min(due)));
     }
@@ -141,13 +242,20 @@ impl Board {
         part: impl Fn(&Held) -> Option<bool>,
     ) -> Vec<u8> {
         let mut changes = Vec::from_iter(gone.into_iter().copied().map(Change::Gone));
+        let mut origins = BTreeSet::new();
         for held in self.held.values() {
             let Some(is_whole) = part(held) else { continue };
+            origins.insert(held.note.origin);
             changes.extend(is_whole.then(|| Change::Note(held.note.clone())));
             if !is_whole || held.marks != self.first_marks(&held.note) {
                 changes.push(Change::Marks(held.note.id(), held.marks.clone()));
             }
+            if held.marks.more != MoreMarks::default() {
+                changes.push(Change::MoreMarks(held.note.id(), held.marks.more.clone()));
+            }
         }
+        let titles = origins.into_iter().filter_map(|origin| self.title(origin).cloned());
+        changes.extend(titles.map(|(call, title)| Change::Title(call, title)));
         wire::encode(&changes)
     }
 }

@@ -92,7 +92,10 @@ impl Board {
             }
             Body::Alert(_) => {
                 let last = self.standing(writer.origin, &body).last();
-                if let Some(last) = last.filter(|it| (now - it.came_at).as_millis() < 1_000) {
+                let is_fresh = |it: &&Held| {
+                    it.note.is_by(&writer.incarnation) && (now - it.came_at).as_millis() < 1_000
+                };
+                if let Some(last) = last.filter(is_fresh) {
                     let note = last.note.clone();
                     self.save_now(note.id());
                     return Ok(note);
@@ -151,8 +154,10 @@ impl Board {
         let cost = |body: &Body| (NOTE_COST + body.length()).max(share);
         // Nor may they pile up where they leave more slowly than the allowance grows.
         let waits = |held: &&Held| {
-            held.is_like(origin, self.me, &Body::Text(String::new()))
+            held.is_like(origin, self.me, body)
+                && body.length() > 0
                 && held.got().is_empty()
+                && !held.has_left
                 && !held.owed().is_disjoint(&writer.readers)
         };
         let waiting: usize = self.held.values().filter(waits).map(|it| cost(&it.note.body)).sum();
@@ -165,7 +170,7 @@ impl Board {
         Ok(())
     }
 
-    fn standing(&self, origin: Origin, like: &Body) -> impl Iterator<Item = &Held> {
+    pub(super) fn standing(&self, origin: Origin, like: &Body) -> impl Iterator<Item = &Held> {
         self.held.values().filter(move |held| held.stands() && held.is_like(origin, self.me, like))
     }
 
@@ -184,7 +189,7 @@ impl Board {
             Vec::from_iter(texts.filter(|it| body.length() > 0 && !it.owed().is_empty()));
         let mut groups = BTreeMap::<_, Devices>::new();
         for reader in readers {
-            let is_due = |held: &&&Held| held.owed().contains(&reader) && held.note.is_for(&reader);
+            let is_due = |held: &&&Held| held.owed().contains(&reader) && held.is_for(&reader);
             let after = unsettled.iter().find(is_due).map(|held| held.note.id());
             groups.entry(after).or_default().insert(reader);
         }
@@ -193,7 +198,13 @@ impl Board {
         let (author, name, readers) = (self.me, name.clone(), groups.into_iter().collect());
         let content = Content { origin, author, name, stamp, salt, readers, ends, body };
         let note = Arc::new(Note::sign(identity, content));
+        let (roll, written_in) = (self.first_roll(&note), self.newest_view(origin));
         self.add(now, note.clone(), false);
+        if let Some(held) = self.get_mut(note.id()) {
+            held.marks.more.roll = roll;
+            held.written_in = written_in.filter(|_| note.body.length() > 0);
+        }
+        self.tell_roll(note.id());
         note
     }
 }

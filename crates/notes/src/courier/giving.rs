@@ -18,12 +18,6 @@ const FIRST_WAITS: [Duration; 3] = [ms(80), ms(500), ms(500)];
 const LONGEST_WAIT: Duration = ms(5_000);
 /// How often an author looks whether a member who is owed a note is back in touch.
 const WATCH: Duration = ms(100);
-/// How long a reader leaves a note to an author who is in touch, and to one who is not.
-const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
-/// Each reader in the ring waits this much longer than the one before.
-const STAGGER: Duration = ms(10);
-/// And this much longer for each reader that it looks past, up to a limit.
-const PASSING: [Duration; 2] = [ms(200), ms(2_000)];
 /// How long an author waits for slow receipts before it says who lacks a note.
 const TALLY_WAIT: Duration = ms(700);
 /// Saying so costs a packet for each reader out of earshot, and a copy that goes round the ring about this many.
@@ -39,13 +33,13 @@ const NOTE_BYTES: usize = 170;
 /// So few get a message each.
 const FEW: usize = 3;
 
-/// What was last sent in one lane, until it is answered.
+/// What was last sent in one [`Queue`], until it is answered.
 #[derive(Default)]
 pub(super) struct Flight {
     ids: Vec<NoteId>,
     /// Since when its receiver had then been in touch.
     present_since: Option<Time>,
-    tries: u32,
+    pub tries: u32,
     due_at: Time,
     stage: Stage,
 }
@@ -81,7 +75,11 @@ struct Spread {
 }
 
 /// The other members who may be given anything, and since when each is in touch, if it is.
-type Members<'a> = BTreeMap<DeviceId, (&'a Seat, Option<Time>)>;
+pub(super) type Members<'a> = BTreeMap<DeviceId, (&'a Seat, Option<Time>)>;
+/// A lane, and an author. A reader may be unable to take one author's notes, which must hold up no other's.
+pub(super) type Queue = (usize, DeviceId);
+/// The notes that are due in one lane, in order, by reader and author.
+type Debts = BTreeMap<(DeviceId, DeviceId), Vec<Arc<Note>>>;
 
 impl Courier {
     pub(super) fn give(&mut self, cx: &mut Scope, view: &View) {
@@ -90,7 +88,8 @@ impl Courier {
         let present = |seat: &Seat| cx.net.health(&seat.incarnation)?.present_since;
         let members: Members = others.map(|seat| (seat.device, (&**seat, present(seat)))).collect();
         self.repeat_standing(cx, &members);
-        let debts = self.debts(cx, &members);
+        self.owe_endings(cx);
+        let debts = self.debts(cx, view, &members);
         for lane in [URGENT, ORDINARY] {
             self.fly(cx, view, &members, lane, &debts[lane]);
         }
@@ -123,17 +122,23 @@ impl Courier {
         }
     }
 
-    /// For each lane, the notes that are due to each member in touch, in order.
-    fn debts(&mut self, cx: &Scope, members: &Members) -> [BTreeMap<DeviceId, Vec<Arc<Note>>>; 2] {
-        let mut debts: [BTreeMap<_, Vec<_>>; 2] = Default::default();
-        let wants = self.contacts.iter().flat_map(|(to, it)| it.wants.iter().map(|id| (*id, *to)));
-        let wants = Vec::from_iter(wants);
+    /// For each lane, the notes that are due to the members in touch.
+    fn debts(&mut self, cx: &mut Scope, view: &View, members: &Members) -> [Debts; 2] {
+        let undated = self.date_texts(cx, view, members);
+        let mut debts: [Debts; 2] = Default::default();
+        let mut wants = BTreeMap::<_, BTreeSet<_>>::new();
+        for (to, contact) in &self.contacts {
+            contact.wants.iter().for_each(|id| _ = wants.entry(*id).or_default().insert(*to));
+        }
         let mut asked = BTreeSet::new();
-        for held in cx.board.notes(cx.origin) {
+        for held in cx.board.notes(cx.origin).filter(|it| !undated.contains(&it.note.id())) {
             let id = held.note.id();
-            let mut to = BTreeSet::from_iter(wants.iter().filter(|it| it.0 == id).map(|it| it.1));
+            let mut to = wants.remove(&id).unwrap_or_default();
+            // An alert that ends another waits for a press, like any that goes beyond its readers.
+            let is_free = cx.repeats || !held.note.body.can_stand();
+            to.retain(|it| is_free || held.is_meant_for(it) || *it == held.note.author);
             if held.note.author != self.me.0 {
-                to.extend(self.next_reader(cx, members, held));
+                to.extend(self.next_readers(cx, view, members, held));
             } else {
                 to.extend(held.owed());
                 // A new incarnation may have lost it.
@@ -148,54 +153,25 @@ impl Courier {
                 } else if present.is_none() {
                     self.wake_by(cx.now + WATCH);
                 } else {
-                    let lane = if held.note.body.is_urgent() { URGENT } else { ORDINARY };
-                    debts[lane].entry(seat.device).or_default().push(held.note.clone());
+                    let debt = debts[lane_of(&held.note)].entry((seat.device, held.note.author));
+                    debt.or_default().push(held.note.clone());
                 }
             }
         }
         debts
     }
 
-    /// The one for whom we answer, if it may lack another's note and the author has had its turn.
-    fn next_reader(&mut self, cx: &Scope, members: &Members, held: &Held) -> Option<DeviceId> {
-        let author = held.note.author;
-        if !held.owed().iter().any(|it| members.contains_key(it)) || !(cx.may_hear)(&author) {
-            return None;
-        }
-        self.look_later(cx.now);
-        let ring = members.range(self.me.0..).chain(members.range(..self.me.0));
-        let readers = ring.filter(|(device, _)| held.note.is_for(device));
-        let in_touch = readers.filter_map(|(device, (_, since))| Some((*device, (*since)?)));
-        // One who has had it, and has been away since, may have lost it.
-        let ends = |(_, (device, since)): &(_, (_, _))| {
-            held.owed().contains(device) || *since <= held.came_at
-        };
-        let (passed, (next, since)) = (0..).zip(in_touch).find(ends)?;
-        let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
-        // The whole ring must not set out at once.
-        let place = members.range(..self.me.0).count() as u32;
-        let passing = (PASSING[0] * passed).min(PASSING[1]);
-        let wait = AUTHORS_TURN[usize::from(is_gone)] + STAGGER * place + passing;
-        let is_due = held.is_second_hand && passed == 0 || cx.now >= held.came_at.max(since) + wait;
-        (is_due && held.owed().contains(&next)).then_some(next)
-    }
-
     /// Sends each member the first of its debts, if they are new or have gone unanswered.
-    fn fly(
-        &mut self,
-        cx: &mut Scope,
-        view: &View,
-        members: &Members,
-        lane: usize,
-        debts: &BTreeMap<DeviceId, Vec<Arc<Note>>>,
-    ) {
+    fn fly(&mut self, cx: &mut Scope, view: &View, members: &Members, lane: usize, debts: &Debts) {
         let mut due = Vec::new();
-        for (device, notes) in debts {
+        for ((device, author), notes) in debts {
             let (seat, notes) = (members[device].0, first_of(notes));
-            if let Some(mut flight) = self.next_try(cx, members[device], lane, ids(notes)) {
+            if let Some(mut flight) =
+                self.next_try(cx, members[device], (lane, *author), ids(notes))
+            {
                 // It may be the receipt that was lost, or the author's word of it.
                 let may_have = (flight.tries > 0 || notes[0].author != self.me.0)
-                    && self.contact(seat).flights[lane].stage != Stage::Wanted;
+                    && self.flight(seat, (lane, *author)).stage != Stage::Wanted;
                 let is_long = notes.iter().map(|it| weight(it)).sum::<usize>() > SHORT;
                 if lane == ORDINARY && may_have && is_long {
                     flight.stage = Stage::Offered;
@@ -244,7 +220,9 @@ impl Courier {
         if !crowd.is_empty() && (lane == URGENT || bytes < FLIGHT_BYTES) {
             let served =
                 Vec::from_iter(crowd.extract_if(.., |it| it.begins_in(&next[..first.len()], view)));
-            let seats = Vec::from_iter(served.iter().map(|it| it.seat));
+            let mut seen = BTreeSet::new();
+            let seats =
+                Vec::from_iter(served.iter().map(|it| it.seat).filter(|it| seen.insert(it.device)));
             spread =
                 self.send_notes(cx, [view, &next[0].audience], &seats, Delivery::Spread, first);
             sent.extend(served);
@@ -256,7 +234,8 @@ impl Courier {
         if due.peek().is_some() || !crowd.is_empty() {
             self.wake_by(self.pace.end(lane));
         }
-        sent.into_iter().for_each(|it| self.take_off(cx, it.seat, lane, it.flight));
+        sent.into_iter()
+            .for_each(|it| self.take_off(cx, it.seat, (lane, it.notes[0].author), it.flight));
     }
 
     /// In order.
@@ -300,13 +279,13 @@ impl Courier {
         &mut self,
         cx: &Scope,
         (seat, present_since): (&Seat, Option<Time>),
-        lane: usize,
+        queue @ (lane, _): Queue,
         ids: Vec<NoteId>,
     ) -> Option<Flight> {
         let trip = cx.net.health(&seat.incarnation).map(|link| link.round_trip).unwrap_or_default();
         let first = FIRST_WAITS[lane] + 2 * (trip + cx.net.pressure(cx.now).wait.likely);
         let answered_by = self.pace.end(lane) + trip;
-        let last = &self.contact(seat).flights[lane];
+        let last = self.flight(seat, queue);
         let is_new =
             last.present_since != present_since || ids.iter().any(|id| !last.ids.contains(id));
         let (tries, due_at) = (if is_new { 0 } else { last.tries + 1 }, last.due_at);
@@ -322,7 +301,11 @@ impl Courier {
         Some(Flight { ids, present_since, tries, due_at, stage: Stage::Given })
     }
 
-    fn take_off(&mut self, cx: &mut Scope, seat: &Seat, lane: usize, flight: Flight) {
+    fn flight(&mut self, seat: &Seat, queue: Queue) -> &mut Flight {
+        self.contact(seat).flights.entry(queue).or_default()
+    }
+
+    fn take_off(&mut self, cx: &mut Scope, seat: &Seat, queue: Queue, flight: Flight) {
         // Two who have only ever heard each other through others may have no address for each other.
         // A message then just waits.
         let is_lost = |link: Health| link.address.is_none() && link.relay.is_none();
@@ -330,7 +313,7 @@ impl Courier {
             cx.net.ping(cx.now, &seat.incarnation, Ping::Seek);
         }
         self.wake_by(flight.due_at);
-        self.contact(seat).flights[lane] = flight;
+        *self.flight(seat, queue) = flight;
     }
 
     fn send_notes(
@@ -351,7 +334,8 @@ impl Courier {
                 News::Sealed(note.id(), view.number, view.hash(), all.filter(opens).collect());
             cx.board.tell(cx.origin, news);
         }
-        let words = Vec::from_iter(notes.iter().map(|it| Word::give(view, it)));
+        let words =
+            Vec::from_iter(notes.iter().map(|it| Word::give(view, it, cx.board.get(it.id()))));
         self.send_within(cx, audience.number, to, delivery, &words)
     }
 
@@ -373,7 +357,8 @@ impl Courier {
         }
         // All may answer many alerts at once, so each report rests for a turn of every seat.
         let mut reports = Vec::from_iter(reports);
-        reports.sort_by_key(|(author, _)| self.contact(members[author].0).flights[REPORTS].due_at);
+        reports
+            .sort_by_key(|(author, _)| self.flight(members[author].0, (REPORTS, *author)).due_at);
         for (author, reports) in reports {
             if cx.now < self.pace.end(REPORTS) {
                 return self.wake_by(self.pace.end(REPORTS));
@@ -382,9 +367,11 @@ impl Courier {
             let ids = reports
                 .iter()
                 .map(|(id, answered)| NoteId(id.0.map(|it| it ^ u8::from(*answered))));
-            if let Some(flight) = self.next_try(cx, members[&author], REPORTS, ids.collect()) {
+            if let Some(flight) =
+                self.next_try(cx, members[&author], (REPORTS, author), ids.collect())
+            {
                 let delivery = if flight.tries == 0 { Delivery::Once } else { Delivery::Reliable };
-                self.take_off(cx, members[&author].0, REPORTS, flight);
+                self.take_off(cx, members[&author].0, (REPORTS, author), flight);
                 self.pace.note(cx.now, REPORTS, (0, members.len()), [0; 2]);
                 let words = reports.into_iter().map(|(id, answered)| Word::Stands(id, answered));
                 self.send(cx, &[members[&author].0], delivery, &Vec::from_iter(words));
@@ -439,6 +426,10 @@ impl Due<'_> {
             .iter()
             .any(|it| it.note.id() == self.notes[0].id() && self.is_of(&it.audience, view))
     }
+}
+
+pub(super) fn lane_of(note: &Note) -> usize {
+    if note.body.is_urgent() { URGENT } else { ORDINARY }
 }
 
 fn weight(note: &Note) -> usize {

@@ -8,12 +8,16 @@ use muster_net::Delivery;
 
 use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
-use crate::envelope::{Envelope, Word};
+use crate::envelope::{Envelope, Gloss, Word};
 use crate::note::Content;
 use crate::{Body, Held, Note, NoteId};
 
 /// How often a member whose disk has refused a note is asked again.
 const FULL_DISK: Duration = ms(5_000);
+/// After this long, whoever is given a note again says that it has it, though its disk has not answered.
+const SLOW_DISK: Duration = ms(500);
+/// How long the others have to give an author back the text that a member waits for.
+const GIVING_BACK: Duration = ms(2_000);
 /// The most words that are read of one envelope, and wants that are kept of one member.
 const MAX_WORDS: usize = 128;
 
@@ -63,8 +67,15 @@ impl Courier {
         let is_spread = arrival.from.is_none();
         let mut letter =
             Letter { view: &view, from: &from, is_overheard, lane: None, replies: Vec::new() };
-        for word in words.into_iter().take(MAX_WORDS).filter(|_| is_believed) {
-            if !is_spread || matches!(word, Word::Give(..)) {
+        for word in words.into_iter().take(MAX_WORDS) {
+            if !is_believed {
+                if let Word::Give(content, ..) = word
+                    && !(cx.may_hear)(&content.author)
+                    && content.author == from.device
+                {
+                    self.refused.add(content.map(|devices| devices.unpack(&view)).id());
+                }
+            } else if !is_spread || matches!(word, Word::Give(..)) {
                 self.read(cx, &mut letter, word);
             }
         }
@@ -88,9 +99,18 @@ impl Courier {
         let (now, origin, from) = (cx.now, cx.origin, letter.from);
         let id = match word {
             Word::Give(..) | Word::Offers(_) if !(cx.is_heard)(&from.device) => return,
-            Word::Give(content, signature) => {
+            Word::Give(content, signature, gloss) => {
                 let content = content.map(|devices| devices.unpack(letter.view));
-                return self.take_note(cx, letter, content, signature);
+                return self.take_note(cx, letter, (content, signature), &gloss);
+            }
+            Word::Dates(id, age) => return letter.replies.extend(self.tell_date(cx, id, age)),
+            Word::Dated { id, age, seated, left } => {
+                return self.take_date(
+                    cx,
+                    (id, age),
+                    seated.unpack(letter.view),
+                    &left.unpack(letter.view),
+                );
             }
             Word::Has { id, .. }
             | Word::Stands(id, _)
@@ -105,10 +125,14 @@ impl Courier {
         let author = held.map(|held| held.note.author);
         let (is_ours, stands) = (author == Some(self.me.0), held.is_some_and(Held::stands));
         match word {
-            Word::Has { saved, answered, .. } if held.is_some() => {
+            Word::Has { saved, answered, shows, is_silent, .. } if held.is_some() => {
                 let contact = self.contact(from);
                 contact.wants.remove(&id);
-                contact.holds.extend((stands && saved).then_some(id));
+                contact
+                    .holds
+                    .extend((stands && saved || author == Some(from.device)).then_some(id));
+                contact.is_silent = is_silent;
+                held.into_iter().for_each(|held| contact.note_has(&held.note, shows));
                 let (unsaved, asks_at) = &mut contact.unsaved;
                 if !saved {
                     unsaved.insert(id);
@@ -123,8 +147,10 @@ impl Courier {
                 if answered && is_ours {
                     take_answer(cx, id, from);
                 }
+                cx.board.get_mut(id).into_iter().for_each(|held| held.has_left = true);
             }
             Word::Stands(_, answered) if is_ours || held.is_none() => {
+                self.contact(from).shows.extend(is_ours.then_some(id));
                 if answered && is_ours {
                     take_answer(cx, id, from);
                 }
@@ -144,13 +170,26 @@ impl Courier {
                     let contact = self.contact(from);
                     contact.holds.remove(&id);
                     contact.unsaved.0.remove(&id);
-                    contact.flights[ORDINARY].handle_want(now, id);
+                    contact
+                        .flights
+                        .entry((ORDINARY, held.note.author))
+                        .or_default()
+                        .handle_want(now, id);
                     contact.wants.extend((contact.wants.len() < MAX_WORDS).then_some(id));
                 }
-                Some(_) => {}
+                Some(held) => {
+                    letter.replies.extend(held.note.is_for(&from.device).then_some(Word::Gone(id)))
+                }
                 None => {
+                    let since = cx.net.health(&from.incarnation).and_then(|it| it.present_since);
+                    let may_come = |it: &Held| {
+                        it.is_second_hand
+                            && since.is_some_and(|since| now < since.max(it.came_at) + GIVING_BACK)
+                    };
                     let is_next = |it: &Held| {
-                        it.note.author == self.me.0 && it.note.after(&from.device) == Some(id)
+                        it.note.author == self.me.0
+                            && it.note.after(&from.device) == Some(id)
+                            && !may_come(it)
                     };
                     letter
                         .replies
@@ -165,7 +204,7 @@ impl Courier {
                     .receipts
                     .insert(id, held.is_some_and(Held::is_saved) && author == Some(from.device))
             }
-            Word::Gone(_) if !cx.board.has_had(id) => cx.board.forget(id),
+            Word::Gone(_) if !cx.board.has_had(id) => self.waived.add(id),
             Word::Lacking(_, lacking) if author == Some(from.device) => {
                 let lacking = lacking.unpack(letter.view);
                 cx.board.mark(now, id, |marks| marks.owed.retain(|it| lacking.contains(it)));
@@ -178,18 +217,31 @@ impl Courier {
         &mut self,
         cx: &mut Scope,
         letter: &mut Letter,
-        content: Content,
-        signature: Signature,
+        (content, signature): (Content, Signature),
+        gloss: &Gloss,
     ) {
         let (me, author, from) = (self.me.0, content.author, letter.from);
         let is_first_hand = author == from.device;
+        let is_shut_out = author != me && !(cx.may_hear)(&author);
+        let is_for_us = is_first_hand
+            || author == me
+            || content.is_for(&me)
+            || content.body.is_urgent() && !is_shut_out;
+        if is_shut_out && self.keys.last().is_some_and(|(key, _)| !cx.heeds(&key.view, &author)) {
+            return self.refused.add(content.id());
+        }
         let is_welcome = content.origin == cx.origin
-            && (is_first_hand || author == me || content.is_for(&me))
-            && (author == me || (cx.may_hear)(&author) && (cx.is_heard)(&author));
+            && is_for_us
+            && match is_shut_out {
+                true => cx.gives && !self.refused.has(content.id()),
+                false => author == me || (cx.is_heard)(&author),
+            };
         let id = match Note::check(content, signature, |id| cx.board.has_had(id)) {
             Some(Err(id)) if !letter.is_overheard => id,
             Some(Ok(note)) if is_welcome => {
-                if let Some(earlier) = note.after(&me).filter(|id| !cx.board.has_had(*id)) {
+                if let Some(earlier) =
+                    note.after(&me).filter(|id| !cx.board.has_had(*id) && !self.waived.has(*id))
+                {
                     return letter.replies.push(Word::Wants(earlier));
                 }
                 let (id, is_kept) = (note.id(), !matches!(note.body, Body::Position(_)));
@@ -201,11 +253,13 @@ impl Courier {
             }
             _ => return,
         };
+        cx.board.strike(cx.now, id, &gloss.struck);
         let held = cx.board.get(id);
         let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());
         letter.lane = Some(if is_urgent { URGENT } else { ORDINARY });
         let contact = self.contact(from);
         contact.receipts.insert(id, false);
+        held.into_iter().for_each(|held| contact.note_has(&held.note, gloss.stands));
         match held {
             // It gives the note until it has a receipt, and each of those has this answer.
             Some(held) if is_first_hand && held.stands() => {
@@ -238,9 +292,12 @@ impl Courier {
                 let held = cx.board.get(id);
                 let (saved, answered) =
                     (held.is_none_or(Held::is_saved), held.is_some_and(Held::is_answered));
-                if saved || (!*is_excused && held.is_some_and(|held| held.is_refused)) {
+                let is_late = |held: &Held| held.is_refused || cx.now >= held.came_at + SLOW_DISK;
+                if saved || (!*is_excused && held.is_some_and(is_late)) {
                     let answered = answered && held.is_some_and(|it| it.note.body.can_stand());
-                    words.push(Word::Has { id, saved, answered });
+                    let (shows, is_silent) =
+                        (held.is_some_and(Held::stands), !(cx.repeats && cx.gives));
+                    words.push(Word::Has { id, saved, answered, shows, is_silent });
                     is_news |= std::mem::replace(is_excused, true);
                 }
                 !saved
@@ -252,6 +309,14 @@ impl Courier {
                 self.send(cx, &[seat], delivery, &words);
             }
         }
+    }
+}
+
+impl super::Contact {
+    /// It has this note, and so none stands there that this ends.
+    fn note_has(&mut self, note: &Note, stands: bool) {
+        self.shows.retain(|id| *id != note.id() && !note.ends.contains(id));
+        self.shows.extend(stands.then(|| note.id()));
     }
 }
 

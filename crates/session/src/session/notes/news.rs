@@ -43,12 +43,12 @@ impl Session {
             self.notes.people.entry(origin).or_default().follow(cx, status);
         }
         let (note, change) = match &news {
-            NoteNews::Came(note) => (note, Change::Came),
+            NoteNews::Came(note) | NoteNews::Recalled(note) => (note, Change::Came),
             NoteNews::Answered(note, device, name) => (note, Change::Answered(*device, name)),
             NoteNews::Over(note) => (note, Change::Over),
             NoteNews::Saved(id, saved) => return self.handle_note_saved(cx, *id, *saved),
             NoteNews::Counted(id, got, of) => return self.handle_count(cx, call, *id, *got, *of),
-            NoteNews::Sealed(..) => return,
+            NoteNews::Listed(..) | NoteNews::Sealed(..) => return,
         };
         let Some(report) = self.report_of(call, note, change) else { return };
         self.show_on_map(call, note, &report);

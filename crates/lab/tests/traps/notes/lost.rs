@@ -1,0 +1,155 @@
+//! Notes whose senders are lost, or that one stuck note used to hold up.
+
+use muster_lab::sim::Incident;
+use muster_node::Body;
+
+use super::{alerts, count, held, texts};
+
+fn standing(call: &mut Incident, peers: &[usize]) -> Vec<usize> {
+    peers.iter().map(|peer| alerts(call, *peer)).collect()
+}
+
+#[test]
+fn a_lost_senders_alert_reaches_a_returner_a_newcomer_and_an_empty_disk() {
+    let mut call = Incident::with_members(6);
+    call.make("4", "kill").advance(4_000).make("5", "alert").advance(1_500).make("5", "kill");
+    call.advance(4_000)
+        .restart("4", "intact")
+        .make("6-7", "join")
+        .advance(2_000)
+        .restart("0", "empty");
+    call.becomes_call_of("0-4,6-7", 5_000);
+    call.within(3_000, |call| standing(call, &[0, 4, 6, 7]) == [1; 4]);
+    call.finish();
+}
+
+#[test]
+fn a_cancel_reaches_whoever_had_the_alert_at_second_hand_and_no_newcomer_is_alarmed() {
+    let mut call = Incident::with_members(5);
+    call.make("4", "alert").advance(1_500).make("4", "kill").advance(4_000).make("5", "join");
+    call.advance(1_000).within(4_000, |call| alerts(call, 5) == 1);
+    call.advance(500).make("5", "kill").advance(4_000).restart("4", "intact").advance(2_000);
+    call.make("4", "cancel").advance(1_500).make("4", "kill").advance(4_000).make("6-9", "join");
+    call.advance(2_000).restart("5", "intact").within(5_000, |call| {
+        assert_eq!(standing(call, &[6, 7, 8, 9]), [0; 4]);
+        alerts(call, 5) == 0
+    });
+    call.finish();
+}
+
+#[test]
+fn an_old_disk_leaves_no_cancelled_alert_standing_at_one_who_never_had_the_cancel() {
+    let mut call = Incident::with_members(5);
+    call.make("4", "alert").advance(2_500).make("4", "snapshot").make("4", "cancel").advance(2_500);
+    call.make("5", "join").restart("0", "empty").becomes_call_of("0-5", 3_000);
+    call.restart("4", "old").advance(4_000);
+    assert_eq!(standing(&mut call, &[0, 1, 2, 3, 4, 5]), [0; 6]);
+    call.finish();
+}
+
+#[test]
+fn nobody_passes_on_a_cancelled_alert_without_its_cancel() {
+    let mut call = Incident::with_members(5);
+    call.make("4", "alert").within(500, |call| (0..4).all(|peer| alerts(call, peer) == 1));
+    // So the readers never learn that all have it.
+    call.drop_datagrams(|from, _, _| from == 4).advance(300).drop_nothing();
+    call.make("4", "cancel").advance(1_000).make("4", "kill").restart("0", "empty").advance(10_000);
+    assert_eq!(held(&mut call, 0, |it| it.note.body.can_stand().then(|| it.stands())), [false]);
+    call.finish();
+}
+
+#[test]
+fn a_text_that_waits_for_its_lost_sender_holds_up_nobody_elses() {
+    let mut call = Incident::with_members(2);
+    call.step("do = 'text', who = 0, count = 16, characters = 1000").make("2", "join");
+    call.becomes_call_of("0-2", 1_000).step("do = 'text', who = 0, characters = 900");
+    call.within(3_000, |call| texts(call, 2).len() == 1);
+    call.make("0", "leave");
+    call.advance(8_000);
+    assert!(texts(&mut call, 1).len() < 16, "the scene needs a gap");
+    call.step("do = 'text', who = 2, characters = 7");
+    call.within(3_000, |call| texts(call, 1).iter().any(|it| it.len() == 7));
+    call.finish();
+}
+
+#[test]
+fn a_hung_disk_is_shown_every_alert_and_passes_texts_both_ways() {
+    let mut call = Incident::with_members(3);
+    call.advance(2_000).step("do = 'disk', who = 2, sync_ms = 600000");
+    for _ in 0..6 {
+        call.make("0", "alert").within(200, |call| alerts(call, 2) == 1);
+        call.advance(1_100).make("0", "cancel").within(200, |call| alerts(call, 2) == 0);
+    }
+    call.make("0,2", "text").within(6_000, |call| (0..3).all(|peer| texts(call, peer).len() == 2));
+    assert!(!call.command(2, |peer, _, _| peer.board().is_writable()));
+    call.finish();
+}
+
+#[test]
+fn a_text_outlives_its_senders_expulsion() {
+    let mut call = Incident::with_members(5);
+    call.make("3", "kill").make("4", "text").advance(4_000).make("4", "expel");
+    call.becomes_call_of("0-2", 3_000).restart("3", "intact");
+    call.within(5_000, |call| texts(call, 3).len() == 1);
+    call.finish();
+}
+
+#[test]
+fn a_sender_on_an_old_disk_lets_no_text_overtake_the_one_that_it_has_lost() {
+    let mut call = Incident::with_members(5);
+    call.make("1", "snapshot").make("2", "kill").make("1", "text").advance(1_000);
+    call.restart("1", "old").restart("2", "intact").advance(1_500).make("1", "text");
+    call.within(9_000, |call| texts(call, 2).len() == 2);
+    assert_eq!(texts(call.advance(500), 2), texts(&mut call, 0));
+    call.finish();
+}
+
+#[test]
+fn a_text_from_a_dead_spot_is_for_those_who_had_a_seat_as_it_was_written() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4-6"])
+        .advance(4_000)
+        .make("4", "leave")
+        .make("5", "join")
+        .advance(3_000);
+    call.make("3", "text").advance(100).make("4,6", "join").advance(2_000).heal();
+    call.becomes_call_of("0-6", 5_000).advance(12_000);
+    assert_eq!(Vec::from_iter((0..7).map(|it| texts(&mut call, it).len())), [1, 1, 1, 1, 0, 1, 0]);
+    assert_eq!(count(&mut call, 3), (4, 4));
+    call.make("3", "resend").within(500, |call| texts(call, 4).len() == 1);
+    call.finish();
+}
+
+#[test]
+fn a_roll_call_keeps_its_missing_through_a_hang_up_a_restart_a_regroup_and_a_second_call() {
+    let mut call = Incident::with_members(5);
+    let (lost, leaver) = (call.device(4), call.device(3));
+    let line = |call: &mut Incident, device| {
+        held(call, 0, |it| it.roll().get(&device).filter(|_| it.stands()).map(|it| it.has_left))
+    };
+    call.make("4", "kill").advance(4_000).make("0", "roll_call").advance(500).make("3", "leave");
+    call.advance(3_000)
+        .make("1-2", "kill")
+        .restart("0", "intact")
+        .advance(6_000)
+        .make("0", "regroup");
+    call.advance(4_000);
+    assert_eq!([line(&mut call, lost), line(&mut call, leaver)], [[false], [true]]);
+    assert_eq!(line(call.make("0", "roll_call").advance(100), lost), [false]);
+    call.finish();
+}
+
+#[test]
+fn a_thousand_later_notes_push_out_no_text_that_nobody_else_has() {
+    let mut call = Incident::with_members(2);
+    call.make("1", "kill").make("0", "text").advance(100);
+    for _ in 0..600 {
+        call.command(0, |peer, now, id| {
+            peer.write_note(now, id, (Body::RollCall, 0), None).unwrap();
+            peer.withdraw_note(now, id, (Body::RollCall, 0)).unwrap();
+        });
+        call.advance(1_000);
+    }
+    assert_eq!(texts(&mut call, 0).len(), 1);
+    assert!(held(&mut call, 0, |_| Some(())).len() < 1_010);
+}

@@ -1,0 +1,164 @@
+//! Who must not be forgotten: those who had dropped out when a note was written, and everybody whom a
+//! roll call has ever been for. A view forgets people at a merge, a restart or a hang-up. A roll only grows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use muster_base::{CallId, DeviceId, Name, Origin, Time};
+use muster_consensus::{View, ViewNumber};
+use serde::{Deserialize, Serialize};
+
+use super::{Board, Held, News};
+use crate::note::{Body, Devices, Note, NoteId, Position};
+
+pub(crate) type Roll = BTreeMap<DeviceId, RollLine>;
+
+/// Somebody on the roll of our own note.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct RollLine {
+    /// What they call themselves.
+    pub name: Name,
+    /// They have hung up, or been expelled.
+    pub has_left: bool,
+    /// What the application knows of them.
+    pub sighting: Sighting,
+}
+
+/// What helps to find a missing person. Its times are seconds since 1970, and are only ever shown.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// As verified.
+    pub callsign: Option<Name>,
+    /// When they were last in touch, if they no longer are.
+    pub contact: Option<i64>,
+    /// Where they last were, and when.
+    pub position: Option<(Position, i64)>,
+}
+
+/// The people of one call, through all its moves.
+pub(super) struct Company {
+    view: Arc<View>,
+    /// Those of an earlier branch, whom this one has never listed.
+    left_behind: BTreeMap<DeviceId, Name>,
+    /// Recorders and gateways. A view does not say what its dropped were.
+    machines: Devices,
+}
+
+impl Board {
+    /// Takes the newest view of a call that the person is in.
+    pub fn follow(&mut self, now: Time, view: &Arc<View>) {
+        let origin = view.call().origin();
+        if self.companies.get(&origin).is_some_and(|it| Arc::ptr_eq(&it.view, view)) {
+            return;
+        }
+        let company = Company::after(self.companies.remove(&origin), view);
+        for id in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.id())) {
+            let me = self.me;
+            self.mark(now, id, |marks| company.call_over(&mut marks.more.roll, me));
+            self.tell_roll(id);
+        }
+        self.companies.insert(origin, company);
+    }
+
+    /// The person has hung up there.
+    pub fn part(&mut self, call: CallId) {
+        self.companies.retain(|_, it| it.view.call() != call);
+    }
+
+    /// Keeps what is known of somebody on the roll of our note.
+    pub fn sight(&mut self, now: Time, id: NoteId, sightings: BTreeMap<DeviceId, Sighting>) {
+        self.mark(now, id, |marks| {
+            for (device, sighting) in sightings {
+                marks.more.roll.entry(device).and_modify(|line| line.sighting = sighting);
+            }
+        });
+    }
+
+    pub(super) fn tell_roll(&mut self, id: NoteId) {
+        if let Some(held) = self.get(id).filter(|it| it.note.body == Body::RollCall) {
+            self.tell(held.note.origin, News::Listed(id, held.roll().keys().copied().collect()));
+        }
+    }
+
+    pub(super) fn newest_view(&self, origin: Origin) -> Option<(CallId, ViewNumber)> {
+        self.companies.get(&origin).map(|it| (it.view.call(), it.view.number))
+    }
+
+    /// The roll of a note that we have just signed. A roll call that is called again keeps its missing.
+    pub(super) fn first_roll(&self, note: &Note) -> Roll {
+        let Some(company) = self.companies.get(&note.origin) else { return Roll::new() };
+        match note.body {
+            Body::Text(_) | Body::Alert(_) => {
+                company.dropped().filter(|(device, _)| *device != self.me).collect()
+            }
+            Body::RollCall => {
+                let earlier = note.ends.first().and_then(|id| self.get(*id));
+                let missing = earlier.into_iter().flat_map(Held::roll).filter(|it| !it.1.has_left);
+                let mut roll = missing.map(|(device, line)| (*device, line.clone())).collect();
+                company.call_over(&mut roll, self.me);
+                roll
+            }
+            _ => Roll::new(),
+        }
+    }
+}
+
+impl Held {
+    /// Of our own roll call: every person who has had a seat, or been missing, while it stood. Of our
+    /// own text or alert: those who had dropped out when it was written.
+    pub fn roll(&self) -> &BTreeMap<DeviceId, RollLine> {
+        &self.marks.more.roll
+    }
+
+    /// Those on its roll to whom it is not on its way.
+    pub fn absent(&self) -> impl Iterator<Item = (&DeviceId, &RollLine)> {
+        self.roll().iter().filter(|(device, _)| !self.is_meant_for(device))
+    }
+}
+
+impl Company {
+    fn after(before: Option<Self>, view: &Arc<View>) -> Self {
+        let (mut left_behind, mut machines) = <(BTreeMap<_, _>, Devices)>::default();
+        if let Some(before) = before {
+            if before.view.call() != view.call() {
+                left_behind.extend(before.people().map(|(device, line)| (device, line.name)));
+            }
+            left_behind.extend(before.left_behind);
+            left_behind.retain(|it, _| view.seat(it).is_none() && view.absentee(it).is_none());
+            left_behind.retain(|it, _| !view.barred.contains(it));
+            machines.extend(before.machines.into_iter().filter(|it| view.dropped(it)));
+        }
+        machines.extend(view.seats.iter().filter(|it| !it.kind.is_person()).map(|it| it.device));
+        Self { view: view.clone(), left_behind, machines }
+    }
+
+    fn dropped(&self) -> impl Iterator<Item = (DeviceId, RollLine)> {
+        let listed =
+            self.view.absent.iter().filter(|it| it.dropped).map(|it| (&it.device, &it.name));
+        let all = listed.chain(&self.left_behind).filter(|it| !self.machines.contains(it.0));
+        all.map(|(device, name)| (*device, RollLine::new(name)))
+    }
+
+    fn people(&self) -> impl Iterator<Item = (DeviceId, RollLine)> {
+        let seated = self.view.seats.iter().filter(|seat| seat.kind.is_person());
+        seated.map(|seat| (seat.device, RollLine::new(&seat.name))).chain(self.dropped())
+    }
+
+    /// Adds whoever is new. Only what proves to be no person is taken off.
+    fn call_over(&self, roll: &mut Roll, me: DeviceId) {
+        for (device, line) in self.people().filter(|(device, _)| *device != me) {
+            roll.entry(device).or_insert(line).has_left = false;
+        }
+        roll.retain(|device, line| {
+            line.has_left |= self.view.absentee(device).is_some_and(|it| !it.dropped)
+                || self.view.barred.contains(device);
+            !self.machines.contains(device)
+        });
+    }
+}
+
+impl RollLine {
+    fn new(name: &Name) -> Self {
+        Self { name: name.clone(), has_left: false, sighting: Sighting::default() }
+    }
+}

@@ -1,0 +1,117 @@
+//! Passing on another's note: each holder answers for the next member in touch who may lack it.
+
+use std::time::Duration;
+
+use muster_base::{DeviceId, Time, ms};
+use muster_consensus::View;
+
+use super::giving::{Members, lane_of};
+use super::{Courier, Scope};
+use crate::Held;
+
+/// How long a reader leaves a note to an author who is in touch, and to one who is not.
+const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
+/// Each reader in the ring waits this much longer than the one before.
+const STAGGER: Duration = ms(10);
+/// And this much longer for each reader that it looks past, up to a limit.
+const PASSING: [Duration; 2] = [ms(200), ms(2_000)];
+/// Whoever has not taken a note after so many tries cannot be relied on to pass it on.
+const STUCK: u32 = 3;
+
+impl Courier {
+    /// Those for whom we answer, if they may lack another's note and its author has had its turn.
+    pub(super) fn next_readers(
+        &mut self,
+        cx: &Scope,
+        view: &View,
+        members: &Members,
+        held: &Held,
+    ) -> Vec<DeviceId> {
+        let author = held.note.author;
+        let is_alert = held.is_standing_alert();
+        let is_owed = held.owed().iter().any(|it| members.contains_key(it));
+        if !(is_owed || is_alert) || !cx.heeds(view, &author) {
+            return Vec::new();
+        }
+        self.look_later(cx.now);
+        let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
+        // The whole ring must not set out at once.
+        let place = members.range(..self.me.0).count() as u32;
+        let is_due = |passed: u32, since: Time| {
+            let passing = (PASSING[0] * passed).min(PASSING[1]);
+            let wait = AUTHORS_TURN[usize::from(is_gone)] + STAGGER * place + passing;
+            held.is_second_hand && passed == 0 || cx.now >= held.came_at.max(since) + wait
+        };
+        let is_for_all = is_alert && cx.repeats && (cx.may_hear)(&author);
+        let witness = is_for_all.then(|| self.witness(members, held)).flatten();
+        let is_for_all = is_for_all && witness.is_none();
+        let mut next = Vec::from_iter(witness.filter(|it| is_due(0, it.1)).map(|it| it.0));
+        next.extend(self.gives_back(members, held).then_some(author));
+        let reads =
+            |(device, _): &(DeviceId, _)| *device != author && (is_for_all || held.is_for(device));
+        for (passed, (device, since)) in (0..).zip(self.ring(members).filter(reads)) {
+            // One who has had it, and has been away since, may have lost it.
+            let may_lack = since > held.came_at || !held.is_for(&device);
+            if held.owed().contains(&device) || is_for_all && may_lack {
+                next.extend(is_due(passed, since).then_some(device));
+                if !self.is_dead_end(&device, held) {
+                    break;
+                }
+            } else if !may_lack {
+                break;
+            }
+        }
+        next
+    }
+
+    /// Whoever shows an alert or a roll call that is over is owed what ended it, however they came by it.
+    pub(super) fn owe_endings(&mut self, cx: &Scope) {
+        for (device, contact) in &mut self.contacts {
+            let is_over = |id: &_| cx.board.get(*id).is_none_or(|held| !held.stands());
+            let over = contact.shows.extract_if(.., is_over).filter_map(|id| cx.board.get(id));
+            for ending in over.filter_map(|held| cx.board.ending_of(held, device)) {
+                contact.wants.insert(ending.note.id());
+            }
+        }
+    }
+
+    /// The members in touch, from the one after us, each with since when.
+    fn ring<'a>(&self, members: &'a Members) -> impl Iterator<Item = (DeviceId, Time)> + use<'a> {
+        let ring = members.range(self.me.0..).chain(members.range(..self.me.0));
+        ring.filter_map(|(device, (_, since))| Some((*device, (*since)?)))
+    }
+
+    /// An alert may have been cancelled while we were away. So before it goes to anybody new, it goes
+    /// to this reader, who would know.
+    fn witness(&self, members: &Members, held: &Held) -> Option<(DeviceId, Time)> {
+        let has_stayed =
+            !held.is_second_hand && self.ring(members).any(|(_, since)| since <= held.came_at);
+        let mut others = self.contacts.iter().filter(|(device, _)| **device != held.note.author);
+        if has_stayed || others.any(|(_, it)| it.shows.contains(&held.note.id())) {
+            return None;
+        }
+        self.ring(members)
+            .find(|(device, _)| held.is_for(device) && !self.is_dead_end(device, held))
+    }
+
+    /// An author that has restarted may have lost a text that a member still lacks, and would let
+    /// its next one overtake that. The last holder before it in the ring gives it back.
+    fn gives_back(&self, members: &Members, held: &Held) -> bool {
+        let author = held.note.author;
+        let has_restarted =
+            members.get(&author).is_some_and(|(seat, _)| !held.note.is_by(&seat.incarnation));
+        let holds = |it: &DeviceId| *it == author || held.is_for(it) && !held.owed().contains(it);
+        has_restarted
+            && held.note.body.length() > 0
+            && self.ring(members).map(|it| it.0).find(holds) == Some(author)
+    }
+
+    fn is_dead_end(&self, device: &DeviceId, held: &Held) -> bool {
+        self.contacts.get(device).is_some_and(|contact| {
+            let flight = contact.flights.get(&(lane_of(&held.note), held.note.author));
+            let has_it = contact.holds.contains(&held.note.id());
+            contact.is_silent && held.stands()
+                || !has_it && flight.is_some_and(|it| it.tries >= STUCK)
+        })
+    }
+}

@@ -1,0 +1,13 @@
+# A text was lost to a returner once its sender was expelled
+
+**Found by.** A tester (a model).
+
+**How it showed.** Three saved a text while a fourth was away. Its sender was expelled, and the fourth never got it.
+
+**Cause.** No note of an author who was shut out was passed or taken, whenever it had been written.
+
+**Fix.** Once such an author has no seat, its notes go on to the readers that they name. A reader still refuses one that it met while the author was seated and shut out. Nothing is taken from the author itself.
+
+**Test.** `a_text_outlives_its_senders_expulsion`, in crates/lab/tests/traps/notes/lost.rs, and the checker.
+
+**Cost.** A returner may be shown what a revoked device wrote to members who had no notice yet. It is marked `revoked`.
