@@ -1,6 +1,7 @@
 //! Alerts and texts: none is lost, doubled or read outside its view, and every count is true.
 
 mod delivery;
+mod rolls;
 mod secrecy;
 mod truth;
 
@@ -11,10 +12,13 @@ use muster_node::{CallId, NoteId};
 use super::chain::Commit;
 use super::findings::Findings;
 use super::witness::{CastIndex, Memoed};
-use super::{Case, Micros};
+use super::{Case, MS, Micros};
 use crate::record::Deed;
 use crate::record::entry::Note;
 use crate::record::memo::{Memo, Wording};
+
+/// How long a member who keeps its seat may take to learn of a view.
+const LAG: Micros = 3_000 * MS;
 
 /// All that the people of one call wrote.
 struct Post<'a> {
@@ -33,6 +37,9 @@ struct Written {
     readers: BTreeSet<CastIndex>,
     /// Those whom the author added later, and when.
     added: BTreeMap<CastIndex, Micros>,
+    /// If that view was out of date: those who really had a seat, and the readers who had really hung up.
+    seated: BTreeSet<CastIndex>,
+    left: BTreeSet<CastIndex>,
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -40,6 +47,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
     truth::check(post, findings);
     secrecy::check(post, findings);
     delivery::check(post, findings);
+    rolls::check(post, findings);
 }
 
 impl<'a> Post<'a> {
@@ -50,7 +58,17 @@ impl<'a> Post<'a> {
                 match it.memo {
                     Memo::Wrote(call, wording) => {
                         let (readers, added) = (post.others(author, it, call), BTreeMap::new());
-                        let written = Written { author, at: it.at, place, wording, readers, added };
+                        let (seated, left) = post.unbeknown(author, it, call);
+                        let written = Written {
+                            author,
+                            at: it.at,
+                            place,
+                            wording,
+                            readers,
+                            added,
+                            seated,
+                            left,
+                        };
                         post.written.entry(it.id).or_insert(written);
                     }
                     Memo::Resent(call) => {
@@ -82,6 +100,23 @@ impl<'a> Post<'a> {
     fn others(&self, who: CastIndex, memo: &Memoed, call: CallId) -> BTreeSet<CastIndex> {
         let seated = self.newest(who, memo, call).into_iter().flat_map(|view| view.seats.keys());
         seated.copied().filter(|other| *other != who).collect()
+    }
+
+    /// Whom the views seated, and had seen hang up, that were in force at this `memo` unknown to the peer.
+    fn unbeknown(
+        &self,
+        who: CastIndex,
+        memo: &Memoed,
+        call: CallId,
+    ) -> (BTreeSet<CastIndex>, BTreeSet<CastIndex>) {
+        let number = |view: Option<&Commit>| view.map_or(0, |it| it.id.number);
+        let [first, last] =
+            [memo.at - LAG, memo.at].map(|at| number(self.case.chain.last(call, at)));
+        let unknown = first.max(number(self.newest(who, memo, call)) + 1)..=last;
+        let views = unknown.filter_map(|it| self.case.chain.get(call, it));
+        let left = views.clone().flat_map(|it| &it.view.absent).filter(|it| !it.dropped);
+        let left = left.filter_map(|it| self.case.cast.who(&it.device)).collect();
+        (views.flat_map(|it| it.seats.keys().copied()).collect(), left)
     }
 
     /// What a peer has recorded of one note.
@@ -118,10 +153,11 @@ impl<'a> Post<'a> {
 }
 
 impl Written {
-    /// Whether its author has named that peer by `time`.
+    /// Whether its author has named that peer by `time`, or it had a seat at the writing.
     fn is_for(&self, who: CastIndex, time: Micros) -> bool {
         who == self.author
             || self.readers.contains(&who)
+            || self.seated.contains(&who)
             || self.added.get(&who).is_some_and(|at| *at <= time)
     }
 }

@@ -53,7 +53,7 @@ pub fn check(post: &Post, findings: &mut Findings) {
 impl Round<'_> {
     /// Any reader who has it must pass it on, if it can keep to the author's order.
     fn demand_text(&self, id: NoteId, text: &Written, reader: CastIndex, findings: &mut Findings) {
-        let is_named = text.readers.contains(&reader);
+        let is_named = text.readers.contains(&reader) && !text.left.contains(&reader);
         let since = if is_named { Some(&text.at) } else { text.added.get(&reader) };
         let Some(&since) = since else { return };
         let came = self.has(reader, id).iter().next().map_or(NEVER, |span| span.start);
@@ -76,7 +76,8 @@ impl Round<'_> {
                 able.intersect(&either.collect())
             })
         };
-        let passes = is_named && !self.post.is_accused(text.author);
+        let passes = is_named
+            && (!self.post.is_accused(text.author) || self.has_missed_expulsion(reader, text));
         let from_readers = text.readers.iter().copied().filter(|_| passes).flat_map(from_reader);
         let from_author = self.has(text.author, id).intersect(&self.together(text.author, reader));
         let offered: Spans = from_readers.chain(from_author).collect();
@@ -100,7 +101,11 @@ impl Round<'_> {
             **other == id || is_like && self.post.has_forgotten(author, NEVER)
         };
         let has = self.post.written.iter().filter(will_do).flat_map(|(id, _)| self.has(who, *id));
-        self.demand(&owed.without(&has.collect()), who, "did not get", id, findings);
+        let has: Spans = has.collect();
+        self.demand(&owed.without(&has), who, "did not get", id, findings);
+        if !self.post.is_accused(author) {
+            self.demand_at_second_hand(id, alert, (who, &has), findings);
+        }
 
         let acknowledged = self.after(who, id, |memo| {
             matches!(memo, Memo::Acknowledged | Memo::Restored { acknowledged: true, .. })
@@ -124,6 +129,56 @@ impl Round<'_> {
         if !self.may_have_lost_another(id, author) {
             self.demand(&stale, who, "was not told of the end of", id, findings);
         }
+    }
+
+    /// Whoever shows an alert owes it to the others, and whoever has been told of its end owes that.
+    fn demand_at_second_hand(
+        &self,
+        id: NoteId,
+        alert: &Written,
+        (who, has): (CastIndex, &Spans),
+        findings: &mut Findings,
+    ) {
+        let shows = self.shows(who, id);
+        let alerts = self
+            .post
+            .written
+            .iter()
+            .filter(|(_, it)| it.author == alert.author && !it.wording.is_text);
+        let later =
+            alerts.filter(|(_, it)| it.place > alert.place).flat_map(|(id, _)| self.has(who, *id));
+        let lacks = Spans::from_iter(std::iter::once(alert.at..NEVER))
+            .without(has)
+            .without(&later.collect())
+            .intersect(&self.live[who]);
+        let is_lacked = self.overdue(&lacks).is_some();
+        let may_end =
+            self.overdue(&shows).is_some() && !self.may_have_lost_another(id, alert.author);
+        let holders = (0..self.live.len())
+            .filter(|it| (is_lacked || may_end) && ![who, alert.author].contains(it));
+        for holder in holders {
+            let lacked = self.shows(holder, id).intersect(&lacks);
+            let stale = self.after(holder, id, |it| may_end && *it == Memo::Over).intersect(&shows);
+            for (owed, what) in [(lacked, "was not passed"), (stale, "was not passed the end of")] {
+                if self.overdue(&owed).is_some() {
+                    self.demand(
+                        &owed.intersect(&self.together(holder, who)),
+                        who,
+                        what,
+                        id,
+                        findings,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Whether a text's author was barred after it wrote, while this reader had no seat.
+    fn has_missed_expulsion(&self, reader: CastIndex, text: &Written) -> bool {
+        let (chain, device) = (self.post.case.chain, self.post.case.cast[text.author].device);
+        let barring = chain.commits.iter().find(|it| it.view.barred.contains(&device));
+        let before = barring.and_then(|it| chain.before(it));
+        before.is_some_and(|it| it.at > text.at && !it.seats.contains_key(&reader))
     }
 
     /// An alert that its author's disk has lost still stands, so the end of a later one is not told.

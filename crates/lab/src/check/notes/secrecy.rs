@@ -41,9 +41,10 @@ fn leak(
         return Some(format!("under view {}, which was not its newest", under.number));
     };
     let bars = known_bars(post.case, who, it.life);
-    // An alert's author says it again to whoever comes. An ending says nothing but that.
-    let limited = post.written.get(&it.id).filter(|it| it.wording.is_text || it.author != who);
-    openers.iter().find_map(|device| {
+    // An alert is for whoever comes. An ending says nothing but that.
+    let limited = post.written.get(&it.id).filter(|it| it.wording.is_text);
+    // A sender learns nothing from what it has sealed itself.
+    openers.iter().filter(|it| **it != post.case.cast[who].device).find_map(|device| {
         let opener = post.case.cast.who(device).filter(|it| view.seats.contains_key(it));
         let Some(opener) = opener else { return Some("to a device with no seat".into()) };
         let flaw = if bars.get(device).is_some_and(|since| *since < it.at) {

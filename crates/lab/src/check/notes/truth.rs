@@ -8,6 +8,7 @@ use muster_node::NoteId;
 use super::{Post, Written};
 use crate::check::findings::Findings;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
+use crate::record::Deed;
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
@@ -59,7 +60,12 @@ fn check_lives(post: &Post, who: CastIndex, findings: &mut Findings) {
                 Memo::Came(wording)
                     if wording.is_text
                         && is_early
-                        && !witness.part.full().touches(0..it.at + 1) =>
+                        && !witness.part.full().touches(0..it.at + 1)
+                        && !witness
+                            .part
+                            .deeds
+                            .iter()
+                            .any(|(at, deed)| *at <= it.at && hangs(deed)) =>
                 {
                     (Promise::Disk, "showed", "before its sync")
                 }
@@ -69,6 +75,11 @@ fn check_lives(post: &Post, who: CastIndex, findings: &mut Findings) {
             findings.violate(promise, post.tell(who, it, did, flaw));
         }
     }
+}
+
+/// A write of two such syncs counts as failed.
+fn hangs(deed: &Deed) -> bool {
+    matches!(deed, Deed::Disk { sync_ms, .. } if *sync_ms >= 5_000.0)
 }
 
 fn check_order(post: &Post, who: CastIndex, findings: &mut Findings) {
@@ -97,7 +108,11 @@ fn untruth(post: &Post, who: CastIndex, it: &Memoed) -> Option<(&'static str, St
         (&Memo::Counted(got, of), Some(written)) => {
             let saved = |memo: &Memo| matches!(memo, Memo::Synced | Memo::Restored { .. });
             let savers = (0..cast.len()).filter(|&other| other != who && has(other, saved)).count();
-            let least = written.readers.iter().filter(|it| !post.is_accused(**it)).count();
+            let least = written
+                .readers
+                .difference(&written.left)
+                .filter(|it| !post.is_accused(**it))
+                .count();
             let most = (0..cast.len()).filter(|&other| written.is_for(other, it.at)).count() - 1;
             let is_true =
                 got <= savers && (!written.wording.is_text || (least..=most).contains(&of));

@@ -24,11 +24,46 @@ static RUN: LazyLock<Outcome> = LazyLock::new(|| {
             { at_s = 1.5, do = 'acknowledge', who = 0 },
             { at_s = 14.0, do = 'cancel', who = 1 },
         ]";
-    Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run()
+    run(text)
 });
 
+/// The sender of an alert is lost before 5 joins, and cancels it while 5 is away. 4 has a text to come.
+static LOST: LazyLock<Outcome> = LazyLock::new(|| {
+    run("
+        duration_s = 50
+        peers = 7
+        network.delay_ms = 10
+        call = [{ name = 'ops', members = '0-4,6' }]
+        step = [
+            { at_s = 0.1, do = 'alert', who = 1 },
+            { at_s = 1.0, do = 'kill', who = '1,4' },
+            { at_s = 1.0, do = 'text', who = 6 },
+            { at_s = 5.0, do = 'roll_call', who = 0 },
+            { at_s = 6.0, do = 'join', who = 5 },
+            { at_s = 7.0, do = 'expel', who = 6 },
+            { at_s = 10.0, do = 'restart', who = 4 },
+            { at_s = 22.0, do = 'kill', who = 5 },
+            { at_s = 26.0, do = 'restart', who = 1 },
+            { at_s = 28.0, do = 'cancel', who = 1 },
+            { at_s = 30.0, do = 'kill', who = 1 },
+            { at_s = 34.0, do = 'restart', who = 5 },
+        ]")
+});
+
+fn run(text: &str) -> Outcome {
+    Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run()
+}
+
 /// The verdict, once each memo of `peer` has become what `forge` gives.
-fn forged(peer: PeerIndex, mut forge: impl FnMut(Memo) -> Vec<Memo>) -> RunReport {
+fn forged(peer: PeerIndex, forge: impl FnMut(Memo) -> Vec<Memo>) -> RunReport {
+    forged_in(&RUN, peer, forge)
+}
+
+fn forged_in(
+    run: &Outcome,
+    peer: PeerIndex,
+    mut forge: impl FnMut(Memo) -> Vec<Memo>,
+) -> RunReport {
     let mut rewrite = |record: &LifeRecord| {
         let (mut bytes, mut is_its) = (Vec::new(), false);
         let mut put = |entry: RecordEntry| bytes.extend(postcard::to_stdvec(&entry).unwrap());
@@ -43,7 +78,7 @@ fn forged(peer: PeerIndex, mut forge: impl FnMut(Memo) -> Vec<Memo>) -> RunRepor
         }
         LifeRecord::from(bytes)
     };
-    check(&RUN.log, &Vec::from_iter(RUN.records.iter().map(&mut rewrite)))
+    check(&run.log, &Vec::from_iter(run.records.iter().map(&mut rewrite)))
 }
 
 fn without(peer: PeerIndex, is_lost: impl Fn(&Memo) -> bool) -> RunReport {
@@ -122,4 +157,38 @@ fn a_note_goes_only_to_its_view() {
     shows(outsider, Promise::Secrecy, "to a device with no seat");
     shows(reseal(|number, _| *number -= 1), Promise::Secrecy, "which was not its newest");
     shows(reseal(|_, openers| openers.clear()), Promise::Secrecy, "which nobody had sent to it");
+}
+
+#[test]
+fn what_a_lost_or_expelled_sender_wrote_is_owed_by_those_who_hold_it() {
+    let without = |peer, is_lost: fn(&Memo) -> bool| {
+        forged_in(&LOST, peer, |memo| Vec::from_iter(Some(memo).filter(|it| !is_lost(it))))
+    };
+    let good = without(0, |_| false);
+    assert_eq!(good.exit_status(), 0, "{good}");
+    let is_come = |it: &Memo| matches!(it, Memo::Came(_));
+    shows(without(5, is_come), Promise::Progress, "peer 5 was not passed peer 1's alert");
+    shows(
+        without(5, |it| *it == Memo::Over),
+        Promise::Progress,
+        "peer 5 was not passed the end of",
+    );
+    shows(without(4, is_come), Promise::Progress, "peer 4 did not get peer 6's text");
+}
+
+#[test]
+fn a_roll_call_lists_the_dropped_and_loses_no_name() {
+    let struck = |lost: usize, after: usize| {
+        let mut lists = 0..;
+        forged_in(&LOST, 0, |mut memo| {
+            if let Memo::Listed(names) = &mut memo
+                && lists.next() >= Some(after)
+            {
+                names.retain(|it| *it != LOST.log.devices[lost]);
+            }
+            vec![memo]
+        })
+    };
+    shows(struck(1, 0), Promise::Integrity, "listed the roll of");
+    shows(struck(5, 3), Promise::Integrity, "listed the roll of");
 }
