@@ -20,7 +20,10 @@ impl Resampler {
     /// Both rates must be above zero.
     pub fn new(from: u32, to: u32) -> Self {
         let taps = TAPS * from.div_ceil(to) as usize;
-        let shape = SincInterpolationParameters::new(taps, WindowFunction::BlackmanHarris2);
+        // A telephone's band reaches 3,400 Hz of the 4,000 that its rate allows, and needs the steeper edge.
+        let is_narrow = from.min(to) < crate::RATE;
+        let window = if is_narrow { WindowFunction::Blackman } else { WindowFunction::BlackmanHarris2 };
+        let shape = SincInterpolationParameters::new(taps, window);
         let ratio = f64::from(to) / f64::from(from);
         let filter = (from != to).then(|| {
             Async::new_sinc(ratio, 1.0, &shape, CHUNK, 1, FixedAsync::Input).expect("a sound ratio")

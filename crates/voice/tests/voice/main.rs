@@ -13,3 +13,4 @@ mod rungs;
 mod signal;
 mod squelch;
 mod talking;
+mod tones;
