@@ -16,3 +16,11 @@ That let `RENÉ` ring RENE, as the tester of that fix found. A known callsign th
 **Test.** `a_known_callsign_never_rings_somebody_who_has_it_for_a_name`, and `a_name_rings_again_once_the_member_who_had_it_for_a_callsign_has_left`. Also all of `ringing/callsigns.rs` in `muster-node`.
 
 **Cost.** Charlie Fox must then be rung by more of his name. Any other callsign that is typed can still be taken for a name.
+
+## After a restart
+
+**Found by** a developer (a model), from reading. Missed rings outlast a restart, and the peer's memory of its callers did not. So Ring back could again ring a namesake.
+The session now gives the peer those callsigns before each ring: `ringing_back_after_a_restart_rings_nobody_who_has_the_callsign_for_a_name`.
+
+**Still open.** A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
+is the same as if the word were only a name. Only giving up rings by one word would end that. `a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name` is marked.

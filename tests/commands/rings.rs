@@ -109,3 +109,44 @@ fn a_ring_does_not_keep_a_peer_that_is_hanging_up() {
     let _anas = ana.start(&["ring", "LOG-2", "--via", &address]);
     assert_eq!(bens.exit(), 0);
 }
+
+#[test]
+fn ringing_back_after_a_restart_rings_nobody_who_has_the_callsign_for_a_name() {
+    let [ana, di, fox] =
+        enrolled([ROSTER[0], ("Di Cole", "CHARLIE", ""), ("Charlie Fox", "LOG-2", "")]);
+    let (mut anas, address) = ana.up(&[]);
+    let dis = di.start(&["ring", "MED-1", "--via", &address]);
+    ring(&mut anas, "ringing");
+    dis.signal(Signal::SIGINT);
+    anas.next("ring");
+    anas.signal(Signal::SIGINT);
+    assert_eq!(anas.exit(), 0);
+    let (_foxs, address) = fox.up(&[]);
+    let _anas = ana.up(&["--via", &address]);
+    ana.run(&["ring", "CHARLIE"]).fails(12, "unreachable");
+}
+
+#[test]
+fn a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name() {
+    let [ana, _di, fox] =
+        enrolled([ROSTER[0], ("Di Cole", "CHARLIE", ""), ("Charlie Fox", "LOG-2", "")]);
+    let (_foxs, address) = fox.up(&[]);
+    let mut anas = ana.start(&["ring", "CHARLIE", "--via", &address]);
+    let news = anas.until("ring", |it| it["state"] == "ringing" || it["state"] == "unreachable");
+    muster_known::issue("A callsign can ring its namesake", "Charlie Fox was rung", || {
+        assert!(news["state"] == "unreachable", "{} was rung", news["name"].as_str().unwrap());
+    });
+}
+
+#[test]
+fn a_ring_whose_reader_has_gone_still_ends_with_its_own_status() {
+    let [ana, ben, ..] = enrolled(ROSTER);
+    let (mut bens, address) = ben.up(&[]);
+    let _anas = ana.up(&["--via", &address]);
+    let mut command = ana.command(&["ring", "LOG-2", "--json"]);
+    command.stdout(std::io::pipe().unwrap().1);
+    let mut rung = Process::adopt(command.spawn().unwrap());
+    ring(&mut bens, "ringing");
+    ben.ask(&["decline"]);
+    assert_eq!(rung.exit(), 30);
+}

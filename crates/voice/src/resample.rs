@@ -22,7 +22,8 @@ impl Resampler {
         let taps = TAPS * from.div_ceil(to) as usize;
         // A telephone's band reaches 3,400 Hz of the 4,000 that its rate allows, and needs the steeper edge.
         let is_narrow = from.min(to) < crate::RATE;
-        let window = if is_narrow { WindowFunction::Blackman } else { WindowFunction::BlackmanHarris2 };
+        let window =
+            if is_narrow { WindowFunction::Blackman } else { WindowFunction::BlackmanHarris2 };
         let shape = SincInterpolationParameters::new(taps, window);
         let ratio = f64::from(to) / f64::from(from);
         let filter = (from != to).then(|| {

@@ -205,3 +205,32 @@ fn a_keyer_is_started_again_under_its_name_once_the_program_s_file_has_gone() {
     gateway.becomes("transmitting");
     assert_ne!(eventually(keyer), first);
 }
+
+#[test]
+fn two_peers_on_bare_pipes_do_not_loop_through_radios_that_amplify() {
+    let [ann, north, south] = ["Ann", "North", "South"].map(Device::new);
+    let (_anns, ticket) = ops(&ann);
+    let pipes = ["join", &ticket, "--mic", "-", "--speaker", "-", "--rate", "8000", "--json"];
+    let both = [&north, &south].map(|device| Gateway::spawn(peer(device, &pipes), 0.0));
+    until_listeners_are(&ann, 2);
+    both[0].receive_tune();
+    // In blocks that the first has aired.
+    let (mut passed, mut last_sound) = (0, 0);
+    while passed < 1_200 {
+        thread::sleep(Duration::from_millis(5));
+        for from in 0..2 {
+            for (_, block) in std::mem::take(&mut *both[from].aired.lock().unwrap()) {
+                passed += 1 - from;
+                if block.iter().any(|pcm| *pcm > 1_000) {
+                    last_sound = passed;
+                    let louder =
+                        block.iter().map(|pcm| (f32::from(*pcm) / 8_192.0).clamp(-0.9, 0.9));
+                    both[1 - from].to_receive.lock().unwrap().extend(louder);
+                }
+            }
+        }
+    }
+    muster_known::issue("Bare pipes can loop", "it still goes round", || {
+        assert!(last_sound < 1_000, "it still goes round");
+    });
+}

@@ -67,6 +67,13 @@ impl Ringing {
 }
 
 impl Peer {
+    /// Says that this is somebody's callsign, so that [`Self::ring`] takes it for nobody's name.
+    pub fn know_callsign(&mut self, callsign: Name) {
+        if let Some(phone) = &mut self.ringing.phone {
+            phone.callsigns.insert(callsign);
+        }
+    }
+
     /// Rings the person with this callsign or name, in any letter case. [`Action::Ring`] follows
     /// with each change. If that person is ringing this device, it answers them.
     pub fn ring(&mut self, now: Time, name: Name) -> Result<RingId, RingError> {

@@ -91,7 +91,12 @@ impl Session {
             {
                 return Err(RingError::NotRinging.into());
             }
-            Dial::Ring(name) => (cx.peer.ring(cx.now, name)?, true),
+            Dial::Ring(name) => {
+                // Missed rings outlast a restart, and the peer's memory of callers does not.
+                let missed = self.standby.desk.missed(cx.now).into_iter();
+                missed.flat_map(|it| it.callsign.parse()).for_each(|it| cx.peer.know_callsign(it));
+                (cx.peer.ring(cx.now, name)?, true)
+            }
             Dial::Answer(_) => (cx.peer.answer(cx.now)?, true),
             Dial::Cancel if !matches!(current, Some((_, Direction::Outgoing))) => return Ok(()),
             Dial::Decline(_) | Dial::Cancel => (cx.peer.end_ring(cx.now)?, false),

@@ -31,7 +31,7 @@ pub struct Phone {
     /// Who has rung lately, oldest first.
     callers: VecDeque<(DeviceId, Time)>,
     /// Those of all who have rung, and may be rung back. Each takes a card.
-    callsigns: BTreeSet<Name>,
+    pub callsigns: BTreeSet<Name>,
     /// As of when the last ring was placed, since a member may be dropped during the search.
     known: Known,
     rings: u32,
