@@ -69,6 +69,10 @@ impl Handsets {
     pub fn start(home: &Path, laptop: Carrying) -> Self {
         let (folder, (running, announcement)) = (home.join(FOLDER), Default::default());
         let handsets = Self { folder, laptop: Arc::new(laptop), running, announcement };
+        // One that does not parse may hold a root's own key, which must not stay.
+        if matches!(read_setting(&handsets.folder, ROOT), Ok(Some(_))) {
+            let _ = provide_root(&handsets.folder);
+        }
         for found in fs::read_dir(&handsets.folder).into_iter().flatten().flatten() {
             if let (Ok(id), Ok(Some(name))) =
                 (found.file_name().into_string(), read_setting(found.path(), LABEL))
@@ -100,9 +104,7 @@ impl Handsets {
             );
         }
         let save = || {
-            if root_in(&self.folder).is_none() {
-                save_setting(&self.folder, ROOT, &Root::new(&mut fresh_random())?.text())?;
-            }
+            provide_root(&self.folder)?;
             save_setting(self.folder.join(&id), LABEL, name.as_str())
         };
         save().map_err(|error| unsaved(&self.folder, error))?;
@@ -223,6 +225,13 @@ pub fn follow_laptop() {
 pub fn root_of(handset: &Path) -> Result<Root, Failure> {
     let problem = "the laptop's certificate is damaged: add a handset, which makes a new one";
     handset.parent().and_then(root_in).ok_or(Reason::BadHome.because(problem))
+}
+
+fn provide_root(folder: &Path) -> io::Result<()> {
+    match root_in(folder) {
+        Some(_) => Ok(()),
+        None => save_setting(folder, ROOT, &Root::new(&mut fresh_random())?.text()),
+    }
 }
 
 fn root_in(folder: &Path) -> Option<Root> {

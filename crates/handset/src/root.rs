@@ -1,5 +1,8 @@
 //! A laptop's own certificate authority. It can vouch for one name and for no address, so a phone
 //! that trusts it has put nothing else at risk.
+//!
+//! Some phones ignore the limits in a root. So the root signs one intermediate, which repeats them,
+//! and its own key is never kept.
 
 use std::io;
 use std::net::TcpStream;
@@ -21,11 +24,12 @@ use rustls::{ServerConfig, ServerConnection, StreamOwned};
 /// are often wrong. iOS takes none that lasts over 825 days.
 const LEEWAY: Duration = Duration::from_secs(400 * 24 * 3_600);
 
-/// The authority, with its key.
+/// The authority, with the key of its intermediate.
 pub struct Root {
     name: String,
     key: KeyPair,
     certificate: Vec<u8>,
+    intermediate: Vec<u8>,
 }
 
 /// What a server needs to prove that it has the root's name.
@@ -35,22 +39,28 @@ impl Root {
     /// Makes one, for a name of its own under `.local`.
     pub fn new(random: &mut Random) -> io::Result<Self> {
         let name = format!("muster-{}.local", HEXLOWER.encode(&random.bytes::<4>()));
-        let key = KeyPair::generate().map_err(io::Error::other)?;
-        let certificate = authority(&name).self_signed(&key).map_err(io::Error::other)?;
-        Ok(Self { name, key, certificate: certificate.der().to_vec() })
+        let make = || {
+            let (root_key, key) = (KeyPair::generate()?, KeyPair::generate()?);
+            let certificate = root(&name).self_signed(&root_key)?.der().to_vec();
+            let signed =
+                intermediate(&name).signed_by(&key, &Issuer::new(root(&name), root_key))?;
+            Ok(Self { name: name.clone(), key, certificate, intermediate: signed.der().to_vec() })
+        };
+        make().map_err(io::Error::other::<rcgen::Error>)
     }
 
     /// Reads what [`Self::text`] wrote.
     pub fn parse(text: &str) -> Option<Self> {
-        let [name, key, certificate] = Vec::from_iter(text.lines())[..] else { return None };
-        let [key, certificate] = [key, certificate].map(|it| BASE64.decode(it.as_bytes()).ok());
-        Some(Self { name: name.into(), key: key?.try_into().ok()?, certificate: certificate? })
+        let [name, key, root, signed] = Vec::from_iter(text.lines())[..] else { return None };
+        let [key, root, signed] = [key, root, signed].map(|it| BASE64.decode(it.as_bytes()).ok());
+        let (name, key) = (name.into(), key?.try_into().ok()?);
+        Some(Self { name, key, certificate: root?, intermediate: signed? })
     }
 
     /// All of it, the key too.
     pub fn text(&self) -> String {
-        let key = BASE64.encode(self.key.serialized_der());
-        [&self.name, &key, &BASE64.encode(&self.certificate)].map(String::as_str).join("\n")
+        let parts = [self.key.serialized_der(), &self.certificate, &self.intermediate];
+        format!("{}\n{}", self.name, parts.map(|it| BASE64.encode(it)).join("\n"))
     }
 
     /// The one name that it vouches for.
@@ -82,8 +92,9 @@ impl Root {
         let now = SystemTime::now();
         (server.not_before, server.not_after) = ((now - LEEWAY).into(), (now + LEEWAY).into());
         let key = KeyPair::generate().map_err(io::Error::other)?;
-        let signed = server.signed_by(&key, &Issuer::new(authority(&self.name), &self.key));
-        let chain = vec![signed.map_err(io::Error::other)?.der().clone()];
+        let signed = server.signed_by(&key, &Issuer::new(intermediate(&self.name), &self.key));
+        let chain =
+            vec![signed.map_err(io::Error::other)?.der().clone(), self.intermediate.clone().into()];
         let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
         let config = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions();
@@ -103,10 +114,19 @@ impl Tls {
     }
 }
 
-fn authority(name: &str) -> CertificateParams {
+fn root(name: &str) -> CertificateParams {
+    authority(name, "Muster", 1)
+}
+
+fn intermediate(name: &str) -> CertificateParams {
+    authority(name, "Muster laptop", 0)
+}
+
+/// One that may have so many others `below` it.
+fn authority(name: &str, title: &str, below: u8) -> CertificateParams {
     let mut root = CertificateParams::default();
-    root.distinguished_name.push(DnType::CommonName, format!("Muster, only for {name}"));
-    root.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    root.distinguished_name.push(DnType::CommonName, format!("{title}, only for {name}"));
+    root.is_ca = IsCa::Ca(BasicConstraints::Constrained(below));
     root.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     root.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     (root.not_before, root.not_after) = (date_time_ymd(2000, 1, 1), date_time_ymd(2099, 1, 1));
@@ -133,6 +153,8 @@ mod tests {
             (TcpListener::bind("127.0.0.1:0").unwrap(), root.tls_for(name).unwrap());
         let mut trusted = RootCertStore::empty();
         trusted.add(root.certificate().to_vec().into()).unwrap();
+        // As Chrome does on Android.
+        trusted.roots[0].name_constraints = None;
         let config = ClientConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
             .unwrap()
