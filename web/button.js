@@ -2,6 +2,7 @@
 
 import { drawBanner, find, findButton, write } from "./draw.js";
 import { hint } from "./hint.js";
+import { unfinishedBox } from "./typing.js";
 
 /** @import { Send, TalkButton } from "./scene.js" */
 
@@ -25,6 +26,8 @@ export function focusTalk() {
 export function wireButton(send) {
   /** Whether the small button closes the microphone. */
   let mutes = false;
+  /** The call that the button is shown to talk on. */
+  let call = "";
   /** What holds it down: a pointer by its id, a key, or a latch. @type {number | string | undefined} */
   let holder;
   /** When a key last pressed some other button. */
@@ -34,7 +37,7 @@ export function wireButton(send) {
   function press(by) {
     if ((holder !== undefined && holder !== "latch") || talk.disabled) return;
     holder = by;
-    send("press");
+    send({ on: [call, "press"] });
   }
 
   /** Only what began a press ends it. @param {typeof holder} by */
@@ -47,7 +50,9 @@ export function wireButton(send) {
   /** Space talks from anywhere, unless the keyboard is on another control. @param {KeyboardEvent} e */
   function isTalkKey({ key, target }) {
     if (target === talk) return key === " " || key === "Enter";
-    return key === " " && !(target instanceof Element && target.matches("button, input"));
+    // Held on these, it would act when it is let go: just as the person stops talking.
+    const control = ":is(button, input):not(#open, #safety *)";
+    return key === " " && !(target instanceof Element && target.matches(control));
   }
 
   talk.onpointerdown = (event) => {
@@ -65,6 +70,8 @@ export function wireButton(send) {
   addEventListener("click", ({ detail, target }) => {
     const typing = target instanceof HTMLInputElement || document.querySelector("dialog[open]");
     if (detail > 0 && !typing) focusTalk();
+    else if (detail > 0 && target !== talk && !(target instanceof HTMLInputElement))
+      unfinishedBox()?.focus();
     keyedAt = detail === 0 && target !== talk ? performance.now() : -Infinity;
   });
   addEventListener("keydown", (event) => {
@@ -83,18 +90,20 @@ export function wireButton(send) {
   });
   addEventListener("blur", () => release());
   document.addEventListener("visibilitychange", () => release());
-  open.onclick = () => send(mutes ? "mute" : "open");
+  open.onclick = () => send(mutes ? "mute" : { on: [call, "open"] });
 
   /** @param {TalkButton} button */
   return (button) => {
     const { state, urgent } = button;
     mutes = state === "open";
+    call = button.call ?? "";
     drawBanner(talk, button);
     talk.classList.toggle("long", button.headline.length > LONG);
     const live = ["pressed", "open", "unattended"].includes(state);
     talk.disabled = open.disabled = ["unattended", "missing", "waiting", "useless"].includes(state);
     talk.ariaPressed = String(live);
-    open.ariaPressed = open.dataset.means = String(mutes);
+    open.ariaPressed = String(mutes);
+    open.dataset.means = `${mutes} ${call}`;
     open.toggleAttribute("data-always", mutes);
     write(open, mutes ? (urgent ? "End urgent" : "Mute") : "Keep microphone open");
     if (talk.disabled) release();

@@ -79,9 +79,10 @@ export class HandsetSound {
 
   /**
    * The laptop gets silence unless the microphone is live, however late it hears of a release.
-   * @param {Act} act
+   * @param {Act} sent
    */
-  follow(act) {
+  follow(sent) {
+    const act = typeof sent === "object" && "on" in sent ? sent.on[1] : sent;
     if (act === "press" || act === "release") this.#pressed = act === "press";
     if (act === "open" || act === "mute" || act === "press") this.#open = act === "open";
     this.#gate();

@@ -146,7 +146,7 @@ function end(why) {
   const nothing = { me: "", desk: null, ring: null, standby: null, calls: [], sound: false };
   draw({
     ...nothing,
-    button: { ...why, state: "useless", urgent: false },
+    button: { ...why, state: "useless", urgent: false, call: null },
     alarm: null,
     notes: { cards: [], boards: [], sharing: false, position: "", wants_fix: false },
     notices: [],

@@ -23,6 +23,7 @@ export interface Banner {
 export interface TalkButton extends Banner {
   state: "muted" | "pressed" | "open" | "unattended" | "missing" | "waiting" | "useless";
   urgent: boolean;
+  call: string | null;
 }
 
 export interface Desk {
@@ -162,9 +163,8 @@ export type Word =
 export type Order = "urgent" | "invite" | "leave" | "regroup" | { expel: string };
 
 export type Act =
-  | "press"
+  | { on: [string, "press" | "open"] }
   | "release"
-  | "open"
   | "mute"
   | "start"
   | { ticket: string }

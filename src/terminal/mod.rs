@@ -2,6 +2,7 @@
 //! terminal can stop for ever in either direction, and the button and the exit must work even then.
 
 mod answer;
+mod guard;
 mod layout;
 #[cfg_attr(unix, path = "unix.rs")]
 #[cfg_attr(windows, path = "windows.rs")]
@@ -129,12 +130,20 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
             Err(RecvTimeoutError::Disconnected) => break,
             burst => burst.unwrap_or_default(),
         };
-        let is_text = is_text(&burst);
-        for event in burst {
+        view.backlog.note_look(muster_node::now(), !burst.is_empty());
+        let is_wordy = is_text(&burst);
+        let is_text = is_wordy && !view.takes_text();
+        for (at, event) in burst.into_iter().enumerate() {
             match event {
                 Event::Key(key) if key == CTRL_C => crate::signals::interrupt()?,
                 Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {}
-                Event::Key(_) if is_text && !view.takes_text() => view.paste(""),
+                // A slow link bunches `t` with the first words. They go into its box, and wait for Enter.
+                Event::Key(key)
+                    if is_text && (at > 0 || !matches!(key.code.as_char(), Some('t' | 'T'))) =>
+                {
+                    view.paste(&String::from_iter(key.code.as_char()))
+                }
+                Event::Key(_) if is_wordy && !is_text && !view.takes_text() => view.paste(""),
                 Event::Key(key) => {
                     view.handle_key(Instant::now(), key.code);
                     // The next key of the burst acts on what this one has done.

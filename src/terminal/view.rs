@@ -12,11 +12,12 @@ use muster_session::screen::button::Switch;
 use muster_session::screen::call_scene::{Ask, CallScene, MemberRow};
 use muster_session::screen::desk::RingScene;
 use muster_session::screen::scene::Scene;
-use muster_session::screen::{Gesture, Invitation, Screens};
+use muster_session::screen::{Backlog, Gesture, Invitation, Screens};
 use muster_session::session::{CallRequest, Dial};
 use muster_session::wording::sentence;
 
 use super::answer::{Answer, Offer};
+use super::guard::Guard;
 
 /// A terminal does not say when a key comes up, but a held key repeats. These are how long the
 /// first repeat, and each later one, may take before the key counts as let go.
@@ -43,6 +44,10 @@ pub struct TerminalView {
     /// The call that the keys last acted on, and how many calls have had that place.
     turn: (String, u32),
     card: notes::CardOnOffer,
+    pub backlog: Backlog,
+    guard: Guard,
+    /// Whether the next scene shows what a key has done.
+    has_acted: bool,
 }
 
 /// What covers the calls.
@@ -76,6 +81,9 @@ impl TerminalView {
             panicked_at: None,
             turn: Default::default(),
             card: Default::default(),
+            backlog: Backlog::new(muster_node::now()),
+            guard: Guard::default(),
+            has_acted: false,
         }
     }
 
@@ -84,7 +92,12 @@ impl TerminalView {
             self.let_go();
         }
         let before = self.ticket_rounds();
+        let aim = (self.is_open(), self.buttons_call());
         self.scene = self.screens.scene().or(self.scene.take());
+        let has_changed = aim.1.is_some() && aim != (self.is_open(), self.buttons_call());
+        if !std::mem::take(&mut self.has_acted) && has_changed {
+            self.guard.note_change(Instant::now());
+        }
         self.follow_cards();
         let rounds = self.ticket_rounds();
         let is_cancelled = |it: &Invitation| before.get(&it.call) != rounds.get(&it.call);
@@ -129,10 +142,14 @@ impl TerminalView {
         }
         // Caps Lock must not keep anybody from answering.
         let key = key.as_char().map_or(key, |letter| KeyCode::Char(letter.to_ascii_lowercase()));
+        if self.guard.is_stray(now, key) {
+            self.sheet = Sheet::None;
+            return;
+        }
         if key == KeyCode::Char(' ') {
             let wait = if self.held_until.is_some() { NEXT_REPEAT } else { FIRST_REPEAT };
             self.held_until = Some(now + wait);
-            return self.act(Gesture::Press);
+            return self.go_live(Gesture::Press);
         }
         if matches!(key, KeyCode::Char('u' | 'y'))
             && self.panicked_at.is_some_and(|at| now < at + PANIC)
@@ -142,7 +159,12 @@ impl TerminalView {
         }
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {
-            Sheet::None => self.handle_desk_key(key),
+            Sheet::None => {
+                self.handle_desk_key(key);
+                if matches!(key, KeyCode::Char('t' | 'c')) && !self.takes_text() {
+                    self.guard.note_stray(now);
+                }
+            }
             Sheet::Answer(mut answer) => match key.as_char().filter(char::is_ascii_digit) {
                 Some(digit) => match answer.push(digit) {
                     Some(act) => self.act(act),
@@ -179,7 +201,7 @@ impl TerminalView {
     pub fn paste(&mut self, text: &str) {
         if !self.takes_text() {
             self.message = "Pasted text is ignored here.".into();
-            return;
+            return self.guard.note_stray(Instant::now());
         }
         let letters = text.chars().map(|letter| if letter.is_control() { ' ' } else { letter });
         letters.for_each(|letter| self.handle_key(Instant::now(), KeyCode::Char(letter)));
@@ -264,8 +286,12 @@ impl TerminalView {
         // Until there has been a second call, no key can have been meant for another.
         let number = Some(self.turn.1).filter(|turn| *turn > 1);
         match key {
+            KeyCode::Char('o') if self.is_open() => self.act(Gesture::Mute),
+            KeyCode::Char('o') if self.guard.has_seen_button(Instant::now()) => {
+                self.go_live(Gesture::Open)
+            }
             KeyCode::Char('o') => {
-                self.act(if self.is_open() { Gesture::Mute } else { Gesture::Open })
+                self.message = "The button changed as you typed. It is muted.".into()
             }
             KeyCode::Char('u') if self.scene.as_ref().is_some_and(|it| it.button.urgent) => {
                 self.act(Gesture::Mute)
@@ -322,8 +348,19 @@ impl TerminalView {
         self.scene.as_ref().is_some_and(|scene| scene.button.state == Switch::Open)
     }
 
+    fn buttons_call(&self) -> Option<String> {
+        self.scene.as_ref()?.button.call.clone()
+    }
+
+    fn go_live(&mut self, how: Gesture) {
+        if let Some(call) = self.buttons_call() {
+            self.act(Gesture::On(call, how.into()));
+        }
+    }
+
     fn act(&mut self, act: Gesture) {
-        match self.screens.act(act) {
+        self.has_acted |= matches!(act, Gesture::On(..) | Gesture::Mute | Gesture::Choose(_));
+        match self.backlog.admit(&act).and_then(|()| self.screens.act(act)) {
             Ok(None) => {}
             Ok(Some(invitation)) => self.sheet = Sheet::Invitation(invitation),
             Err(failure) => self.message = sentence(&failure.message),

@@ -1,5 +1,7 @@
 //! The live screen, in a terminal that pastes, stalls and is closed.
 
+mod stale;
+
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::process::Command;

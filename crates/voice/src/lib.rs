@@ -39,7 +39,7 @@ pub use jitter::Reception;
 pub use mouth::{Mouth, Spoken};
 pub use reel::{REORDER, Reel};
 pub use resample::Resampler;
-pub use talk::{Microphone, PRESS_LIMIT, Talk};
+pub use talk::{ASLEEP, Microphone, PRESS_LIMIT, Talk};
 pub use tone::Tone;
 
 /// Samples a second.

@@ -8,7 +8,7 @@ use muster_base::{CallId, Time, ms};
 /// How long the button can be held: a stuck one must not take over the call.
 pub const PRESS_LIMIT: Duration = ms(60_000);
 /// A longer time without [`Talk::tick`] means that the device was asleep.
-const ASLEEP: Duration = ms(2_500);
+pub const ASLEEP: Duration = ms(2_500);
 /// A longer time without one means a stall, through which a gesture may be waiting to be read.
 const STALLED: Duration = ms(250);
 

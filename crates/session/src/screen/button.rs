@@ -12,6 +12,8 @@ pub struct Button {
     pub state: Switch,
     /// Whether an urgent press is under way.
     pub urgent: bool,
+    /// The call that it talks on, by a name that outlasts a regroup or a closing.
+    pub call: Option<String>,
     #[serde(flatten)]
     pub banner: Banner,
 }
@@ -72,7 +74,7 @@ impl Button {
         let headline = several.then_some(call).map_or(verb.into(), |call| {
             format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
         });
-        Self { state, urgent, banner: Banner::new(mood, headline, detail) }
+        Self { state, urgent, call: None, banner: Banner::new(mood, headline, detail) }
     }
 
     pub(super) fn verb(microphone: Microphone) -> &'static str {
@@ -95,7 +97,7 @@ impl Button {
             Microphone::Open => (Switch::Open, Mood::Bad, "Not muted: you are heard once it works"),
             _ => (Switch::Missing, Mood::Doubtful, "Nobody can hear you"),
         };
-        Self { state, urgent, banner: Banner::new(mood, "No microphone", detail) }
+        Self { state, urgent, call: None, banner: Banner::new(mood, "No microphone", detail) }
     }
 
     pub fn without_call() -> Self {
@@ -106,13 +108,14 @@ impl Button {
         let name = name.unwrap_or("The chosen channel");
         let detail = format!("{name} has no call yet. Wait, or choose another channel");
         let banner = Banner::new(Mood::Doubtful, "Muted", detail);
-        Self { state: Switch::Waiting, urgent: false, banner }
+        Self { state: Switch::Waiting, urgent: false, call: None, banner }
     }
 
     fn useless(headline: &str, detail: &str) -> Self {
         Self {
             state: Switch::Useless,
             urgent: false,
+            call: None,
             banner: Banner::new(Mood::Calm, headline, detail),
         }
     }

@@ -1,13 +1,16 @@
 //! The screens: the page and the terminal. Both draw one [`Scene`] and send the same [`Gesture`]s, from
 //! threads of their own, so neither decides anything and neither can hold up the peer.
 
+mod backlog;
 pub mod button;
 pub mod call_scene;
 pub mod desk;
 mod feedback;
+mod gesture;
 mod group;
 pub mod notes;
 mod page;
+mod repeat;
 pub mod scene;
 
 use std::ffi::OsStr;
@@ -20,12 +23,15 @@ use std::time::Duration;
 
 use muster_node::{Handle, Opening, Time};
 use muster_voice::{Microphone, Talk, Tone};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
+pub use self::backlog::Backlog;
 use self::button::Button;
+pub use self::gesture::Gesture;
 use self::group::Group;
 use self::page::Page;
 pub use self::page::{CERTIFICATE, HandsetDoor, Settings};
+use self::repeat::Repeats;
 use self::scene::Scene;
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
@@ -44,43 +50,9 @@ pub struct Screens {
     page: Mutex<Option<Arc<Page>>>,
     settings: OnceLock<Arc<dyn Settings>>,
     feedback: Mutex<Group>,
+    repeats: Repeats,
     /// What the screens are left showing once the session is over.
     ending: OnceLock<Scene>,
-}
-
-/// What a person can do on a screen.
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Gesture {
-    Press,
-    Release,
-    Open,
-    Mute,
-    /// Talk on the call with this id.
-    Choose(String),
-    /// Talk on that one too, or no longer.
-    Also(String, bool),
-    /// Change how this channel is heard.
-    Listen(String, crate::session::LevelChange),
-    Order(String, CallRequest),
-    /// With no call, it means what it would as a command.
-    Note(Option<String>, NoteRequest),
-    /// Answer the question that was shown under this number.
-    Vote {
-        number: u32,
-        yes: bool,
-    },
-    /// Start a call that people join by ticket.
-    Start,
-    /// Join with the ticket in this text.
-    Ticket(String),
-    /// Wait for a call on this channel.
-    Join(String),
-    /// Start a call on this channel.
-    OpenChannel(String),
-    /// Ring whoever has this name, as it was typed.
-    Ring(String),
-    Dial(Dial),
 }
 
 /// A ticket, as text and as a QR code.
@@ -101,6 +73,7 @@ impl Screens {
             page: Mutex::default(),
             settings: OnceLock::new(),
             feedback: Mutex::default(),
+            repeats: Repeats::default(),
             ending: OnceLock::new(),
         })
     }
@@ -122,7 +95,7 @@ impl Screens {
 
     /// The page's secret address, which for a handset is a new pairing code. The first call starts to serve it.
     pub fn address(self: &Arc<Self>) -> Result<String, Failure> {
-        Ok(self.page()?.address())
+        Ok(self.page()?.new_address()?)
     }
 
     /// Has the desktop open the page.
@@ -179,11 +152,12 @@ impl Screens {
             Some(_) if !sound.has_microphone() => Button::without_microphone(microphone, urgent),
             Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
         };
+        let button = Button { call: chosen.map(|id| id.origin().to_string()), ..button };
         let speaking =
             sound.speaking().map(|all| Vec::from_iter(all.iter().map(ToString::to_string)));
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
         let faults = sound.faults().into_iter().filter(|_| sound.is_needed());
-        let faults = faults.map(|fault| fault.message).collect();
+        let faults = faults.map(|fault| fault.message).chain(self.repeats.notice()).collect();
         let mut scene = Scene::new(&glance, button, chosen, speaking.as_deref(), faults);
         if reaches.len() > 1 {
             let microphone = call.filter(|_| sound.has_microphone()).map(|_| microphone);
@@ -201,6 +175,14 @@ impl Screens {
             Gesture::Release => self.talk(Talk::release),
             Gesture::Open => self.go_live(now, Talk::open),
             Gesture::Mute => self.talk(Talk::mute),
+            Gesture::On(call, act) => {
+                let chosen = self.sound.as_ref().and_then(|sound| sound.talk().selected());
+                if chosen.is_none_or(|id| id.origin().to_string() != call) {
+                    return Err(Reason::NotPossible
+                        .because("the button is on another call now. Look, and try again"));
+                }
+                return self.act(*act);
+            }
             Gesture::Choose(call) => {
                 if let Some(id) = self.shown_call(&call)? {
                     self.session.call(move |session, cx| session.choose(cx, id))?;
@@ -226,8 +208,7 @@ impl Screens {
                 let (request, (sink, reports)) =
                     (ControlRequest::Note { call, request }, Subscriber::new());
                 self.session.call(|session, cx| session.serve(cx, request, sink))??;
-                // A message lasts only as long as somebody waits for it.
-                is_message.then(|| std::thread::spawn(move || reports.iter().count()));
+                is_message.then(|| self.repeats.follow(reports));
             }
             Gesture::Vote { number, yes } => {
                 let order =

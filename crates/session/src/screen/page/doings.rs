@@ -6,7 +6,7 @@
 use std::sync::Mutex;
 
 use super::sockets::{ToPage, words_for};
-use crate::screen::{Gesture, Screens};
+use crate::screen::{Backlog, Gesture, Screens};
 use crate::session::{CallRequest, Dial, Session};
 use crate::sound::lock;
 
@@ -24,6 +24,7 @@ pub struct Doings {
     opened: bool,
     /// A ring opens the microphone by itself, and only later.
     dialled: bool,
+    backlog: Option<Backlog>,
 }
 
 /// One socket's turn to act. Its end closes the microphone, since nothing is left to show it.
@@ -52,6 +53,7 @@ impl<'a> Turn<'a> {
         if doings.socket != self.socket {
             return Vec::from_iter(act.map(|_| ToPage::Problem(REPLACED.into())));
         }
+        doings.note_look(act.is_some());
         if let Some(act) = act {
             self.read += 1;
             doings.take(self.screens, self.socket, [(self.read, act)]);
@@ -83,7 +85,8 @@ impl Doings {
             if number == self.done + 1 {
                 self.done = number;
                 self.note(&act);
-                self.replies.extend(match screens.act(act) {
+                let outcome = self.note_look(true).admit(&act).and_then(|()| screens.act(act));
+                self.replies.extend(match outcome {
                     Ok(invitation) => invitation.map(ToPage::Invitation),
                     Err(failure) => Some(ToPage::Problem(words_for(&failure))),
                 });
@@ -92,8 +95,16 @@ impl Doings {
         Some(self.done)
     }
 
+    fn note_look(&mut self, has_found: bool) -> &Backlog {
+        let now = muster_node::now();
+        let backlog = self.backlog.get_or_insert(Backlog::new(now));
+        backlog.note_look(now, has_found);
+        backlog
+    }
+
     fn note(&mut self, act: &Gesture) {
         match act {
+            Gesture::On(_, act) => self.note(act),
             Gesture::Press => self.pressed = true,
             Gesture::Release => self.pressed = false,
             Gesture::Open
@@ -117,6 +128,7 @@ impl Doings {
             let _ = (screens.act(Gesture::Mute), screens.act(Gesture::Release));
         }
         *self = Self { socket: self.socket + 1, ..Self::default() };
+        self.note_look(false);
         self.socket
     }
 }

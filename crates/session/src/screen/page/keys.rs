@@ -100,6 +100,14 @@ impl Keys {
         Ok((keys, listener))
     }
 
+    /// Puts out the browser that a handset is paired with, at once and whatever becomes of the write.
+    pub fn unpair(&self) -> io::Result<()> {
+        let WayIn::Paired(offer) = &self.way_in else { return Ok(()) };
+        let mut offer = lock(offer);
+        (*offer, *lock(&self.secret)) = (None, None);
+        save_setting(&self.home, SETTING, &self.setting(""))
+    }
+
     /// What follows the `#` in the page's address. For a handset it is a new pairing code.
     pub fn fragment(&self) -> String {
         match &self.way_in {
@@ -201,6 +209,19 @@ mod tests {
         let (second, _holds_the_port) = open(home.path(), false);
         assert!(!opens(&second, &first.fragment()) && found_again(&second));
         assert!(!found_again(&open(home.path(), false).0));
+    }
+
+    #[test]
+    fn a_browser_that_is_put_out_stays_out_though_no_other_is_paired() {
+        let home = tempfile::tempdir().unwrap();
+        let (keys, _) = open(home.path(), true);
+        let Some(Greeting::Only(secret)) = keys.admit("/pair", keys.fragment().as_bytes()) else {
+            panic!("the code pairs")
+        };
+        keys.unpair().unwrap();
+        assert!(!opens(&keys, &secret) && !keys.still_hold(&secret[33..]));
+        let (restarted, _) = open(home.path(), true);
+        assert!(restarted.port == keys.port && !opens(&restarted, &secret));
     }
 
     #[test]

@@ -65,6 +65,7 @@ const FILES: &[(&str, &str, &str)] = &[
     web_file!("/settings.js", "settings.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),
     web_file!("/steady.js", "steady.js", "text/javascript"),
+    web_file!("/typing.js", "typing.js", "text/javascript"),
     web_file!("/urgent.js", "urgent.js", "text/javascript"),
     web_file!("/worker.js", "worker.js", "text/javascript"),
     web_file!("/worklet.js", "worklet.js", "text/javascript"),
@@ -116,7 +117,12 @@ impl Page {
         Ok(page)
     }
 
-    pub fn address(&self) -> String {
+    /// For a handset it has a new pairing code, and whoever was paired is out.
+    pub fn new_address(&self) -> io::Result<String> {
+        self.gate.keys.unpair().map(|()| self.address())
+    }
+
+    fn address(&self) -> String {
         self.gate.address()
     }
 

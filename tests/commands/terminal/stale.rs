@@ -1,0 +1,29 @@
+//! Keys that come late, or in a bunch, open no microphone.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use super::Window;
+
+#[test]
+fn the_key_to_mute_does_not_open_what_a_sleep_has_muted() {
+    let mut window = Window::open("");
+    window.open_microphone();
+    window.shows("Open microphone");
+    window.bobs.signal(Signal::SIGSTOP);
+    sleep(Duration::from_secs(3));
+    window.types("o");
+    window.bobs.signal(Signal::SIGCONT);
+    window.shows("The button changed as you typed");
+}
+
+#[test]
+fn a_text_whose_first_keys_come_in_a_bunch_is_sent_whole() {
+    let mut window = Window::open("");
+    window.types("tal");
+    window.shows("Text to Ann's call");
+    window.types("l ok\r");
+    assert_eq!(window.anns.next("text")["text"], "all ok");
+}

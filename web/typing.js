@@ -1,0 +1,45 @@
+// Words that are being typed stay words, whatever takes the keyboard from their box. Otherwise each
+// Space among them would open the microphone, or press a button.
+
+/** A rest of this long ends a run of typing. */
+const REST_MS = 1500;
+
+/** The box that was last typed in. @type {HTMLInputElement | undefined} */
+let box;
+let typedAt = -Infinity;
+
+addEventListener("keydown", followKey, true);
+addEventListener("submit", finish, true);
+
+/** The box that the person has not finished with, if it is still in sight. */
+export function unfinishedBox() {
+  return box?.value && box.closest("dialog[open]") ? box : undefined;
+}
+
+function finish() {
+  box = undefined;
+}
+
+/** @param {KeyboardEvent} event */
+function followKey(event) {
+  const { key, target, timeStamp } = event;
+  if (event.ctrlKey || event.metaKey) return;
+  const isLetter = [...key].length === 1;
+  const goesOn = timeStamp < typedAt + REST_MS || (key !== " " && isLetter && unfinishedBox());
+  if (target instanceof HTMLInputElement && target.selectionStart !== null) {
+    if (isLetter) [box, typedAt] = [target, timeStamp];
+    if (target.checkVisibility())
+      return key === "Enter" || key === "Escape" || key === "Tab" ? finish() : undefined;
+  }
+  if (key === "Escape" || key === "Tab") return finish();
+  if (!box || !goesOn) return;
+  if (isLetter) box.value += key;
+  else if (key === "Backspace") box.value = [...box.value].slice(0, -1).join("");
+  else if (key !== "Enter") return;
+  event.preventDefault();
+  event.stopImmediatePropagation();
+  box.dispatchEvent(new Event("input", { bubbles: true }));
+  box.focus();
+  // A Space that is held must come to talk.
+  if (key !== " ") typedAt = timeStamp;
+}
