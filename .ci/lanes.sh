@@ -1,6 +1,9 @@
-# Runs shell functions side by side. Each one's output is printed whole when it ends.
+# Runs shell functions side by side. Each one's output is printed whole when it ends. A lane that
+# fails stops no other: `verdict` names them all.
 
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+failures=$(mktemp)
+started=()
 
 # lane FUNCTION CORE...
 lane() {
@@ -15,41 +18,56 @@ lane() {
     wait $! && status=0 || status=$?
     echo "== $name ended with status $status after $((SECONDS - began)) s on $# cores" >>"$log"
     flock "${BASH_SOURCE[0]}" cat "$log"
+    if ((status)); then
+        printf '== FAILED: %s\n%s\n' "$name" "$(causes "$log")" >>"$failures"
+    fi
     rm "$log"
-    return "$status"
 }
 
-# Waits for every process, and fails if any did.
-all_pass() {
-    local process status=0
-    for process; do
-        wait "$process" || status=1
+# The lines of a lane's output that say what failed, or else its end.
+causes() {
+    grep -E -A 1 -m 20 '\.\.\. FAILED$|^ *✖|BROKEN|^error|failed with status' "$1" || tail "$1"
+}
+
+# Ends the run if any lane has failed.
+verdict() {
+    if [ -s "$failures" ]; then
+        cat "$failures"
+        exit 1
+    fi
+}
+
+# Waits for the lanes that were `started`, and fails if one could not even report.
+finish() {
+    local process
+    for process in "${started[@]}"; do
+        wait "$process"
     done
-    return "$status"
+    started=()
 }
 
 # sharing FUNCTION...: all at once, on all the cores. For work that does not run in real time.
 sharing() {
-    local name started=()
+    local name
     for name; do
         lane "$name" "${cores[@]}" &
         started+=($!)
     done
-    all_pass "${started[@]}"
+    finish
 }
 
 # apart FUNCTION:CORES...: each on cores of its own, as many at once as fit. One that wants more
 # than the machine has gets all of it.
 apart() {
-    local wish taken=0 started=()
+    local wish taken=0
     for wish; do
         if ((taken + ${wish#*:} > ${#cores[@]})); then
-            all_pass "${started[@]}"
-            taken=0 started=()
+            finish
+            taken=0
         fi
         lane "${wish%:*}" "${cores[@]:taken:${wish#*:}}" &
         started+=($!)
         taken=$((taken + ${wish#*:}))
     done
-    all_pass "${started[@]}"
+    finish
 }

@@ -1,9 +1,10 @@
 //! Says its name to some multicast groups ten times a second, and prints what it hears there.
-//! `checks/networks` tests the socket with it.
+//! `checks/networks` tests the socket with it. It ends when its reader does.
 //!
 //! Usage: `multicast NAME LISTEN GROUPS [off]`
 
 use std::error::Error;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,8 +25,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         let say = |(n, to): (usize, &_)| Transmit { to: *to, bytes: format!("{name} {n}").into() };
         socket.send(now(), &mut groups.iter().enumerate().map(say).collect());
         std::thread::sleep(Duration::from_millis(100));
+        let mut heard = String::new();
         socket.receive(now(), Urgencies { prompt: true, unhurried: true }, &mut |_, from, said| {
-            println!("{from} {}", String::from_utf8_lossy(said));
+            heard += &format!("{from} {}\n", String::from_utf8_lossy(said));
         });
+        if std::io::stdout().write_all(heard.as_bytes()).is_err() {
+            return Ok(());
+        }
     }
 }
