@@ -131,19 +131,14 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
             burst => burst.unwrap_or_default(),
         };
         view.backlog.note_look(muster_node::now(), !burst.is_empty());
-        let is_wordy = is_text(&burst);
-        let is_text = is_wordy && !view.takes_text();
+        let (is_text, was_typing) = (is_text(&burst), view.takes_text());
         for (at, event) in burst.into_iter().enumerate() {
             match event {
                 Event::Key(key) if key == CTRL_C => crate::signals::interrupt()?,
                 Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {}
-                // A slow link bunches `t` with the first words. They go into its box, and wait for Enter.
-                Event::Key(key)
-                    if is_text && (at > 0 || !matches!(key.code.as_char(), Some('t' | 'T'))) =>
-                {
-                    view.paste(&String::from_iter(key.code.as_char()))
+                Event::Key(key) if is_text && !(was_typing && view.takes_text()) => {
+                    view.take_bunched(key.code, at == 0)
                 }
-                Event::Key(_) if is_wordy && !is_text && !view.takes_text() => view.paste(""),
                 Event::Key(key) => {
                     view.handle_key(Instant::now(), key.code);
                     // The next key of the burst acts on what this one has done.

@@ -201,10 +201,22 @@ impl TerminalView {
     pub fn paste(&mut self, text: &str) {
         if !self.takes_text() {
             self.message = "Pasted text is ignored here.".into();
-            return self.guard.note_stray(Instant::now());
+            return;
         }
         let letters = text.chars().map(|letter| if letter.is_control() { ' ' } else { letter });
         letters.for_each(|letter| self.handle_key(Instant::now(), KeyCode::Char(letter)));
+    }
+
+    /// Takes a key of a paste that is not marked, or of words that a slow link has bunched. If the first
+    /// opens the box for a text, the rest go into it, and wait for an Enter of their own.
+    pub fn take_bunched(&mut self, key: KeyCode, is_first: bool) {
+        match key.as_char().map(|letter| letter.to_ascii_lowercase()) {
+            _ if self.takes_text() => {}
+            Some('t') if is_first => return self.handle_key(Instant::now(), key),
+            Some('t' | 'c') => self.guard.note_stray(Instant::now()),
+            _ => {}
+        }
+        self.paste(&String::from_iter(key.as_char()));
     }
 
     /// The screen is gone, and can no longer show that the microphone is live.

@@ -157,3 +157,18 @@ test("a page that stands by is not told of the sound card that it would stand in
   await sleep(5000);
   assert.doesNotMatch(await page.innerText("body"), /Cannot use the/);
 });
+
+test("nor is it told so while it takes up the sound for a call", async (t) => {
+  const [ana] = enrol(t, "Ana,A-1,", "Ben,B-2,");
+  const page = await (await ana.up()).page();
+  const told = await page.locator("#notices").evaluateHandle((notices) => {
+    const all = /** @type {string[]} */ ([]);
+    const watch = new MutationObserver(() => all.push(notices.textContent));
+    watch.observe(notices, { childList: true });
+    return all;
+  });
+  await button(page, "Start a call").tap();
+  await sees(page, "Alone in the call");
+  await sees(page, "Hold to talk");
+  assert.deepEqual(await told.jsonValue(), []);
+});

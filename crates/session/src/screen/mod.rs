@@ -157,6 +157,9 @@ impl Screens {
             sound.speaking().map(|all| Vec::from_iter(all.iter().map(ToString::to_string)));
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
         let faults = sound.faults().into_iter().filter(|_| sound.is_needed());
+        // A page tells of its own microphone and loudspeaker, also while it is still taking them up.
+        let has_page = lock(&self.page).as_ref().is_some_and(|page| page.is_watched());
+        let faults = faults.filter(|fault| !(has_page && sound.may_lend(fault.part)));
         let faults = faults.map(|fault| fault.message).chain(self.repeats.notice()).collect();
         let mut scene = Scene::new(&glance, button, chosen, speaking.as_deref(), faults);
         if reaches.len() > 1 {

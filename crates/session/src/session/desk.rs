@@ -110,10 +110,24 @@ impl KeptDesk {
 
 impl Session {
     pub(super) fn review_desk(&mut self, cx: &mut Context) {
-        if self.stays_up && !self.is_gateway() {
+        if self.keeps_button() {
             self.keep_button(cx);
         }
         self.standby.desk.save(cx);
+    }
+
+    /// Notes that the button is to stay on the channel of call `id`. A rung call only borrows it.
+    pub(super) fn note_choice(&mut self, id: CallId) {
+        let Some(call) = self.calls.get(&id).filter(|it| self.keeps_button() && !it.rung) else {
+            return;
+        };
+        let channel = call.channel.clone();
+        let placed = channel.as_ref().and_then(|it| self.on(it)).map(|(id, _)| *id);
+        (self.standby.desk.notes.channel, self.standby.desk.placed) = (channel, placed);
+    }
+
+    fn keeps_button(&self) -> bool {
+        self.stays_up && !self.is_gateway()
     }
 
     /// Channels come back in any order, and the first takes the button. So the button is put on
@@ -127,16 +141,9 @@ impl Session {
         let noted = self.standby.desk.notes.channel.as_ref();
         let (is_there, wanted) = (noted == channel.as_ref(), noted.and_then(|it| self.on(it)));
         let wanted = wanted.map(|(id, _)| *id);
-        let desk = &mut self.standby.desk;
-        match wanted.filter(|id| !is_there && desk.placed != Some(*id)) {
-            Some(id) => {
-                desk.placed = Some(id);
-                self.choose(cx, id);
-            }
-            None => {
-                let placed = channel.as_ref().and_then(|it| self.on(it)).map(|(id, _)| *id);
-                (self.standby.desk.notes.channel, self.standby.desk.placed) = (channel, placed);
-            }
+        match wanted.filter(|id| !is_there && self.standby.desk.placed != Some(*id)) {
+            Some(id) => self.choose(cx, id),
+            None => selected.into_iter().for_each(|id| self.note_choice(id)),
         }
     }
 }

@@ -32,6 +32,7 @@ impl Session {
         }
         self.update_sound(&cx.peer.status(cx.now));
         self.sound.iter().for_each(|sound| sound.talk().select(id));
+        self.note_choice(id);
     }
 
     /// Has the button talk on `id` too, or no longer.

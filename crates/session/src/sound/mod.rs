@@ -395,12 +395,16 @@ impl Sound {
     }
 
     fn lends(&self, part: SoundPart) -> bool {
-        let is_a_device = match part {
+        self.may_lend(part) && self.is_lent()
+    }
+
+    /// Whether a page would stand in for `part`.
+    pub fn may_lend(&self, part: SoundPart) -> bool {
+        match part {
             SoundPart::Microphone => self.options.has_button(),
             SoundPart::Speaker => self.options.plays_aloud(),
             SoundPart::Recorder | SoundPart::Radio => false,
-        };
-        is_a_device && self.is_lent()
+        }
     }
 
     /// An urgent press travels on frames. Where no sound comes, this gives it some silence to go on.

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, Shutdown, TcpListener, TcpStream};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
@@ -120,6 +120,10 @@ impl Page {
     /// For a handset it has a new pairing code, and whoever was paired is out.
     pub fn new_address(&self) -> io::Result<String> {
         self.gate.keys.unpair().map(|()| self.address())
+    }
+
+    pub fn is_watched(&self) -> bool {
+        self.watchers.load(Ordering::SeqCst) > 0
     }
 
     fn address(&self) -> String {
