@@ -121,7 +121,7 @@ fn a_request_is_free_only_if_it_was_made_before_the_device_held_another_call() {
 }
 
 #[test]
-fn a_call_that_is_entered_and_ended_at_once_is_held_unless_its_person_had_hung_up() {
+fn a_call_that_is_entered_and_ended_at_once_is_held() {
     let led_on = |has_hung_up: bool, ends_at| {
         let mut story = Story::new(5, 4000);
         story.deed(1000, Deed::Join(5, 0));
@@ -135,7 +135,7 @@ fn a_call_that_is_entered_and_ended_at_once_is_held_unless_its_person_had_hung_u
         story.act(ends_at, 5, Action::Event(CALL, Event::Ended(Ending::Moved)));
         is_unasked(seated_later(story, 5, 3100), 5)
     };
-    assert_eq!([led_on(true, 3050), led_on(true, 3051), led_on(false, 3050)], [false, true, true]);
+    assert_eq!([led_on(true, 3050), led_on(true, 3051), led_on(false, 3050)], [true; 3]);
 }
 
 #[test]
@@ -224,6 +224,21 @@ fn records_that_are_found_after_the_one_that_is_shown_do_not_take_its_place() {
     for has_third in [false, true] {
         assert!(is_free(true, has_third) && !is_free(false, has_third), "{has_third}");
     }
+}
+
+#[test]
+fn a_second_record_is_the_persons_if_it_was_shown_before_they_hung_it_up() {
+    let is_lawful = |phases: &[Phase]| {
+        let mut story = Story::new(5, 4000);
+        story.restart(2200, 1);
+        offer(&mut story, 2200, OTHER);
+        story.act(2200, 1, Action::Trace(OTHER, Trace::Restored(story.last())));
+        phases.iter().for_each(|it| story.act(2200, 1, Action::Event(OTHER, Event::Phase(*it))));
+        story.act(2300, 1, Action::Event(OTHER, Event::Phase(Phase::Joining)));
+        close(&mut story, 2500, OTHER, RELATIVE);
+        !went_unasked(story)
+    };
+    assert!(is_lawful(&[Phase::Returning, Phase::Leaving]) && !is_lawful(&[Phase::Leaving]));
 }
 
 #[test]

@@ -224,7 +224,6 @@ impl Holdings {
         }
         let is_own = held.last().is_some_and(|own| own.call == noted.call);
         match noted.note {
-            Note::Live(true) if is_led_on_after_a_hang_up(notes, at) => {}
             Note::Restored(_) if is_found_beside(held.last(), notes, noted) => {
                 held.insert(0, *noted);
             }
@@ -246,11 +245,14 @@ impl Holdings {
     }
 }
 
-/// Whether `noted` is of a restart, and of a call that its person had hung up before.
+/// Whether `noted` is of a restart, and of a call that its person had hung up before. That one is shown
+/// as left from the first, unlike one that they hang up as the device starts.
 fn is_found_hung_up(notes: &[Noted], noted: &Noted) -> bool {
     let at_once = notes[notes.partition_point(|it| it.at < noted.at)..].iter();
     let mut its = at_once.take_while(|it| it.at == noted.at).filter(|it| it.call == noted.call);
-    its.any(|it| matches!(it.note, Note::Restored(_))) && its.any(|it| it.note == Note::Leaving)
+    its.any(|it| matches!(it.note, Note::Restored(_)))
+        && its.any(|it| matches!(it.note, Note::Live(_)))
+        && its.next().is_some_and(|it| it.note == Note::Leaving)
 }
 
 /// Whether the restart that `found` this record shows `own` in its place.
@@ -260,16 +262,6 @@ fn is_found_beside(own: Option<&Noted>, notes: &[Noted], found: &Noted) -> bool 
         at_once.any(|it| it.call == call && matches!(it.note, Note::Live(_)))
     };
     own.is_some_and(|own| shows(own.call)) && !shows(found.call)
-}
-
-/// One who hung up and asks again may be led on in the instant that note `at` takes its leave back.
-fn is_led_on_after_a_hang_up(notes: &[Noted], at: usize) -> bool {
-    let (before, after) = notes.split_at(at);
-    let is_here = |it: &&Noted| it.call == after[0].call;
-    let at_once = after.iter().take_while(|it| it.at == after[0].at);
-    let mut out = before.iter().rev().filter(is_here).take_while(|it| !is_entry(it.note));
-    at_once.filter(is_here).any(|it| it.note == Note::Ended)
-        && out.any(|it| it.note == Note::Leaving)
 }
 
 fn is_entry(note: Note) -> bool {
