@@ -95,6 +95,11 @@ impl Membership {
         self.disk.has_record()
     }
 
+    /// Whether the person is a member, and has not given that up by hanging up and asking again.
+    pub fn holds_place(&self) -> bool {
+        self.is_member() && self.intent != Intent::Rejoining && !self.asks_anew
+    }
+
     pub(super) fn set_intent(&mut self, intent: Intent) {
         (self.intent, self.leave_dropped_at, self.stirred) = (intent, None, true);
         self.telling.heed(None);

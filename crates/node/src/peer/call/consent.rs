@@ -6,7 +6,7 @@
 
 use muster_base::{CallId, Time};
 use muster_media::{Frame, Life};
-use muster_membership::Event;
+use muster_membership::{Event, Lead, Membership};
 
 use super::{Call, Cause, Context};
 use crate::Stale;
@@ -40,6 +40,22 @@ impl Consent {
     pub(super) fn revoke(&mut self) {
         self.warned_at = None;
     }
+}
+
+/// Whether the person may be led from their `own` branch now. That branch may have given them a place
+/// since it found the `lead`, and bare word moves only somebody who holds none.
+pub(super) fn may_follow(cx: &Context, own: &Membership, lead: &Lead) -> bool {
+    match lead {
+        Lead::Redirect { .. } => own.wants_in() && !own.holds_place(),
+        Lead::Follow { is_keyless_gateway: true, .. } if !cx.follows_without_key => false,
+        _ => own.is_off_hook(),
+    }
+}
+
+/// Whether the vote of branch `from` leads where a peer has set out for, or to what closings have made
+/// of that. Only then may it go unasked, or bring others after it.
+pub(super) fn is_voted(from: &Membership, way: [CallId; 2]) -> bool {
+    way.into_iter().any(|to| from.is_headed_for(to))
 }
 
 impl Call {

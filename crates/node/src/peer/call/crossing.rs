@@ -29,7 +29,7 @@ pub(super) struct Crossing {
     pub from: CallId,
     pub to: CallId,
     /// Where it set out for. A closing may have put `to` in the place of that.
-    aim: CallId,
+    pub aim: CallId,
     pub cause: Cause,
     since: Time,
     until: Time,
@@ -369,7 +369,7 @@ impl Crossing {
 
     /// Works toward the vote by which `loser` goes into `winner`. `None` once it has been won.
     fn merge(&self, cx: &mut Context, loser: &mut Branch, winner: &mut Branch) -> Option<Outcome> {
-        let is_voted = [self.aim, winner.id()].iter().any(|to| loser.membership.is_headed_for(*to));
+        let is_voted = super::consent::is_voted(&loser.membership, [self.aim, winner.id()]);
         if !is_voted {
             if loser.membership.is_stranded(cx.now) {
                 return Some(Outcome::Failed);

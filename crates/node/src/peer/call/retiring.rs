@@ -9,6 +9,7 @@ use std::time::Duration;
 use muster_base::{CallId, ms};
 use muster_membership::{Event, Keepsakes};
 
+use super::consent::is_voted;
 use super::crossing::{Cause, Crossing, PATIENCE};
 use super::{Call, Context, Place};
 use crate::peer::Action;
@@ -46,22 +47,22 @@ impl Call {
             next.media.carry_press(press);
             next.media.set_urgent(true);
         }
+        self.wind_up(cx, from, to);
         if is_own {
             self.settle_in(to);
         }
-        self.wind_up(cx, from, to);
         cx.actions.push_back(Action::Event(from, Event::Moved { successor: to }));
     }
 
     /// Stops taking part in branch `old`, whose sound from now on is that of `successor`.
     pub(super) fn wind_up(&mut self, cx: &mut Context, old: CallId, successor: CallId) {
+        let aim = self.crossing().filter(|it| it.to == successor).map_or(successor, |it| it.aim);
         let [left, next] = self.pair(old, successor).expect("both are held");
         let view = next.membership.view().map(|view| view.number).unwrap_or_default();
-        let is_voted = left.membership.heading().is_some();
+        let is_voted = is_voted(&left.membership, [aim, successor]);
         left.lend(|it, net| it.retire(cx.now, net));
         left.role = Role::Left { successor, since: (cx.now, view), leads: is_voted };
-        let is_closed =
-            next.membership.view().is_some_and(|it| it.number.0 == 1 && it.seats.len() > 1);
+        let is_closed = next.membership.closes(&left.membership);
         for earlier in &mut self.branches {
             if let Role::Left { successor: next, leads, .. } = &mut earlier.role
                 && *next == old
