@@ -287,3 +287,16 @@ test("one laptop carries twelve, none of whom can act as another", async (t) => 
   await laptop.stop("SIGTERM");
   await sees(anas, "Alone in the call");
 });
+
+test("Pair again puts a phone out, though no other scans the code", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  await eventually("the name is known", () => lan.lookUp(new URL(page).hostname) === lan.near);
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await sees(phone, "Standing by");
+  await desk.keyboard.press("Escape");
+  await button(desk, "This device").press("Enter");
+  await button(desk, "Pair again: Hal").press("Enter");
+  await phone.locator("#ending").waitFor();
+});

@@ -1,0 +1,11 @@
+# A false notice moved the page under a tap, and failed CI
+
+**Found by** CI, once: the QR code stayed hidden after Invite, in `room.test.js`. A tester (a model) saw the notice after a restart.
+
+**Cause.** A probe logged each change of the page. In five runs of five, a call's start showed "Cannot use the microphone: none is there" for 300 to 600 ms, while the page was still taking up the sound.
+On a small screen, Invite moved by 178 pixels as that notice went, and the test's tap came within 150 ms of the move each time. The page refuses a tap on a button that has just moved.
+The refusal itself was not caught, so that last step is inferred.
+
+**Fix.** While a page is open, the peer does not tell of the sound card that the page stands in for. The page tells of its own microphone, and the button still says when there is none.
+
+**Test.** "nor is it told so while it takes up the sound for a call", in `desk.test.js`. **Cost.** None.

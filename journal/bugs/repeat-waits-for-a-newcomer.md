@@ -1,0 +1,13 @@
+# Say it again waited unseen, and played to a later newcomer
+
+**Found by** a tester (a model).
+
+**How it showed.** The only listener had no loudspeaker, and left. Somebody who joined 30 s later heard the whole sentence, while its speaker's screen said Muted.
+
+**Cause.** A message waits for a listener as long as its command does. A screen has no command, so a thread waited for it without end.
+
+**Fix.** A screen's repeat is given up once it has waited for 3 s, and the screen says so. The command still waits, since its user sees that and can stop it.
+
+**Test.** "what nobody can hear again is given up", in `stale.test.js`.
+
+**Cost.** A repeat that finds no room for 3 s must be asked for again.
