@@ -134,6 +134,8 @@ pub enum Act {
     CancelTickets(DeviceId),
     /// Merge into a relative, or no longer. The member has judged that by the bars of this view.
     Head(ViewNumber, Option<Heading>),
+    /// Those at these places among this view's dropped have hung up in a relative, and need a ticket.
+    Strike(ViewNumber, crate::Seats),
 }
 
 /// An act, signed by the member.
@@ -161,6 +163,7 @@ impl SignedAct {
         view.seat(&self.device).is_some_and(|seat| match self.act {
             Act::Leave(since) => seat.since == since,
             Act::CancelTickets(ticket) => view.tickets.contains(&ticket),
+            Act::Strike(basis, _) => basis == view.number,
             Act::Head(basis, heading) => {
                 (view.course.since..=view.number).contains(&basis)
                     && heading.map(|it| it.to) != view.course.heading.map(|it| it.to)

@@ -169,8 +169,10 @@ impl Change {
             }
             Change::Act(signed) if signed.applies(view) => {
                 self.subjects(view).iter().for_each(|leaver| unseat(next, leaver, false));
-                if let Act::Head(_, heading) = signed.act {
-                    next.course = Course { since: next.number, heading };
+                match signed.act {
+                    Act::Head(_, heading) => next.course = Course { since: next.number, heading },
+                    Act::Strike(_, places) => strike(view, next, places),
+                    Act::Leave(_) | Act::CancelTickets(_) => {}
                 }
             }
             Change::Drop(silence) => {
@@ -205,6 +207,16 @@ fn unseat(next: &mut Content, device: &DeviceId, dropped: bool) {
         since,
         dropped,
     }));
+}
+
+/// Lists those at `places` among the dropped of `view` as having hung up.
+fn strike(view: &View, next: &mut Content, places: crate::Seats) {
+    let dropped = view.absent.iter().filter(|gone| gone.dropped).zip(0..);
+    for (struck, _) in dropped.filter(|(_, place)| places.contains(*place)) {
+        if let Some(gone) = next.absent.iter_mut().find(|gone| gone.device == struck.device) {
+            Arc::make_mut(gone).dropped = false;
+        }
+    }
 }
 
 /// Keeps the newest `keep` of those who were `dropped`, or of those who left.

@@ -1,5 +1,6 @@
 //! Who hears and reads whom, once somebody has left, is barred or is revoked.
 
+mod answers;
 mod audience;
 
 use muster_lab::sim::Incident;

@@ -3,18 +3,16 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
-use muster_consensus::{Act, Cause, MAX_BARRED, Mandate, Question, ViewNumber};
+use muster_base::{DeviceId, Incarnation, Time};
+use muster_consensus::{Act, Cause, MAX_BARRED, ViewNumber};
 use muster_keys::Holder;
-use muster_net::{Delivery, Net};
+use muster_net::Net;
 
 use super::Membership;
 use crate::message::{Flag, Message};
-use crate::polls::Sending;
-use crate::presence::{Reach, has_quorum};
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
-use crate::{CommandError, Event, Motion, Name, PollId, Ticket, View};
+use crate::{CommandError, Name, PollId, Ticket, View};
 
 /// How many members tell an entrant of the cancelled tickets.
 const BRIEFERS: usize = 2;
@@ -72,10 +70,21 @@ impl Membership {
 
     /// Asks the people to expel `subject`, and says yes.
     pub fn expel(&mut self, now: Time, subject: DeviceId) -> Result<PollId, CommandError> {
+        self.expel_as(now, subject, None)
+    }
+
+    /// The same. A device that this call does not list is asked about by `name`.
+    pub fn expel_as(
+        &mut self,
+        now: Time,
+        subject: DeviceId,
+        name: Option<&Name>,
+    ) -> Result<PollId, CommandError> {
         let view = self.changeable_view()?;
         let seat = view.seat(&subject).map(|seat| &seat.name);
         let name = seat
             .or(view.absentee(&subject).map(|gone| &gone.name))
+            .or(name.filter(|_| !view.barred.contains(&subject)))
             .ok_or(CommandError::NoSuchMember)?;
         if subject == self.me.0 {
             return Err(CommandError::ExpelSelf);
@@ -83,10 +92,23 @@ impl Membership {
             return Err(CommandError::TooSmallToExpel);
         }
         let moved = self.move_to_expel(now, subject, name.clone(), self.revoked(&subject));
-        moved.inspect(|id| self.polls.insist(*id))
+        moved.inspect(|id| self.polls.insist(now, *id))
     }
 
     pub(super) fn move_to_expel(
+        &mut self,
+        now: Time,
+        subject: DeviceId,
+        name: Name,
+        upholds: bool,
+    ) -> Result<PollId, CommandError> {
+        let id = self.ask_to_expel(now, subject, name, upholds)?;
+        // An error only says that we have answered this question before.
+        _ = self.answer_poll(id, true);
+        Ok(id)
+    }
+
+    pub(super) fn ask_to_expel(
         &mut self,
         now: Time,
         subject: DeviceId,
@@ -101,11 +123,7 @@ impl Membership {
             true if self.revoked(&subject) => Cause::Notice,
             true => Cause::Bar,
         };
-        let id = self.polls.ask_to_expel(now, subject, name, cause);
-        let id = id.ok_or(CommandError::TooManyPolls)?;
-        // An error only says that we have answered this question before.
-        _ = self.answer_poll(id, true);
-        Ok(id)
+        self.polls.ask_to_expel(now, subject, name, cause).ok_or(CommandError::TooManyPolls)
     }
 
     /// Answers a question. An answer cannot be changed.
@@ -115,130 +133,6 @@ impl Membership {
         self.polls.answer(id, self.me.0, (yes, signature));
         self.stirred = true;
         Ok(())
-    }
-
-    pub(super) fn handle_poll(
-        &mut self,
-        now: Time,
-        net: &mut dyn Net,
-        (member, voice): Holder,
-        question: &Question,
-        answer: Option<(bool, Signature)>,
-    ) {
-        // Whoever came after an expulsion had failed asks again under the same id. It is sent the
-        // question back with no answer, and takes the next id.
-        if question.motion == Motion::Expel && answer.is_none() {
-            if self.polls.close_as_lost(now, question.id, &member) {
-                _ = self.expel(now, question.subject);
-            }
-            return;
-        } else if self.polls.is_long_lost(now, question.id) && answer.is_some_and(|it| it.0) {
-            return self.send(now, net, voice, Message::Poll(question.clone(), None));
-        }
-        // The noes of a lost vote are repeated, and must not put it to whoever has come since. And only
-        // a knock says that a newcomer is still there.
-        let is_echo = answer.is_some_and(|it| !it.0 || question.motion == Motion::Admit);
-        if (is_echo && !self.polls.knows(question.id)) || !self.polls.open(now, question) {
-            return;
-        }
-        // Our person is not asked twice.
-        if let Some(yes) =
-            self.polls.opinion(&question.subject, &self.me.0).filter(|_| question.upholds())
-        {
-            _ = self.answer_poll(question.id, yes);
-        }
-        match answer {
-            Some(answer) => self.count_answer(question, member, answer),
-            None => _ = self.polls.renew(now, question.id),
-        }
-    }
-
-    pub(super) fn handle_mandate(&mut self, now: Time, view: &View, mandate: &Mandate) {
-        let may_open =
-            mandate.question.motion == Motion::Expel || self.polls.knows(mandate.question.id);
-        if may_open
-            && mandate.yeses.len() == view.majority()
-            && self.polls.open(now, &mandate.question)
-        {
-            for (seat, yes) in &mandate.yeses {
-                let Some(seat) = view.at(*seat) else { return };
-                self.count_answer(&mandate.question, seat.device, (true, *yes));
-            }
-        }
-    }
-
-    fn count_answer(&mut self, question: &Question, member: DeviceId, answer: (bool, Signature)) {
-        if self.polls.unanswered(question.id, &member).is_some()
-            && question.is_answered(self.call, &member, answer.0, &answer.1)
-        {
-            self.polls.answer(question.id, member, answer);
-        }
-    }
-
-    /// Members repeat only their own answers, and those may die or forget them. So some may lack one.
-    fn show_mandate(&mut self, now: Time, net: &mut dyn Net, view: &View, question: &Question) {
-        let mandate = self.polls.mandates(view).into_iter().find(|it| it.question == *question);
-        let Some(message) = mandate.map(|it| Message::Mandate(view.number, it)) else { return };
-        let leader = view.seat(&view.leader).filter(|it| it.device != self.me.0);
-        if view.seats.len() <= FEW {
-            self.send_to_members(now, net, &message);
-        } else if !self.has_quorum() {
-            // No leader will act on it, so each must keep the condemnation for itself.
-            let present = self.presence.seats().iter().filter(|it| it.in_touch);
-            let mut to = Vec::from_iter(present.map(|it| it.voice));
-            self.random.shuffle(&mut to);
-            to.truncate(if to.len() <= FEW { FEW } else { 2 });
-            net.send(now, &to, Delivery::Reliable, &wire::encode(&message));
-        } else if let Some(leader) = leader.filter(|_| self.random.below(view.seats.len()) < FEW) {
-            self.send(now, net, leader.incarnation, message);
-        }
-    }
-
-    pub(super) fn update_polls(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        let seats = self.presence.seats();
-        self.polls.follow_seat(view, &self.me.0);
-        // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
-        let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
-        let is_newest = level.count() >= view.majority();
-        if is_newest || self.is_stranded(now) {
-            self.polls
-                .note_condemnations(view, !is_newest, |it| !has_quorum(seats, &[it], |_| true));
-        }
-        let (changed, repeats) = self.polls.update(now, view, &self.me.0);
-        changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
-        for (question, answer, sending) in repeats {
-            let first = sending == Sending::Opens;
-            if !first {
-                self.show_mandate(now, net, view, &question);
-            }
-            let (message, seats) = (Message::Poll(question, Some(answer)), view.seats.len());
-            if seats <= FEW {
-                self.send_to_members(now, net, &message);
-                continue;
-            }
-            // The leader acts on the answers. The rest only show them, and are reminded in turns.
-            let present = self.presence.seats().iter().filter(|seat| seat.in_touch);
-            let (leaders, rest): (Vec<&Reach>, _) = present.partition(|seat| {
-                seat.device == view.leader || self.presence.hub() == Some(seat.device)
-            });
-            let message = wire::encode(&message);
-            net.send(
-                now,
-                &Vec::from_iter(leaders.iter().map(|it| it.voice)),
-                Delivery::Reliable,
-                &message,
-            );
-            // A crowd's answers come together, and their view just behind. With no multicast, the two fill a radio.
-            let waits = sending == Sending::Answers && seats > 4 * FEW && !net.own().in_camp;
-            if first || (!waits && self.random.below(seats * seats) < 4 * FEW * FEW) {
-                net.send(
-                    now,
-                    &rest.iter().map(|it| it.voice).collect::<Vec<_>>(),
-                    Delivery::Aloud,
-                    &message,
-                );
-            }
-        }
     }
 
     /// Asks for the secret of an open ticket, so that we can invite too.

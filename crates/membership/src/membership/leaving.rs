@@ -107,7 +107,7 @@ impl Membership {
         if let Some(post) = self.post.as_mut().filter(|_| !intent.wants_in()) {
             post.opening = None;
         }
-        self.save_notes();
+        self.save_decision();
     }
 
     /// Whether no proposer still holds our leave. One that does would record it as soon as it has a

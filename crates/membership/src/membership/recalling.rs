@@ -1,11 +1,12 @@
 //! Votes to expel that outlive a restart or a closing.
 //!
 //! A saved answer has no age. Its vote may have been lost while the device was off, and a later one
-//! may have the same id. So it is given again only on the leader's word: that it still counts that
-//! very answer, or that every member of one view recalls the question as open there.
+//! may have the same id. So it is given again only on the leader's word that every member of one view
+//! recalls the question as open there. A member who still counts it hands it back anyway.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Time};
 use muster_consensus::{Change, Mandate, Question, Step};
@@ -14,9 +15,10 @@ use muster_net::Net;
 
 use super::Membership;
 use crate::message::Message;
+use crate::polls::is_done;
 use crate::record::Expulsions;
-use crate::tuning::{POLL_REPEAT, REPEAT_EVERY};
-use crate::{PollId, View};
+use crate::tuning::{POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
+use crate::{PollId, SeatKey, View};
 
 /// How often a peer that has its seat asks about the votes that it recalls, before it forgets them.
 const TRIES: u32 = 10;
@@ -31,16 +33,28 @@ pub(super) struct Recall {
     basis: Option<Digest>,
     /// Its members. Any of them may have said no, or have seen a vote end.
     members: Vec<DeviceId>,
+    /// Those of them who signed its closing in another home, and so can recall nothing.
+    strangers: Vec<DeviceId>,
+    /// The answers that we have brought from there, until enough of its members are here.
+    brought: Vec<(PollId, bool)>,
     /// Who recalls each, as far as they have told us.
     recalled_by: BTreeMap<PollId, BTreeSet<DeviceId>>,
     tries: u32,
     due: Time,
+    /// When others are next shown the answers that they may have forgotten.
+    pub hands_back_at: Time,
 }
 
 impl Recall {
     fn new(asked: Vec<(Question, Option<bool>)>, view: &View) -> Self {
         let members = view.seats.iter().map(|it| it.device).collect();
         Self { asked, basis: Some(view.hash()), members, ..Self::default() }
+    }
+
+    /// Whether our person said yes to expelling `subject`.
+    pub fn would_expel(&self, subject: &DeviceId) -> bool {
+        let mut agreed = self.asked.iter().filter(|(_, ours)| *ours == Some(true));
+        agreed.any(|(question, _)| question.subject == *subject && !question.upholds())
     }
 
     fn find(&self, id: PollId) -> Option<&(Question, Option<bool>)> {
@@ -59,19 +73,37 @@ impl Membership {
     pub fn answer_again(&mut self, now: Time, earlier: &Self) {
         let Some(view) = earlier.view() else { return };
         self.recall = Recall::new(earlier.open_expulsions(view), view);
+        self.note_leavers(view);
         for (question, answer) in earlier.polls.open_expulsions(&self.me.0) {
-            if answer.is_some() {
-                self.take_up(now, &question, answer);
+            let left = earlier.polls.time_left(now, question.id, view);
+            if let Some(yes) = answer.filter(|_| self.take_up(now, &question, left)) {
+                self.recall.brought.push((question.id, yes));
+            }
+        }
+    }
+
+    /// A few who go on alone could not have decided for the call that they were asked in. So their
+    /// answers count again only in a list that is as long as a majority of that one.
+    fn give_brought_answers(&mut self, view: &View) {
+        if 2 * view.seats.len() > self.recall.members.len() {
+            for (id, yes) in std::mem::take(&mut self.recall.brought) {
+                // An error only says that we have answered here before.
+                _ = self.answer_poll(id, yes);
             }
         }
     }
 
     pub(super) fn pursue_recall(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        self.give_brought_answers(view);
         let recall = &mut self.recall;
         recall.asked.retain(|(question, _)| {
             !self.polls.has_failed(question.id) && !view.barred.contains(&question.subject)
         });
         let Some(basis) = recall.basis else { return };
+        if view.number.0 == 1 && !recall.asked.is_empty() {
+            let keyless = view.seats.iter().filter(|seat| seat.key == SeatKey::default());
+            recall.strangers = keyless.map(|seat| seat.device).collect();
+        }
         if recall.asked.is_empty() || view.seat_of(self.me).is_none() || now < recall.due {
             return;
         } else if recall.tries == TRIES {
@@ -81,8 +113,8 @@ impl Membership {
         // The leader may not have entered a successor yet.
         recall.due = now + if recall.tries == 1 { REPEAT_EVERY } else { POLL_REPEAT };
         let leader = view.seat(&view.leader).expect("a leader is listed").incarnation;
-        for (question, answer) in recall.asked.clone() {
-            self.send(now, net, leader, Message::Recall(question.id, basis, answer));
+        for (question, _) in recall.asked.clone() {
+            self.send(now, net, leader, Message::Recall(question.id, basis));
         }
     }
 
@@ -92,19 +124,18 @@ impl Membership {
         net: &mut dyn Net,
         view: &View,
         member: Holder,
-        (id, basis, answer): (PollId, Digest, Option<bool>),
+        (id, basis): (PollId, Digest),
     ) {
         if view.seat_of(member).is_none() {
             return;
-        } else if answer.is_some() && self.polls.answer_of(id, &member.0) == answer {
-            self.send(now, net, member.1, Message::StillOpen(id));
         }
         let ours = self.recall.find(id).filter(|_| self.recall.basis == Some(basis));
         let Some(subject) = ours.map(|(question, _)| question.subject) else { return };
-        let Recall { members, recalled_by, .. } = &mut self.recall;
+        let Recall { members, strangers, recalled_by, .. } = &mut self.recall;
         let recalled_by = recalled_by.entry(id).or_default();
         let is_news = member.0 != subject && recalled_by.insert(member.0);
-        if is_news && members.iter().all(|it| *it == subject || recalled_by.contains(it)) {
+        let mut witnesses = members.iter().filter(|it| **it != subject && !strangers.contains(it));
+        if is_news && witnesses.all(|it| recalled_by.contains(it)) {
             let told = view.seats.iter().filter(|seat| recalled_by.contains(&seat.device));
             for seat in Vec::from_iter(told) {
                 self.send(now, net, seat.incarnation, Message::StillOpen(id));
@@ -113,17 +144,18 @@ impl Membership {
     }
 
     pub(super) fn handle_still_open(&mut self, now: Time, id: PollId) {
-        if let Some((question, answer)) = self.recall.find(id).cloned() {
-            self.take_up(now, &question, answer);
+        if let Some((question, answer)) = self.recall.find(id).cloned()
+            && self.take_up(now, &question, POLL_LIFE)
+        {
+            // An error only says that we have answered here before.
+            _ = answer.map(|yes| self.answer_poll(id, yes));
         }
     }
 
-    fn take_up(&mut self, now: Time, question: &Question, answer: Option<bool>) {
-        let is_done = self.view().is_some_and(|view| view.barred.contains(&question.subject));
-        if !is_done && self.polls.open(now, question) {
-            // An error only says that we have answered here before.
-            _ = answer.map(|yes| self.answer_poll(question.id, yes));
-        }
+    /// Opens a question from before, unless it has been carried out or finds no room.
+    fn take_up(&mut self, now: Time, question: &Question, left: Duration) -> bool {
+        self.view().is_none_or(|view| !is_done(question, view))
+            && self.open_poll(now, question, left)
     }
 
     pub(super) fn save_expulsions(&mut self) {
@@ -132,7 +164,7 @@ impl Membership {
         let expulsions = Expulsions { asked, decided };
         if self.notes.expulsions != expulsions {
             self.notes.expulsions = expulsions;
-            self.save_notes();
+            self.save_decision();
         }
     }
 

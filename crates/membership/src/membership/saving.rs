@@ -31,6 +31,20 @@ impl Membership {
         self.save(RecordItem::Notes(self.notes.clone().into()), None);
     }
 
+    /// Saves the notes, in which the person has decided something.
+    pub(super) fn save_decision(&mut self) {
+        self.save_notes();
+        self.disk.record().into_iter().for_each(|record| record.hold_decision());
+    }
+
+    /// Whether the person's hang-up and answers are on disk. `None` while a write may yet put them there.
+    pub fn has_saved_decisions(&mut self) -> Option<bool> {
+        match self.disk.record().filter(|record| record.holds_decision()) {
+            Some(record) => (!record.is_writable()).then_some(false),
+            None => Some(true),
+        }
+    }
+
     /// Whether the microphone must wait for a fresh press. A restart does not change that.
     pub fn awaits_press(&self) -> bool {
         self.notes.awaits_press
@@ -114,7 +128,7 @@ impl Membership {
             match held {
                 AfterWrite::Send(to, message) => self.send(now, net, to, message),
                 AfterWrite::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
-                AfterWrite::Lives => {}
+                AfterWrite::Lives | AfterWrite::Decided => {}
                 AfterWrite::Saved(view) => {
                     if view.seat_of(self.me).is_some() {
                         self.emit(Event::View(view.clone()));

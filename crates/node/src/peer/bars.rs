@@ -3,22 +3,10 @@
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId};
-use muster_membership::{Event, Motion, Poll, Seat};
-use serde::{Deserialize, Serialize};
+use muster_membership::{Event, Poll, Seat};
 
-use super::{Action, Branch, Kept, Peer};
-
-/// The most bars of one channel, of which the oldest go. A call that starts with them all has as
-/// much room again for its own.
-const MAX_BARS: usize = 512;
-
-/// A change in whom a channel bars.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Bar {
-    gate: CallId,
-    device: DeviceId,
-    lifted: bool,
-}
+use super::remembering::{Fate, MAX_REMEMBERED};
+use super::{Branch, Peer};
 
 impl Peer {
     /// The members of a call who were expelled from an earlier one, or voted out. They cannot hear
@@ -30,31 +18,29 @@ impl Peer {
         held.barred_listeners().filter_map(|device| held.view()?.seat(&device).cloned()).collect()
     }
 
-    /// Takes back what [`Action::Keep`] saved, in order, and before any record.
-    pub fn restore_bars(&mut self, saved: impl IntoIterator<Item = Bar>) {
-        saved.into_iter().for_each(|bar| _ = self.apply_bar(bar));
+    /// Whether this device answers that question of `call` without asking its person.
+    pub fn answers_unasked(&self, call: CallId, poll: &Poll) -> bool {
+        self.calls.branch(call).is_some_and(|it| it.membership.answers_unasked(poll))
     }
 
     /// Notes what `event` says of the bars of the call's channel.
     pub(super) fn follow_bars(&mut self, call: CallId, event: &Event) {
-        match event {
-            Event::Committed(passage) => self.keep_bars(call, &passage.view.barred, false),
-            Event::Poll(poll) if self.is_spared(call, poll) => {
-                self.keep_bars(call, &[poll.subject], true);
-                self.clear_suspects(call, |it| *it == poll.subject);
-            }
-            _ => {}
+        if let Event::Committed(passage) = event {
+            self.keep_bars(call, &passage.view.barred, false);
         }
     }
 
     /// Notes the bars of every call, even one that is only being tried, or has just ended.
     pub(super) fn gather_bars(&mut self) {
-        let mut news = Vec::new();
+        let (mut news, mut pardons) = (Vec::new(), Vec::new());
         for branch in self.calls.branches_mut() {
             let (id, membership) = (branch.id(), &mut branch.membership);
             news.extend(branch.new_bars.take().map(|barred| (id, barred.to_vec(), None)));
             let condemnations = std::iter::from_fn(|| membership.poll_condemnation());
             news.extend(condemnations.map(|(subject, stands)| (id, vec![subject], Some(stands))));
+            // The people of a call that is only being tried have no say in the bars of ours.
+            let pardoned = membership.take_pardons().into_iter();
+            pardons.extend(pardoned.filter(|_| branch.is_shown()).map(|it| (id, it)));
             // The people have said yes, and whoever goes may never learn how the vote ended.
             if !(branch.is_shown() && branch.membership.is_off_hook()) {
                 news.push((id, branch.membership.doubted(), Some(true)));
@@ -67,6 +53,11 @@ impl Peer {
             let relatives = self.calls.branches_mut().filter(is_certified);
             relatives.for_each(|it| it.membership.confirm_bars(&devices));
         }
+        for (id, device) in pardons {
+            self.keep_bars(id, &[device], true);
+            self.clear_suspects(id, |it| *it == device);
+        }
+        self.remember_suspects();
     }
 
     /// See [`muster_membership::Membership::clear_suspects`].
@@ -75,39 +66,22 @@ impl Peer {
         carrying.for_each(|it| it.membership.clear_suspects(&test));
     }
 
-    /// Whether so many have said no that a majority is out of the question. A lapse says nothing.
-    fn is_spared(&self, call: CallId, poll: &Poll) -> bool {
-        let view = self.calls.branch(call).and_then(|it| it.membership.view());
-        let seats = view.iter().flat_map(|view| &view.seats);
-        let asked = seats.filter(|seat| seat.device != poll.subject).count();
-        (poll.motion, poll.outcome) == (Motion::Expel, Some(false))
-            && poll.no > 0
-            && asked < poll.no + poll.needed
-    }
-
     pub(super) fn keep_bars(&mut self, call: CallId, devices: &[DeviceId], lifted: bool) {
-        let gate = self.calls.branch(call).map(|it| it.membership.family());
-        let (Some(gate), me) = (gate, self.who.identity.device()) else { return };
-        let newest = &devices[devices.len().saturating_sub(MAX_BARS)..];
-        let bars =
-            newest.iter().filter(|it| **it != me).map(|&device| Bar { gate, device, lifted });
-        let new: Vec<_> = bars.filter(|bar| self.apply_bar(*bar)).map(Kept::Bar).collect();
-        if !new.is_empty() {
-            // Ahead of the view's own write, so that no crash keeps the view without its bars.
-            self.actions.push_front(Action::Keep(new));
-            self.calls.branches_mut().for_each(|call| call.membership.set_channel_bars(&self.bars));
-        }
-    }
-
-    /// False if it changes nothing.
-    fn apply_bar(&mut self, Bar { gate, device, lifted }: Bar) -> bool {
-        if self.bars.get(&gate).is_some_and(|barred| barred.contains(&device)) != lifted {
-            return false;
-        }
-        let barred = Arc::make_mut(&mut self.bars).entry(gate).or_default();
-        barred.retain(|other| *other != device);
-        barred.extend((!lifted).then_some(device));
-        barred.drain(..barred.len().saturating_sub(MAX_BARS));
-        true
+        let Some(held) = self.calls.branch(call).map(|it| &it.membership) else { return };
+        let fate = |device: &DeviceId| {
+            let mut relatives =
+                self.calls.branches().filter(|it| it.id().origin() == call.origin());
+            if lifted {
+                Some(Fate::Lifted)
+            } else if relatives.any(|it| it.membership.has_gone_along(device)) {
+                Some(Fate::Barred)
+            } else {
+                (!held.remembered(|it| &it.barred).contains(device)).then_some(Fate::Hearsay)
+            }
+        };
+        let newest = &devices[devices.len().saturating_sub(MAX_REMEMBERED)..];
+        let others = newest.iter().filter(|it| **it != self.who.identity.device());
+        let fates = Vec::from_iter(others.filter_map(|it| Some((*it, fate(it)?))));
+        self.remember_fates(held.family(), fates);
     }
 }

@@ -19,7 +19,7 @@ impl<D: Disk> Store<D> {
         for kept in kept {
             match kept {
                 Kept::Notice(notice) => notices.new.push(notice.clone()),
-                Kept::Bar(bar) => bars.new.push(*bar),
+                Kept::Bar(bar) => bars.new.push(bar.clone()),
             }
         }
         NOTICES.settle(&mut self.disk, notices).and(BARS.settle(&mut self.disk, bars))

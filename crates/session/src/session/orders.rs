@@ -46,15 +46,7 @@ impl Session {
                 ControlReply::Later(call, Until::Ticket(now + PATIENCE))
             }
             CallRequest::Expel(name) => {
-                let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
-                let verified = cx.peer.verified(call);
-                let seated = view.seats.iter().flat_map(|seat| {
-                    let verified = verified.iter().find(|it| it.device == seat.device);
-                    let names = [Some(&seat.name), verified.map(|it| &it.callsign)];
-                    names.into_iter().flatten().map(|name| (name.as_str(), seat.device))
-                });
-                let absent = view.absent.iter().map(|one| (one.name.as_str(), one.device));
-                let device = find("member", &name, &seated.chain(absent).collect::<Vec<_>>())?;
+                let device = pick_member(cx, status, &name)?;
                 let id = cx.peer.expel(now, call, device)?;
                 status.polls.iter().filter(|poll| poll.id == id).try_for_each(unanswered)?;
                 self.questions.note_motion(call, id, device);
@@ -213,6 +205,24 @@ fn is_awaited(status: &CallStatus, order: &CallRequest) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whom `expel` means. Somebody whom only a relative listed is meant if the word fits nobody in this call.
+fn pick_member(cx: &Context, status: &CallStatus, word: &str) -> Result<DeviceId, Failure> {
+    let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
+    let seated = view.seats.iter().map(|seat| (&seat.name, seat.device));
+    let listed = seated.chain(view.absent.iter().map(|gone| (&gone.name, gone.device)));
+    let cards = cx.peer.verified(status.call);
+    let mut named = Vec::from_iter(listed.flat_map(|(name, device)| {
+        let names =
+            [Some(name), cards.iter().find(|it| it.device == device).map(|it| &it.callsign)];
+        names.into_iter().flatten().map(move |name| (name.as_str(), device))
+    }));
+    let unlisted = cx.peer.unlisted(cx.now, status.call);
+    if named.chunks(1).all(|one| find("member", word, one).is_err()) {
+        named.extend(unlisted.iter().map(|(device, name)| (name.as_str(), *device)));
+    }
+    find("member", word, &named)
 }
 
 fn unanswered(poll: &Poll) -> Result<(), Failure> {

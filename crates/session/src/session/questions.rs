@@ -24,7 +24,7 @@ struct Question {
     about: (Motion, DeviceId),
     /// How its subject was last cited. Once an expulsion is carried, that card no longer counts.
     cited: Option<String>,
-    /// Whether the person has answered it. The device answers some by itself.
+    /// Whether the person has answered it in this run. The device answers some by itself.
     is_answered: bool,
     /// When another try of the same newcomer took its place.
     replaced_at: Option<Time>,
@@ -132,7 +132,9 @@ impl Questions {
             no: poll.no,
             needed: poll.needed,
             mine: poll.mine,
-            unasked: poll.mine.is_some() && !question.is_answered,
+            unasked: poll.mine.is_some()
+                && !question.is_answered
+                && cx.peer.answers_unasked(call, poll),
             revoked: cx.peer.revoked_listeners(call).iter().any(|it| it.device == poll.subject),
             about_me: poll.subject == cx.peer.device(),
             carried: poll.outcome,

@@ -10,15 +10,36 @@ use std::sync::Arc;
 use muster_base::{CallId, DeviceId, Time};
 
 use super::Membership;
-use crate::View;
 use crate::tuning::MOVE_AGAIN;
+use crate::{Motion, Name, Poll, View};
 
-/// Whom each channel has barred, oldest first, by its gate or its oldest call.
-pub type ChannelBars = Arc<BTreeMap<CallId, Vec<DeviceId>>>;
+/// What the device remembers of each channel or family of calls, by its gate or its oldest call.
+pub type ChannelBars = Arc<BTreeMap<CallId, Remembered>>;
+
+/// What outlives the records of one family's calls. Each list has the oldest first.
+#[derive(Clone, Debug, Default)]
+pub struct Remembered {
+    /// Whom they have barred.
+    pub barred: Vec<DeviceId>,
+    /// Those of them on whom this device had no vote, or was outvoted. It asks about these bars, but
+    /// does not answer for its person: else each device that is shown one would add a yes.
+    pub hearsay: Vec<DeviceId>,
+    /// The public halves of the tickets that they have cancelled.
+    pub cancelled: Vec<DeviceId>,
+    /// Whom one of them listed and the next did not, so that they can still be expelled by name.
+    pub missed: Vec<(DeviceId, Name)>,
+    /// See [`Membership::suspect`].
+    pub suspects: Vec<DeviceId>,
+}
 
 #[derive(Default)]
 pub(in crate::membership) struct Barring {
-    all: ChannelBars,
+    /// `None` until the device has said.
+    all: Option<ChannelBars>,
+    /// See [`Membership::take_pardons`].
+    pub pardoned: Vec<DeviceId>,
+    /// See [`Membership::note_leavers`].
+    pub leavers: Vec<DeviceId>,
     /// Whom the people of this call have been asked about.
     asked: BTreeSet<DeviceId>,
     /// The bars that we have from their vote alone.
@@ -30,7 +51,11 @@ pub(in crate::membership) struct Barring {
 impl Membership {
     /// Says which bars the device remembers.
     pub fn set_channel_bars(&mut self, bars: &ChannelBars) {
-        (self.barring.all, self.stirred) = (bars.clone(), true);
+        self.stirred = true;
+        let is_restored = self.barring.all.replace(bars.clone()).is_none() && self.has_saved();
+        if is_restored {
+            self.barring.suspects = self.remembered(|it| &it.suspects).iter().copied().collect();
+        }
     }
 
     /// What names this call and all its relatives: the oldest of them, or their channel's gate.
@@ -53,10 +78,16 @@ impl Membership {
     /// One who has `signed` the closing is with the members of its view already.
     pub fn suspect(&mut self, signed: bool) {
         let Some(view) = self.view().cloned() else { return };
-        let open = self.open_expulsions(&view).into_iter();
+        let open =
+            self.open_expulsions(&view).into_iter().chain(self.polls.open_expulsions(&self.me.0));
         let named = open.filter(|(question, ours)| question.upholds() && *ours != Some(false));
         let named = named.map(|(question, _)| question.subject).filter(|it| *it != self.me.0);
         self.barring.suspects.extend(named.filter(|it| !signed || view.seat(it).is_none()));
+    }
+
+    /// Whom [`Self::suspect`] has named.
+    pub fn suspects(&self) -> &BTreeSet<DeviceId> {
+        &self.barring.suspects
     }
 
     /// Ends that for the devices that pass `test`: the person has pressed, or the people have spared them.
@@ -87,6 +118,30 @@ impl Membership {
                 return Some((device, stands));
             }
         }
+    }
+
+    /// Those whose bars the people have just decided against, so that the device is to lift them.
+    pub fn take_pardons(&mut self) -> Vec<DeviceId> {
+        std::mem::take(&mut self.barring.pardoned)
+    }
+
+    /// Whether our person has lately said yes to expelling `device`, or has let that vote win.
+    pub fn has_gone_along(&self, device: &DeviceId) -> bool {
+        self.polls.has_gone_along(device, &self.me.0) || self.recall.would_expel(device)
+    }
+
+    /// Whether this device answers that question without asking its person.
+    pub fn answers_unasked(&self, Poll { id, motion, subject, .. }: &Poll) -> bool {
+        let is_kept_out = self.revoked(subject) || self.lasting_bars().contains(subject);
+        match motion {
+            Motion::Admit => self.revoked(subject),
+            Motion::Expel => is_kept_out && self.polls.upholds(*id),
+        }
+    }
+
+    /// The public halves of the tickets that this call, or one that we came from, has cancelled.
+    pub fn cancelled_tickets(&self) -> &[DeviceId] {
+        self.tickets.cancelled()
     }
 
     /// Notes that a view of this call's family bars `devices`, so that no void condemnation lifts those bars.
@@ -133,11 +188,20 @@ impl Membership {
     }
 
     fn lasting_bars(&self) -> &[DeviceId] {
-        self.barring.all.get(&self.family()).map_or(&[], Vec::as_slice)
+        self.remembered(|it| &it.barred)
+    }
+
+    /// One `list` of what the device remembers of this call's family.
+    pub fn remembered<T>(&self, list: fn(&Remembered) -> &Vec<T>) -> &[T] {
+        self.barring.all.as_ref().and_then(|all| all.get(&self.family())).map_or(&[], |it| list(it))
     }
 
     /// Asks once about each of the barred, newest first, and again for as long as one has a seat.
+    /// A cancel takes no vote of the people, and is simply made again.
     pub(super) fn uphold_bars(&mut self, now: Time, view: &View) {
+        if view.tickets.iter().any(|open| self.remembered(|it| &it.cancelled).contains(open)) {
+            self.sign_cancel(view);
+        }
         let lacking = self.lasting_bars().iter().filter(|device| !view.barred.contains(device));
         for device in lacking.rev().copied().collect::<Vec<_>>() {
             let due = match view.seat(&device) {
@@ -148,7 +212,13 @@ impl Membership {
                     view.seats.len() > 2
                         && self.polls.last_defended(&device).is_none_or(|at| now - at >= MOVE_AGAIN)
                 }
-                None => !self.barring.asked.contains(&device),
+                None => {
+                    !self.barring.asked.contains(&device)
+                        || view
+                            .absentee(&device)
+                            .and_then(|_| self.polls.expelling(&device))
+                            .is_some_and(|id| self.polls.upholds(id))
+                }
             };
             if due && self.second_bar(now, view, device) && view.seat(&device).is_none() {
                 self.barring.asked.insert(device);
@@ -158,6 +228,8 @@ impl Membership {
 
     /// Says yes to expelling a device that `view` may never have heard of, and asks if nobody has.
     /// False if that must wait for room. One that has a seat does not wait behind those that have none.
+    ///
+    /// On [hearsay](Remembered::hearsay) against one of the call's own, the yes only follows the people's.
     pub(in crate::membership) fn second_bar(
         &mut self,
         now: Time,
@@ -170,8 +242,18 @@ impl Membership {
             None if seat.is_none() && !self.polls.has_room_for_old_bar() => return false,
             _ => {}
         }
-        let name = seat.or(view.absentee(&device).map(|gone| &gone.name)).cloned();
+        let listed = seat.or(view.absentee(&device).map(|gone| &gone.name));
+        let missed = self.remembered(|it| &it.missed).iter().rfind(|it| it.0 == device);
+        let name = listed.or(missed.map(|(_, name)| name)).cloned();
         let name = name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
-        self.move_to_expel(now, device, name, true).is_ok()
+        let is_hearsay =
+            self.remembered(|it| &it.hearsay).contains(&device) && !self.revoked(&device);
+        if !is_hearsay || listed.is_none() || self.polls.would_expel(&device, &self.me.0) {
+            return self.move_to_expel(now, device, name, true).is_ok();
+        }
+        let Ok(id) = self.ask_to_expel(now, device, name, true) else { return false };
+        self.polls.note_asker(id, self.me.0);
+        // A scout's person is not asked, and its seat must not stand in the way of a majority.
+        !self.polls.is_seconded(id, view) || self.answer_poll(id, true).is_ok()
     }
 }

@@ -1,0 +1,226 @@
+//! How the people's answers travel, and how a member that has missed or forgotten some catches up.
+
+use std::time::Duration;
+
+use muster_base::{DeviceId, Signature, Time, wire};
+use muster_consensus::{Mandate, Question};
+use muster_keys::Holder;
+use muster_net::{Delivery, Net};
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use crate::message::Message;
+use crate::polls::{Opinion, PollNews, Sending, is_done};
+use crate::presence::{Reach, has_quorum};
+use crate::tuning::{FEW, POLL_LIFE, REPEAT_EVERY};
+use crate::{Event, Motion, View};
+
+/// What a member says of a question.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PollWord {
+    /// The newcomer whom it is about still knocks.
+    Knocks,
+    /// It stays open for this long at most. With the sender's answer, if it has one.
+    Open(Duration, Option<Opinion>),
+    /// The same, with the answer that the receiver has given, perhaps in an earlier life.
+    Yours(Duration, Opinion),
+    /// The expulsion failed this long ago. With the noes, if they may lift a bar.
+    Lost(Duration, Vec<(DeviceId, Signature)>),
+}
+
+impl Membership {
+    pub(super) fn handle_poll(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        sender: Holder,
+        question: &Question,
+        word: PollWord,
+    ) {
+        let (id, admits) = (question.id, question.motion == Motion::Admit);
+        match word {
+            PollWord::Knocks => {
+                if admits && self.polls.open(now, question) {
+                    self.polls.renew(now, id);
+                }
+            }
+            PollWord::Open(..) if let Some(at) = self.polls.long_lost_at(now, id) => {
+                if self.holds_the_tally(view) {
+                    let noes = if question.upholds() { self.polls.noes(id) } else { Vec::new() };
+                    let word = PollWord::Lost(now - at, noes);
+                    self.send(now, net, sender.1, Message::Poll(question.clone(), word));
+                }
+            }
+            PollWord::Open(left, answer) => {
+                // The noes of a lost vote are repeated, and must not put it to whoever has come since.
+                // And only a knock says that a newcomer is still there.
+                let is_echo = admits || answer.is_some_and(|(yes, _)| !yes);
+                if (!is_echo || self.polls.knows(id)) && self.open_poll(now, question, left) {
+                    self.hear_member(question, sender, answer);
+                }
+            }
+            PollWord::Yours(left, answer) => {
+                if !is_done(question, view) && self.open_poll(now, question, left) {
+                    self.count_answer(question, self.me.0, answer);
+                }
+            }
+            PollWord::Lost(..)
+                if admits || self.shuts_out(&sender.0) || sender.0 == question.subject => {}
+            PollWord::Lost(ago, noes) => {
+                for (member, no) in noes
+                    .into_iter()
+                    .filter(|(it, _)| view.seat(it).is_some())
+                    .take(view.seats.len())
+                {
+                    self.count_answer(question, member, (false, no));
+                }
+                let at = Time::default() + (now - Time::default()).saturating_sub(ago);
+                // Whoever came after an expulsion had failed has asked under the same id, and takes the next.
+                if self.polls.close_as_lost(at, id, &sender.0) {
+                    _ = self.expel_as(now, question.subject, Some(&question.name));
+                }
+            }
+        }
+    }
+
+    /// Opens a question that has no more than this time `left`. False if it clashes or there is no room.
+    pub(super) fn open_poll(&mut self, now: Time, question: &Question, left: Duration) -> bool {
+        let is_open = self.polls.open(now, question);
+        if is_open {
+            self.polls.lapse_by(question.id, now + left.min(POLL_LIFE));
+        }
+        is_open
+    }
+
+    fn hear_member(&mut self, question: &Question, member: Holder, answer: Option<Opinion>) {
+        // Our person is not asked twice for a yes. Their no was not about a bar, or has been outvoted.
+        if question.upholds() && self.polls.would_expel(&question.subject, &self.me.0) {
+            _ = self.answer_poll(question.id, true);
+        }
+        match answer {
+            Some(answer) => {
+                self.count_answer(question, member.0, answer);
+                self.polls.note_memory(question.id, member, answer.0);
+            }
+            None => self.polls.note_asker(question.id, member.0),
+        }
+    }
+
+    /// Whether we are one of those to whom every answer is sent.
+    fn holds_the_tally(&self, view: &View) -> bool {
+        view.seats.len() <= FEW || view.leader == self.me.0 || self.presence.is_hub()
+    }
+
+    /// Shows members the answers that we count for them, until each has repeated its own. No disk need
+    /// have them. This goes ahead of our own answer, which would put the question to their person.
+    fn hand_answers_back(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let forgotten = self.others_in_touch().flat_map(|seat| {
+            self.polls.forgotten_by((seat.device, seat.voice)).map(|(question, answer)| {
+                let word = PollWord::Yours(self.polls.time_left(now, question.id, view), answer);
+                (seat.voice, Message::Poll(question.clone(), word))
+            })
+        });
+        for (voice, message) in Vec::from_iter(forgotten) {
+            self.recall.hands_back_at = now + REPEAT_EVERY;
+            self.send(now, net, voice, message);
+        }
+    }
+
+    pub(super) fn handle_mandate(&mut self, now: Time, view: &View, mandate: &Mandate) {
+        let may_open =
+            mandate.question.motion == Motion::Expel || self.polls.knows(mandate.question.id);
+        if may_open
+            && mandate.yeses.len() == view.majority()
+            && self.polls.open(now, &mandate.question)
+        {
+            for (seat, yes) in &mandate.yeses {
+                let Some(seat) = view.at(*seat) else { return };
+                self.count_answer(&mandate.question, seat.device, (true, *yes));
+            }
+        }
+    }
+
+    fn count_answer(&mut self, question: &Question, member: DeviceId, answer: Opinion) {
+        if self.polls.is_news(question.id, &member, answer.0)
+            && question.is_answered(self.call, &member, answer.0, &answer.1)
+        {
+            self.polls.answer(question.id, member, answer);
+        }
+    }
+
+    /// Members repeat only their own answers, and those may die or forget them. So some may lack one.
+    fn show_mandate(&mut self, now: Time, net: &mut dyn Net, view: &View, question: &Question) {
+        let mandate = self.polls.mandates(view).into_iter().find(|it| it.question == *question);
+        let Some(message) = mandate.map(|it| Message::Mandate(view.number, it)) else { return };
+        let leader = view.seat(&view.leader).filter(|it| it.device != self.me.0);
+        if view.seats.len() <= FEW {
+            self.send_to_members(now, net, &message);
+        } else if !self.has_quorum() {
+            // No leader will act on it, so each must keep the condemnation for itself.
+            let present = self.presence.seats().iter().filter(|it| it.in_touch);
+            let mut to = Vec::from_iter(present.map(|it| it.voice));
+            self.random.shuffle(&mut to);
+            to.truncate(if to.len() <= FEW { FEW } else { 2 });
+            net.send(now, &to, Delivery::Reliable, &wire::encode(&message));
+        } else if let Some(leader) = leader.filter(|_| self.random.below(view.seats.len()) < FEW) {
+            self.send(now, net, leader.incarnation, message);
+        }
+    }
+
+    pub(super) fn update_polls(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let seats = self.presence.seats();
+        self.polls.follow_seat(view, &self.me.0);
+        // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
+        let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
+        let is_newest = level.count() >= view.majority();
+        if is_newest || self.is_stranded(now) {
+            self.polls.note_condemnations(now, view, !is_newest, |it| {
+                !has_quorum(seats, &[it], |_| true)
+            });
+        }
+        let members = self.polls.is_a_bar_contested().then_some(&view.seats).into_iter().flatten();
+        let shut_out = Vec::from_iter(members.map(|it| it.device).filter(|it| !self.may_hear(it)));
+        let PollNews { changed, pardoned, repeats } =
+            self.polls.update(now, view, &self.me.0, &shut_out);
+        self.barring.pardoned.extend(pardoned);
+        changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
+        if self.holds_the_tally(view) && (!repeats.is_empty() || now >= self.recall.hands_back_at) {
+            self.hand_answers_back(now, net, view);
+        }
+        for (question, answer, sending) in repeats {
+            let first = sending == Sending::Opens;
+            if !first {
+                self.show_mandate(now, net, view, &question);
+            }
+            let word = PollWord::Open(self.polls.time_left(now, question.id, view), answer);
+            let (message, seats) = (Message::Poll(question, word), view.seats.len());
+            if seats <= FEW {
+                self.send_to_members(now, net, &message);
+                continue;
+            }
+            // The leader acts on the answers. The rest only show them, and are reminded in turns.
+            let present = self.presence.seats().iter().filter(|seat| seat.in_touch);
+            let (leaders, rest): (Vec<&Reach>, _) = present.partition(|seat| {
+                seat.device == view.leader || self.presence.hub() == Some(seat.device)
+            });
+            let message = wire::encode(&message);
+            net.send(
+                now,
+                &Vec::from_iter(leaders.iter().map(|it| it.voice)),
+                Delivery::Reliable,
+                &message,
+            );
+            // A crowd's answers come together, and their view just behind. With no multicast, the two fill a radio.
+            let waits = sending == Sending::Answers && seats > 4 * FEW && !net.own().in_camp;
+            if first || (!waits && self.random.below(seats * seats) < 4 * FEW * FEW) {
+                net.send(
+                    now,
+                    &rest.iter().map(|it| it.voice).collect::<Vec<_>>(),
+                    Delivery::Aloud,
+                    &message,
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! The answers to one question, and what they decide.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use muster_base::{DeviceId, Incarnation, Signature, Time};
+use muster_consensus::{MAX_BARRED, Question};
+
+use crate::tuning::{GUEST_LIFE, POLL_LIFE};
+use crate::{Motion, Poll, SeatIndex, View};
+
+/// A yes or a no, and its signature.
+pub(crate) type Opinion = (bool, Signature);
+
+pub(super) struct PollTally {
+    pub question: Question,
+    pub answers: BTreeMap<DeviceId, Opinion>,
+    /// The life of each member that has shown that it knows its own answer.
+    pub known_to: BTreeMap<DeviceId, Incarnation>,
+    /// The members whose devices put the question, and leave the answer to the people.
+    pub askers: BTreeSet<DeviceId>,
+    pub opened_at: Time,
+    /// The earliest that any member has given, so that no restart prolongs it.
+    pub lapses_at: Time,
+    /// When it was last asked by a member who hears the would-be joiner.
+    pub asked_at: Time,
+    /// A closed poll is remembered for a while, so that a late answer does not open it again.
+    pub closed: Option<(Time, bool)>,
+    /// See [`super::Polls::insist`].
+    pub insisted_at: Option<Time>,
+    pub condemnation: Condemnation,
+    pub condemned_at: Time,
+    /// The members then. Their noes have been outvoted.
+    pub jury: Vec<DeviceId>,
+    /// Whether we were stranded then, so that the call may have gone on, and lost the vote.
+    pub is_provisional: bool,
+    /// The most members, other than the subject, that have been asked at once.
+    pub most_asked: usize,
+    pub repeated_at: Option<Time>,
+    pub reported: Option<Poll>,
+}
+
+/// Whether a majority has said yes to an expulsion that the call could not carry out then. That
+/// stands though the list changes, until the noes of newcomers undo it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Condemnation {
+    None,
+    Reached,
+    /// The device keeps it as a bar, which outlasts the question.
+    Kept,
+    /// It has turned out to be none, and the device has yet to be told.
+    Void,
+}
+
+impl PollTally {
+    pub fn new(now: Time, question: Question) -> Self {
+        Self {
+            question,
+            answers: BTreeMap::new(),
+            known_to: BTreeMap::new(),
+            askers: BTreeSet::new(),
+            opened_at: now,
+            lapses_at: now + POLL_LIFE,
+            asked_at: now,
+            closed: None,
+            insisted_at: None,
+            condemnation: Condemnation::None,
+            condemned_at: now,
+            jury: Vec::new(),
+            is_provisional: false,
+            most_asked: 0,
+            repeated_at: None,
+            reported: None,
+        }
+    }
+
+    pub fn would_expel(&self, subject: &DeviceId) -> bool {
+        (self.question.motion, &self.question.subject) == (Motion::Expel, subject)
+    }
+
+    pub fn answer_of(&self, member: &DeviceId) -> Option<bool> {
+        self.answers.get(member).map(|(yes, _)| *yes)
+    }
+
+    /// The members of `view` who gave this answer. Those who have gone no longer count.
+    pub fn said(&self, view: &View, answer: bool) -> impl Iterator<Item = (SeatIndex, Signature)> {
+        view.seats.iter().zip(0..).filter_map(move |(seat, index)| {
+            let (yes, signature) = self.answers.get(&seat.device)?;
+            (*yes == answer).then_some((index, *signature))
+        })
+    }
+
+    pub fn withdraw_condemnation(&mut self, to: Condemnation) {
+        if self.stands() {
+            (self.condemnation, self.jury) = (to, Vec::new());
+        }
+    }
+
+    pub fn stands(&self) -> bool {
+        matches!(self.condemnation, Condemnation::Reached | Condemnation::Kept)
+    }
+
+    /// Whether the jury's yeses are no majority without those of the barred.
+    pub fn rests_on_the_barred(&self, view: &View) -> bool {
+        let yeses = self.jury.iter().filter(|it| self.answer_of(it) == Some(true));
+        2 * yeses.filter(|it| !view.barred.contains(it)).count() <= self.jury.len()
+    }
+
+    pub fn condemns(&self, view: &View) -> bool {
+        self.question.motion == Motion::Expel
+            && (self.stands() || self.said(view, true).count() >= view.majority())
+    }
+
+    /// The people's decision stands for as long as something holds it up.
+    pub fn time_left(&self, now: Time, view: &View) -> Duration {
+        if self.condemns(view) { POLL_LIFE } else { self.lapses_at - now }
+    }
+
+    /// Whether to lose it could cost a bar.
+    pub fn guards_a_bar(&self) -> bool {
+        self.question.upholds() || self.stands()
+    }
+
+    /// The members of `view` who may answer.
+    pub fn asked(&self, view: &View) -> impl Iterator<Item = DeviceId> {
+        view.seats.iter().map(|seat| seat.device).filter(|it| *it != self.question.subject)
+    }
+
+    /// The noes of `view` that count against a bar: not those of the outvoted, or of the `shut_out`.
+    fn objections(&self, view: &View, shut_out: &[DeviceId]) -> usize {
+        let noes = self.asked(view).filter(|it| self.answer_of(it) == Some(false));
+        noes.filter(|it| !self.jury.contains(it) && !shut_out.contains(it)).count()
+    }
+
+    /// How many have had a say on a bar. One who drops out has not thereby said no.
+    fn voters(&self, shut_out: &[DeviceId]) -> usize {
+        let unheard = shut_out.iter().filter(|it| **it != self.question.subject);
+        self.most_asked.saturating_sub(unheard.count())
+    }
+
+    /// Whether half of them have said no, or all have answered and their noes leave no majority.
+    fn is_refused(&self, view: &View, shut_out: &[DeviceId]) -> bool {
+        let (noes, voters) = (self.objections(view, shut_out), self.voters(shut_out));
+        let all_have_answered = self.said(view, true).count() + noes >= voters;
+        noes > 0 && 2 * noes + usize::from(all_have_answered) >= voters
+    }
+
+    /// The one way in which a vote lifts a bar: the people in good standing have refused it,
+    /// when asked about that bar by the name of a device that is there.
+    pub fn pardons(&self, view: &View, shut_out: &[DeviceId]) -> bool {
+        let Question { subject, name, .. } = &self.question;
+        self.guards_a_bar()
+            && view.seat(subject).is_some_and(|seat| seat.name == *name)
+            && self.is_refused(view, shut_out)
+    }
+
+    pub fn outcome(&self, now: Time, view: &View, shut_out: &[DeviceId]) -> Option<bool> {
+        let done = is_done(&self.question, view);
+        let failed = self.is_abandoned(now)
+            || (self.question.motion == Motion::Expel && view.barred.len() >= MAX_BARRED)
+            || self.is_defeated(view, shut_out)
+            || self.time_left(now, view).is_zero();
+        (done || failed).then_some(done)
+    }
+
+    fn is_defeated(&self, view: &View, shut_out: &[DeviceId]) -> bool {
+        match self.objections(view, &[]) {
+            0 => {
+                self.asked(view).count() < view.majority()
+                    && view.absent.iter().all(|gone| !gone.dropped)
+            }
+            _ if self.guards_a_bar() => {
+                self.said(view, true).count() < view.majority() && self.is_refused(view, shut_out)
+            }
+            noes => self.asked(view).count() - noes < view.majority(),
+        }
+    }
+
+    pub fn is_abandoned(&self, now: Time) -> bool {
+        self.question.motion == Motion::Admit && now - self.asked_at > 2 * GUEST_LIFE
+    }
+
+    pub fn is_reported_closed(&self) -> bool {
+        self.reported.as_ref().is_some_and(|poll| poll.outcome.is_some())
+    }
+
+    pub fn report(&self, view: &View, me: &DeviceId) -> Poll {
+        let Question { id, motion, subject, name, .. } = self.question.clone();
+        Poll {
+            id,
+            motion,
+            subject,
+            name,
+            yes: self.said(view, true).count(),
+            no: self.said(view, false).count(),
+            needed: view.majority(),
+            mine: self.answer_of(me),
+            outcome: self.closed.map(|(_, carried)| carried),
+        }
+    }
+}
+
+/// Whether `view` has done what `question` asks.
+pub(crate) fn is_done(question: &Question, view: &View) -> bool {
+    match question.motion {
+        Motion::Admit => view.seat(&question.subject).is_some(),
+        Motion::Expel => view.barred.contains(&question.subject),
+    }
+}
