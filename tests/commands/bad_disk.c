@@ -52,6 +52,7 @@ int fsync(int file) {
 }
 
 int fdatasync(int file) {
+    while (has_at("slow-to-append", file)) usleep(10000);
     return has_at("loses-writes", file) ? fail(EIO) : REAL(fdatasync)(file);
 }
 

@@ -17,6 +17,8 @@ pub enum Fault {
     Stalled,
     /// `fsync` waits.
     SlowToSync,
+    /// `fdatasync` waits, and with it each append to a call's record.
+    SlowToAppend,
     /// Writes and new folders fail.
     Full,
     /// A look at a name fails.
@@ -57,6 +59,7 @@ impl BadDisk {
         self.folder.join(match fault {
             Fault::Stalled => "stalled",
             Fault::SlowToSync => "slow-to-sync",
+            Fault::SlowToAppend => "slow-to-append",
             Fault::Full => "full",
             Fault::NoStat => "no-stat",
             Fault::NoSync => "no-sync",

@@ -6,6 +6,7 @@ mod calls;
 mod channels;
 mod copies;
 mod damage;
+mod decisions;
 mod gateway;
 mod handover;
 mod ics309;

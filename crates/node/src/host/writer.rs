@@ -22,6 +22,8 @@ pub(super) enum Job {
     Chore(&'static str, Chore),
     /// From [`crate::Context::once_kept`].
     Confirm(Receipt),
+    /// From [`crate::Context::once_stored`].
+    ConfirmStore(Receipt),
 }
 
 struct Writer<D, A> {
@@ -93,6 +95,7 @@ impl<D: Disk, A: App> Writer<D, A> {
             Job::Store(DiskJob::Forget(call)) => _ = self.store.forget(call),
             Job::Chore(name, chore) => _ = self.chores.insert(name, chore),
             Job::Confirm(receipt) => return Some(receipt),
+            Job::ConfirmStore(receipt) => receipt(&self.store.catch_up()),
         }
         None
     }

@@ -26,7 +26,8 @@ pub struct Readers {
     waiters: Vec<Waiter>,
     /// Waiters that have had their answer, and are let go once it is known whether the peer stays.
     answered: Vec<Subscriber>,
-    leavers: Vec<(CallId, Subscriber)>,
+    /// See [`Self::deciders`].
+    deciders: Vec<Waiter>,
     /// For the screens, which may open only after it has happened.
     news: VecDeque<(Time, Arc<Report>)>,
 }
@@ -100,7 +101,11 @@ impl Readers {
     /// Whether a command waits for something that takes looking for. A seat is announced, and on a
     /// channel may take hours. So may a message.
     pub fn is_waiting(&self) -> bool {
-        self.waiters.iter().any(|waiter| !matches!(waiter.until, Until::Seated | Until::Said(_)))
+        !self.deciders.is_empty()
+            || self
+                .waiters
+                .iter()
+                .any(|waiter| !matches!(waiter.until, Until::Seated | Until::Said(_)))
     }
 
     /// The command that waits for this, unless it has gone.
@@ -163,22 +168,25 @@ impl Readers {
             waiter.sink.send(report.clone());
             finishes
         });
-        self.answered.extend(finished.map(|waiter| waiter.sink));
+        for waiter in finished {
+            match waiter.until {
+                Until::Counted(..) | Until::Ended => self.deciders.push(waiter),
+                _ => self.answered.push(waiter.sink),
+            }
+        }
     }
 
     /// Says that a call is over. Whoever waited for anything else has waited in vain.
     pub fn end(&mut self, call: CallId, name: &str, how: HowEnded, failure: Option<&Failure>) {
-        let leavers = self.waiters.iter().filter(|it| it.call == call && it.until == Until::Ended);
-        self.leavers.extend(leavers.map(|waiter| (call, waiter.sink.clone())));
         let (why, call_name) = (failure.cloned(), name.to_owned());
         self.tell(call, Report::Ended { how, why, call: call.to_string(), call_name });
         let hung_up = Reason::NotPossible.because("this peer has hung up");
         self.fail(|waiter| waiter.call == call, failure.unwrap_or(&hung_up));
     }
 
-    /// Each `leave` whose call has ended. It has yet to hear whether that is saved.
-    pub fn take_leavers(&mut self) -> Vec<(CallId, Subscriber)> {
-        std::mem::take(&mut self.leavers)
+    /// Each `leave` whose call has ended, and each answer that is counted. They have yet to hear whether that is saved.
+    pub fn deciders(&mut self) -> &mut Vec<Waiter> {
+        &mut self.deciders
     }
 
     /// Each `regroup` that waits for the disk, and until when.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use muster_node::{CallStatus, Context, Refusal};
 
+use super::audience::Until;
 use super::call::{CallStage, HANG_UP, ShownCall};
 use super::orders::ticket;
 use super::serving::{fail_unless_kept, unsaved};
@@ -42,11 +43,13 @@ impl Session {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }
         }
-        for (call, mut sink) in self.audience.take_leavers() {
+        for mut waiter in std::mem::take(self.audience.deciders()) {
             // A leave that the members have not recorded lives only in the call's record.
-            match statuses.iter().any(|status| status.call == call && !status.writable) {
-                true => _ = sink.send(Report::Error(unsaved(REFUSED))),
-                false => fail_unless_kept(cx, sink),
+            match cx.peer.has_saved_decisions(waiter.call) {
+                None => self.audience.deciders().push(waiter),
+                Some(false) => _ = waiter.sink.send(Report::Error(unsaved(REFUSED))),
+                Some(true) if waiter.until == Until::Ended => fail_unless_kept(cx, waiter.sink),
+                Some(true) => {}
             }
         }
         let done = self
@@ -55,13 +58,18 @@ impl Session {
             .all(|call| matches!(call.stage, CallStage::Spare | CallStage::Over));
         let done = done && !self.stays(cx);
         // A hang-up that nobody has recorded may be waiting for its turn to be saved.
-        if done && !cx.peer.is_saving() {
+        if done && self.audience.deciders().is_empty() && !cx.peer.is_saving() {
             // A saved call that the person has not asked for stays saved.
             if self.failure.is_none() {
                 self.failure = statuses.iter().any(|it| !it.writable).then(|| unsaved(REFUSED));
             }
             let _audience = std::mem::take(&mut self.audience);
-            let _ = self.finished.send(Farewell { failure: self.failure.take(), _audience });
+            let (failure, finished) = (self.failure.take(), self.finished.clone());
+            // A record that could not be deleted would bring its call back.
+            cx.once_stored(move |result| {
+                let failure = failure.or_else(|| result.as_ref().err().map(unsaved));
+                _ = finished.send(Farewell { failure, _audience });
+            });
             return cx.stop();
         }
         self.audience.release(cx.now);

@@ -1,0 +1,65 @@
+//! What a person decides is confirmed once it is saved, and is about whom they meant.
+
+use std::fs;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use crate::bad_disk::{BadDisk, Fault};
+use crate::support::{Device, Process, call_of};
+
+/// Starts `device` on a disk that can be made bad, and waits until it is with `members`, in the call of `host`.
+fn join_on_a_bad_disk(device: &Device, host: &Device, members: &[&str]) -> (Process, BadDisk) {
+    let disk = BadDisk::at(&device.home.join("calls"));
+    let mut running = Process::spawn(disk.under(device.peer(&["up"])));
+    running.next("started");
+    device.ask(&["join", &host.invite(&[])]);
+    running.view_of(members);
+    (running, disk)
+}
+
+#[track_caller]
+fn waits_for_the_sync(mut command: Process, disk: &BadDisk) {
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(command.child.try_wait().unwrap().is_none(), "nothing is saved yet");
+    disk.end(Fault::SlowToAppend);
+    assert_eq!(command.exit(), 0);
+}
+
+#[test]
+fn a_vote_to_expel_is_confirmed_only_once_it_is_saved() {
+    let (others, dan) = (["Ann", "Bob", "Cat"].map(Device::new), Device::new("Dan"));
+    let _others = call_of(&others);
+    let (_dans, disk) = join_on_a_bad_disk(&dan, &others[0], &["Ann", "Bob", "Cat", "Dan"]);
+    disk.begin(Fault::SlowToAppend);
+    let mut expel = dan.run(&["expel", "Cat"]);
+    expel.next("poll");
+    waits_for_the_sync(expel, &disk);
+}
+
+/// The write ahead of the leave's ends well, and the leave's own fails.
+#[test]
+fn a_leave_that_waits_behind_another_write_is_not_confirmed_by_that_one() {
+    let (others, cat) = (["Ann", "Bob"].map(Device::new), Device::new("Cat"));
+    let processes = call_of(&others);
+    let (_cats, disk) = join_on_a_bad_disk(&cat, &others[0], &["Ann", "Bob", "Cat"]);
+    disk.begin(Fault::SlowToAppend);
+    cat.run(&["expel", "Bob"]).next("poll");
+    drop(processes);
+    let mut leave = cat.run(&["leave"]);
+    leave.next("ended");
+    disk.begin(Fault::Full);
+    disk.end(Fault::SlowToAppend);
+    assert!(leave.fails(23, "bad_home").contains("cannot save"));
+}
+
+#[test]
+fn a_signal_s_hang_up_fails_if_the_record_cannot_be_deleted() {
+    let ann = Device::new("Ann");
+    let mut call = ann.start(&["call"]);
+    let id = call.next("ticket")["call"].as_str().unwrap().to_owned();
+    // It cannot be deleted as a file, and the record's turn comes after it.
+    fs::create_dir(ann.home.join(format!("calls/{id}.damaged"))).unwrap();
+    call.signal(Signal::SIGTERM);
+    assert!(call.fails(23, "bad_home").contains("a restart would undo"));
+}
