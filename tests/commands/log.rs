@@ -661,6 +661,7 @@ fn urgent_presses_and_expulsions_outlast_their_files_and_still_verify() {
         [anns, devices[1].join(&ticket), devices[2].join(&ticket), devices[3].join(&ticket)]
     };
     let [ann, bo, dan, guest] = &devices;
+    eventually(|| ann.ask(&["status"])["calls"][0]["guests"].get(0).cloned());
     for device in [bo, dan, guest] {
         let _press = device.run(&["talk", "--urgent"]);
         peers[0].next("urgent");

@@ -274,6 +274,7 @@ fn members_are_verified_and_no_typed_name_is() {
     eventually(|| {
         let call = ann.ask(&["status"])["calls"][0].clone();
         (call["members"].as_array()?.len() == 5
+            && call["guests"].as_array()?.len() == 2
             && each(&call["verified"], "callsign") == ["A1", "S1", "S2"])
         .then_some(())
     });
