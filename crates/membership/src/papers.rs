@@ -39,6 +39,8 @@ pub(crate) enum Papers {
     Out(Box<Notice>),
     /// The notice about a third member.
     Warn(Box<Notice>),
+    /// Answers a showing: the sender has nothing to show.
+    NoCard,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +58,8 @@ pub(crate) struct Acquaintances {
     me: Incarnation,
     /// Credentials that our own organisation signed.
     pub verified: BTreeMap<DeviceId, Credential>,
+    /// Those who have said that they have no card, or have shown one that we do not recognise.
+    pub guests: BTreeSet<DeviceId>,
     links: BTreeMap<Incarnation, Acquaintance>,
     /// Whom we have asked for a page, and when.
     asking: Option<(Incarnation, Time)>,
@@ -87,8 +91,8 @@ impl Acquaintance {
 
 impl Acquaintances {
     pub fn new(me: Incarnation) -> Self {
-        let (verified, links, asking, serving, shown_at, warned_at) = Default::default();
-        Self { me, verified, links, asking, serving, shown_at, warned_at }
+        let (verified, guests, links, asking, serving, shown_at, warned_at) = Default::default();
+        Self { me, verified, guests, links, asking, serving, shown_at, warned_at }
     }
 
     /// Follows the list of `others`. A long silence may have lost what was shown, so it starts over,

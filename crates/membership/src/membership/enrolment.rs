@@ -106,6 +106,18 @@ impl Membership {
         seats.filter_map(credential).collect()
     }
 
+    /// The seats that are known to have no card of our organisation under the names they show.
+    /// Somebody who is neither this nor verified has not been checked yet.
+    pub fn guests(&self) -> Vec<DeviceId> {
+        let known = &self.enrolment.acquaintances;
+        let seats = self.view().into_iter().flat_map(|view| &view.seats);
+        let guests = seats.filter(|seat| match known.verified.get(&seat.device) {
+            Some(credential) => credential.name != seat.name,
+            None => known.guests.contains(&seat.device),
+        });
+        guests.map(|seat| seat.device).collect()
+    }
+
     /// The notices about those who are still in the call: members, and any who were dropped with us.
     pub fn revoked_listeners(&self) -> Vec<Notice> {
         let Some(view) = self.view() else { return Vec::new() };
@@ -287,6 +299,7 @@ impl Membership {
         } else if let Papers::Warn(notice) = papers {
             return self.handle_warning(&device, *notice);
         }
+        self.note_guest(now, net, (device, from), &papers);
         let Some(card) = self.who.card.as_ref().filter(|_| !self.revoked(&device)) else { return };
         let acquaintances = &mut self.enrolment.acquaintances;
         if let Papers::Show(showing) = &papers
@@ -316,7 +329,33 @@ impl Membership {
                     self.send(now, net, from, Message::Papers(Papers::Want(page)));
                 }
             }
-            Papers::Give(..) | Papers::Out(_) | Papers::Warn(_) => {}
+            Papers::Give(..) | Papers::Out(_) | Papers::Warn(_) | Papers::NoCard => {}
+        }
+    }
+
+    /// Silence may be a card on its way, so a member says that it has none, and only that makes a guest.
+    fn note_guest(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        (device, from): Holder,
+        papers: &Papers,
+    ) {
+        let Some(view) = self.view().filter(|it| it.seat(&device).is_some()).cloned() else {
+            return;
+        };
+        let known = &mut self.enrolment.acquaintances;
+        match (&self.who.card, papers) {
+            (None, Papers::Show(_)) => self.send(now, net, from, Message::Papers(Papers::NoCard)),
+            // A credential that is then found good goes before this.
+            (Some(_), Papers::Show(showing)) if showing.credential.is_none() => {}
+            (Some(_), Papers::Show(_) | Papers::NoCard) => {
+                known
+                    .guests
+                    .retain(|it| !known.verified.contains_key(it) && view.seat(it).is_some());
+                known.guests.insert(device);
+            }
+            _ => {}
         }
     }
 

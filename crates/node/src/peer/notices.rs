@@ -24,6 +24,12 @@ impl Peer {
         self.calls.branch(call).map(|it| it.membership.verified()).unwrap_or_default()
     }
 
+    /// The members who are known to have no card of this device's organisation. One who is neither
+    /// among these nor [verified](Self::verified) has not been checked yet.
+    pub fn guests(&self, call: CallId) -> Vec<crate::DeviceId> {
+        self.calls.branch(call).map(|it| it.membership.guests()).unwrap_or_default()
+    }
+
     /// The notices about devices that have yet to be put out of a call. They cannot hear what
     /// [`Self::speak`] sends. A guest has these notices on a member's word.
     pub fn revoked_listeners(&self, call: CallId) -> Vec<Notice> {

@@ -13,6 +13,9 @@ pub struct Vetting {
     /// Whether this device has a card to check others by.
     pub enrolled: bool,
     pub verified: Vec<CardHolder>,
+    /// The ids of those who are known to have no card of the organisation.
+    #[serde(default)]
+    pub guests: Vec<String>,
     /// Revoked devices that are still in the call. They cannot hear this one.
     pub revoked: Vec<Disowned>,
     /// Members who were expelled from an earlier call of the channel, or voted out. Nor can they.
@@ -28,6 +31,7 @@ impl Vetting {
                 .iter()
                 .map(|credential| CardHolder::of(credential))
                 .collect(),
+            guests: peer.guests(call).iter().map(ToString::to_string).collect(),
             revoked: peer.revoked_listeners(call).iter().map(Disowned::of).collect(),
             barred: Vec::new(),
         }
@@ -45,7 +49,8 @@ impl Vetting {
         match self.holder(device) {
             Some(_) => Some("verified"),
             None if self.revoked.iter().any(|one| one.device == device) => Some("revoked"),
-            None => self.enrolled.then_some("guest"),
+            None if self.guests.iter().any(|one| one == device) => Some("guest"),
+            None => self.enrolled.then_some("unchecked"),
         }
     }
 
