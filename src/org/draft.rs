@@ -6,7 +6,7 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use data_encoding::HEXLOWER;
-use muster_node::files::{create_new, open_to_sync};
+use muster_node::files::{FileId, create_new, id_at, open_to_sync};
 use muster_node::{Digest, OrgId, fresh_random};
 use muster_session::failure::Failure;
 
@@ -20,8 +20,16 @@ const DIGITS: usize = 16;
 /// Replaces a file, or the one that a link leads to, with one that only its owner can read, and
 /// waits for the disk. A crash leaves either, and perhaps a draft, which the organisation's next
 /// replacement in that folder removes.
-pub fn replace(organisation: OrgId, path: &Path, bytes: &[u8]) -> Result<(), Failure> {
-    let write = || {
+///
+/// False, with nothing replaced, if the file is no longer the one that was `seen`: another office has written it.
+pub fn replace(
+    organisation: OrgId,
+    path: &Path,
+    seen: Option<FileId>,
+    bytes: &[u8],
+) -> Result<bool, Failure> {
+    let mut is_ours = false;
+    let mut write = || {
         let path = if path.is_symlink() { path.canonicalize() } else { std::path::absolute(path) }?;
         let folder = path.parent().ok_or(ErrorKind::InvalidFilename)?;
         sweep(organisation, folder, &path);
@@ -32,13 +40,16 @@ pub fn replace(organisation: OrgId, path: &Path, bytes: &[u8]) -> Result<(), Fai
             // It waits only for a sweep's look. Where there are no locks, nothing is swept.
             let _ = file.lock();
             let written = file.write_all(bytes).and_then(|()| file.sync_all());
+            is_ours = id_at(&path).ok() == seen;
             written
-                .and_then(|()| fs::rename(&draft, &path))
+                .and_then(
+                    |()| if is_ours { fs::rename(&draft, &path) } else { fs::remove_file(&draft) },
+                )
                 .inspect_err(|_| _ = fs::remove_file(&draft))?;
             open_to_sync(folder)?.sync_all()
         })
     };
-    write().map_err(|error| unwritable(path, error))
+    write().map(|()| is_ours).map_err(|error| unwritable(path, error))
 }
 
 /// The second half checks the first, so no person's file has such a name by chance. Nor has another

@@ -14,7 +14,7 @@ use muster_session::org::news::{
 use super::handed::{Drawn, Handed};
 use super::office::Office;
 use super::parallel::{beside, try_in_parallel};
-use super::{draft, files, roster, sheet};
+use super::{files, roster, sheet};
 
 const SHEET: &str = "cards.html";
 /// Every notice so far. It is read back, so a key from an old backup revives no revoked card.
@@ -115,8 +115,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     let notices = office.register.notices();
     let is_there = || fs::read(out.join(NOTICES)).is_ok_and(|it| it == notices.text().as_bytes());
     if notices.summary().count > 0 && !is_there() {
-        let organisation = office.register.authority().id();
-        draft::replace(organisation, &out.join(NOTICES), notices.text().as_bytes())?;
+        office.write_notices(&out.join(NOTICES))?;
     }
     // The folder may be a stick that is pulled out next. Syncs that follow all the writes share work.
     let names = due.iter().flat_map(|card| ["card", "png"].map(|it| sheet::file_name(card, it)));

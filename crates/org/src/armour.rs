@@ -83,6 +83,21 @@ pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Resul
     Letters::of(text).read(kind)
 }
 
+/// Whether `word` is a paper whose label is damaged, or all that is left of one that was cut off there.
+pub(crate) fn has_lost_its_label<T: DeserializeOwned>(kind: &'static str, word: &str) -> bool {
+    let (label, letters) = (label(kind), Letters::of(word));
+    let is_cut = word.len() > "MUSTER".len() && label.starts_with(word);
+    let mut bodies = (1..label.len() + 4).filter_map(|at| letters.0.as_bytes().get(at..));
+    // A line may be broken inside the label.
+    let is_its_end = |body: &[u8]| {
+        format!("{label}{}", char::from(VERSION))
+            .ends_with(&letters.0[..letters.0.len() - body.len()])
+    };
+    is_cut
+        || letters.read_all::<T>(kind).is_empty()
+            && bodies.any(|body| decode::<T>(kind, body).is_some() && !is_its_end(body))
+}
+
 /// Whether `line` is the start of what [`write`] gives, and not a whole paper that was damaged.
 pub(crate) fn is_cut_short<T: DeserializeOwned>(kind: &str, line: &str) -> bool {
     let start = format!("{}{}", label(kind), char::from(VERSION));

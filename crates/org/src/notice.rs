@@ -49,6 +49,9 @@ impl Notice {
     /// Every notice that starts in `text`, or why there is none. Signatures are not checked.
     pub fn find_all(text: &str) -> Vec<Result<Self, PaperError>> {
         let mut found = armour::Letters::of(text).read_all(KIND);
+        let spoilt =
+            text.split_whitespace().filter(|it| armour::has_lost_its_label::<Self>(KIND, it));
+        found.extend(spoilt.map(|_| Err(PaperError::Damaged(KIND))));
         found.extend(found.is_empty().then_some(Err(PaperError::Missing(KIND))));
         found
     }

@@ -108,21 +108,23 @@ impl Register {
     }
 
     /// Takes a notice that another copy of the key made. Any other is ignored.
-    pub fn recall(&mut self, notice: &Notice) {
+    pub fn recall(&mut self, notice: &Notice) -> Result<(), RegisterFull> {
         if !self.notices.revokes(&notice.device) && notice.is_from(self.authority.id()) {
-            self.notices.insert(notice.clone());
+            self.notices.insert(notice.clone()).then_some(()).ok_or(RegisterFull)?;
         }
+        Ok(())
     }
 
     /// Adds all that another copy of the same organisation remembers.
-    pub fn merge(&mut self, other: &Self) {
-        other.notices.iter().for_each(|notice| self.recall(notice));
+    pub fn merge(&mut self, other: &Self) -> Result<(), RegisterFull> {
+        other.notices.iter().try_for_each(|notice| self.recall(notice))?;
         other.issued().for_each(|entry| self.record(entry));
         match other.plan.edition.cmp(&self.plan.edition) {
             Ordering::Greater => self.plan = other.plan.clone(),
             Ordering::Equal => self.plan.channels.extend(other.plan.channels.iter().cloned()),
             Ordering::Less => {}
         }
+        Ok(())
     }
 
     /// The key on a line of its own, so that it outlives damage to the lists, and then the lists.
