@@ -17,6 +17,10 @@ fn talk(at: f64, device: &str, seconds: f64) -> Row {
     row(at, json!({"event": "spoke", "device": device, "seconds": seconds}))
 }
 
+fn numbered(at: f64, first: u32) -> Row {
+    Row { frames: Some(Frames { voice: Some(1), first, last: first + 49 }), ..talk(at, "01", 1.0) }
+}
+
 fn text(at: f64, words: &str) -> Row {
     row(at, json!({"event": "text", "device": "01", "text": words}))
 }
@@ -24,7 +28,7 @@ fn text(at: f64, words: &str) -> Row {
 /// Each entry's start, length and number of logs; and the remarks.
 fn merged<const N: usize>(logs: [Vec<Row>; N]) -> (Vec<(i64, i64, usize)>, Vec<String>) {
     let logs = logs.into_iter().zip(1..);
-    let logs = logs.map(|(rows, at)| Log { name: format!("log{at}"), rows, flaw: None });
+    let logs = logs.map(|(rows, at)| Log { name: format!("log{at}"), rows, ..Log::default() });
     let (entries, remarks) = merge(logs.collect());
     let seconds = |span: SignedDuration| span.as_secs_f64().round() as i64;
     let brief = |it: &Entry| {
@@ -53,7 +57,7 @@ fn pieces_and_parts_become_one_transmission_and_two_close_ones_stay_two() {
 #[test]
 fn a_clock_that_drifts_all_day_or_is_set_is_followed() {
     let day = |clock: fn(f64) -> f64| {
-        let hours = (1..=12).map(|hour| talk(clock(f64::from(hour) * 3_600.0), "01", 1.0));
+        let hours = (1..=12).map(|hour| numbered(clock(f64::from(hour) * 3_600.0), 1_000 * hour));
         let evening = [view(clock(50_000.0), 3), talk(clock(50_010.0), "01", 1.0)];
         [view(clock(0.0), 2)].into_iter().chain(hours).chain(evening).collect()
     };
@@ -76,5 +80,69 @@ fn a_log_is_timed_through_a_later_one_and_a_stranger_keeps_its_clock() {
 fn the_same_text_sent_twice_stands_twice() {
     let log = |lag: f64| vec![view(0.0, 2), text(5.0 + lag, "ok"), text(9.0 + lag, "ok")];
     assert_eq!(merged([log(0.0), log(0.4)]).0, [(5, 0, 2), (9, 0, 2)]);
-    assert_eq!(merged([log(0.0), log(40.0)]).0.len(), 2);
+    let named = |lag| {
+        let mut rows = log(lag);
+        rows.iter_mut().zip(0..).for_each(|(row, id)| row.note.id = Some(format!("{id}")));
+        rows
+    };
+    assert_eq!(merged([named(0.0), named(40.0)]).0, [(5, 0, 2), (9, 0, 2)]);
+}
+
+#[test]
+fn old_logs_keep_both_of_two_texts_that_may_be_one_and_the_form_says_so() {
+    let log = |at| Log { rows: vec![view(0.0, 2), text(at, "ok")], ..Log::default() };
+    let (entries, _) = merge(vec![log(5.0), log(25.0)]);
+    assert!(entries.len() == 2 && doubts(&entries).is_some());
+    assert!(doubts(&merge(vec![log(5.0), log(5.1)]).0).is_none());
+}
+
+#[test]
+fn short_transmissions_of_an_old_log_are_not_taken_for_a_drift() {
+    let log = |count| {
+        let talk = (0..count).map(|at| talk(10.0 + 2.3 * f64::from(at), "01", 1.0));
+        [view(0.0, 2)].into_iter().chain(talk).collect()
+    };
+    assert_eq!(merged([log(1), log(6)]).0.len(), 6);
+}
+
+#[test]
+fn a_log_that_begins_in_the_middle_of_a_view_moves_no_clock() {
+    let post = vec![row(20.0, json!({"event": "present", "view": 2})), numbered(21.0, 0)];
+    assert_eq!(merged([post, vec![view(0.0, 2), numbered(21.0, 0)]]), (vec![(21, 1, 2)], vec![]));
+}
+
+#[test]
+fn each_setting_of_a_clock_is_remarked_on_and_changes_no_order() {
+    let log = |step: f64| {
+        let at = |seconds: u32, wall: f64| Row {
+            steady: Some((step.abs() as u32, u64::from(seconds) * 1_000_000)),
+            ..numbered(f64::from(seconds) + wall, 50 * seconds)
+        };
+        vec![at(10, 0.0), at(25, step)]
+    };
+    let (entries, remarks) = merged([log(0.0), log(3_600.0)]);
+    assert_eq!(entries, [(10, 1, 2), (25, 1, 2)]);
+    assert_eq!(remarks, ["The clock of log2 was 3600 s ahead, which has been corrected."]);
+    let (entries, remarks) = merged([log(-16.0)]);
+    assert_eq!(entries, [(10, 1, 1), (9, 1, 1)]);
+    assert!(remarks[0].starts_with("The clock of log1 was put back by 16 s"), "{remarks:?}");
+}
+
+#[test]
+fn a_row_links_to_the_recorder_that_has_most_of_it() {
+    let log = |seconds, file: &str| Log {
+        rows: vec![view(0.0, 2), Row { recording: Some(file.into()), ..talk(5.0, "01", seconds) }],
+        ..Log::default()
+    };
+    assert_eq!(merge(vec![log(2.0, "part"), log(9.0, "whole")]).0[0].recordings(), ["whole"]);
+}
+
+#[test]
+fn a_press_is_one_row_with_the_late_word_of_it() {
+    let log = |at: f64, late: bool| {
+        let alert = json!({"event": "alert", "device": "01", "state": "raised", "id": "aa"});
+        let press = json!({"event": "urgent", "device": "01", "late": late});
+        vec![view(0.0, 2), row(at, alert), row(at + if late { 2.0 } else { 0.1 }, press)]
+    };
+    assert_eq!(merged([log(5.0, false), log(2_000.0, true)]).0, [(5, 0, 2); 2]);
 }
