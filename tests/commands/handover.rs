@@ -4,7 +4,8 @@ use std::fs;
 
 use muster_node::{Disk, Folder, Home, Person};
 
-use crate::support::{Device, authority};
+use crate::bad_disk::{BadDisk, Fault};
+use crate::support::{Device, Process, authority};
 
 /// Ann's home with a saved call and an alert, and the file of Bob's card.
 fn crashed_with_an_alert() -> (Device, String) {
@@ -90,4 +91,52 @@ fn two_offices_that_declared_channels_equally_often_end_with_both_lists() {
         let declared = office.ask(&["org", "channels"]);
         assert_eq!(declared["channels"], serde_json::json!(["AIR", "MED", "SAR"]));
     }
+}
+
+#[test]
+fn lines_that_wait_for_a_full_disk_outlive_a_move_of_the_log() {
+    let ann = Device::new("Ann");
+    let disk = BadDisk::at(&ann.home.join("log"));
+    let mut anns = Process::spawn(disk.under(ann.peer(&["call"])));
+    anns.next("view");
+    crate::support::eventually(|| ann.words(&["log"]).contains("started").then_some(()));
+    disk.begin(Fault::Full);
+    ann.ask(&["alert"]);
+    anns.until("log", |it| !it["trouble"].is_null());
+    // The fault goes with the folder.
+    fs::rename(ann.home.join("log"), ann.home.with_file_name("stick")).unwrap();
+    anns.until("log", |it| it["trouble"].is_null());
+    assert!(ann.words(&["log"]).contains("Ann raised an ALERT"));
+}
+
+#[test]
+fn a_notice_whose_label_is_spoilt_is_not_passed_over() {
+    let ann = Device::enrolled("Ann", "A1", "MED");
+    let [whole, other] = [("Bob", "B1"), ("Cat", "C1")].map(|(name, callsign)| {
+        let card = Home::peek_card(&Device::enrolled(name, callsign, "MED").home);
+        authority().revoke(card.unwrap().unwrap().credential()).text()
+    });
+    for spoilt in [other.replacen("NOTICE1", "NOTICEl", 1), other[..12].to_owned()] {
+        ann.run(&["notice", &whole, &spoilt]).fails(42, "bad_notice");
+    }
+}
+
+#[test]
+fn two_offices_that_write_one_backup_at_once_lose_nothing() {
+    let [one, two, spare] = ["one", "two", "spare"].map(Device::new);
+    let share = BadDisk::at(&spare.home.with_file_name("share"));
+    let file = share.path("backup");
+    one.ask(&["org", "create", "Relief"]);
+    one.ask(&["org", "backup", &file]);
+    two.ask(&["org", "restore", &file]);
+    two.ask(&["org", "channels", "AIR"]);
+    share.begin(Fault::SlowToSync);
+    let mut slow = Process::spawn(share.under(one.command(&["org", "backup", &file])));
+    let files = || Folder::open(share.path("")).unwrap().list().unwrap();
+    crate::support::eventually(|| files().into_iter().find(|it| it.ends_with(".new")));
+    two.ask(&["org", "backup", &file]);
+    share.end(Fault::SlowToSync);
+    assert_eq!(slow.exit(), 0);
+    spare.ask(&["org", "restore", &file]);
+    assert_eq!(spare.ask(&["org", "channels"])["channels"][0], "AIR");
 }

@@ -166,3 +166,15 @@ fn what_the_disk_never_took_fails_the_exit_and_a_bad_folder_the_start() {
     let mut refused = Process::spawn(peer(&log, &["call", "--record", "/dev/null/day"]));
     assert!(refused.fails(3, "not_possible").contains("cannot record to"));
 }
+
+#[test]
+fn a_recorder_whose_syncs_hang_says_so() {
+    let [ann, log] = ["Ann", "Log"].map(Device::new);
+    let disk = BadDisk::at(&log.home.with_file_name("disk"));
+    let [_anns, mut recorder] = recorded_call(&ann, &log, &disk);
+    disk.begin(Fault::SlowToSync);
+    say_tune(&ann, "Ops");
+    assert!(trouble(&mut recorder, "failed").contains("stalled"));
+    disk.end(Fault::SlowToSync);
+    trouble(&mut recorder, "working");
+}

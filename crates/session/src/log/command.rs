@@ -41,10 +41,11 @@ pub struct LogCommand {
 impl LogCommand {
     /// Prints it. The `home` matters only if no file was given.
     pub fn run(self, home: Result<PathBuf, Failure>, json: bool) -> Result<(), Failure> {
-        let Reading { mut lines, damaged } = match &self.file {
+        let Reading { mut lines, damaged, begins } = match &self.file {
             Some(file) => Reading::of_file(file)?,
             None => Reading::of_home(&home?)?,
         };
+        begins.inspect(|time| eprintln!("muster: the log {}", print::beginning(*time)));
         if self.verify || self.export {
             lines.retain(|line| {
                 matches!(line.entry, LogEntry::Link { .. }) || line.entry.is_paper()

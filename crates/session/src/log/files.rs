@@ -6,7 +6,8 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use muster_node::files::{create_new, id_at, id_of, write_at};
+use jiff::Timestamp;
+use muster_node::files::{create_new, has_left, write_at};
 use muster_node::{CallId, Disk, Folder};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -14,13 +15,15 @@ use serde::{Deserialize, Serialize};
 use super::{LogEntry, LogLine, ends, kept};
 use crate::failure::{Failure, Reason};
 
-const FOLDER: &str = "log";
+pub const FOLDER: &str = "log";
 const KIND: &str = "jsonl";
 const KEPT: &str = "kept.jsonl";
 const KEPT_END: &str = "kept.end";
 /// The talk that has not ended. It is replaced whole, so that long talk does not fill the log.
 const TALKING: &str = "talking";
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
+/// From this one on, lines say which note or frames they tell of, and who is known to be a guest.
+pub const EXACT_VERSION: u32 = 4;
 /// Its links are of the first protocol, and its lines have no checks.
 pub const FIRST_VERSION: u32 = 1;
 /// Ends each line of a home's log, before eight digits of the CRC-32 of what precedes it.
@@ -101,23 +104,22 @@ impl OpenLog {
         Ok(())
     }
 
-    /// Whether it is full even without `discount` bytes, or somebody has deleted it.
-    pub fn is_spent(&self, discount: usize) -> bool {
-        self.length >= FILE_BYTES + discount as u64 || self.is_deleted()
+    /// Whether it is full even without `discount` bytes.
+    pub fn is_full(&self, discount: usize) -> bool {
+        self.length >= FILE_BYTES + discount as u64
     }
 
-    /// How many bytes only [`Self::sync`] can still save, since one has failed.
-    pub fn in_doubt(&self) -> usize {
-        if self.is_in_doubt && !self.is_deleted() { self.unsynced.len() } else { 0 }
+    /// The lines that only [`Self::sync`] can still save, since one has failed.
+    pub fn in_doubt(&self) -> &str {
+        if self.is_in_doubt { &self.unsynced } else { "" }
     }
 
-    /// A file manager deletes by renaming, so it is the name that counts.
-    fn is_deleted(&self) -> bool {
-        match (id_at(&self.path), id_of(&self.file)) {
-            (Ok(named), Ok(open)) => named != open,
-            (Err(error), _) => error.kind() == io::ErrorKind::NotFound,
-            _ => false,
-        }
+    pub fn unsynced(&self) -> &str {
+        &self.unsynced
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        has_left(&self.file, &self.path)
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
@@ -231,6 +233,8 @@ pub struct Reading {
     pub lines: Vec<LogLine>,
     /// What is wrong with each file or line that made no sense.
     pub damaged: Vec<String>,
+    /// If its first files are gone, when the oldest of the others began.
+    pub begins: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -258,19 +262,24 @@ impl Reading {
             }
         };
         let mut reading = Self::default();
+        let is_plain = |file: &Path| !file.to_string_lossy().ends_with(KEPT);
+        let is_cut = files.first_key_value().is_some_and(|(at, file)| *at > 1 || !is_plain(file));
         for (at, file) in files.values().enumerate() {
+            let before = reading.lines.len();
             reading
                 .salvage(file, if at + 1 == files.len() { Source::Newest } else { Source::Home });
+            let first = reading.lines.get(before).filter(|_| is_cut && is_plain(file));
+            reading.begins = reading.begins.or(first.map(|line| line.at.time));
         }
         reading.lines.extend(talk.lines);
         reading.damaged.extend(talk.damaged);
         // Talk that is there twice is at its longest the first time.
-        let mut seen = BTreeSet::new();
+        let (mut seen, mut notes) = (BTreeSet::new(), BTreeSet::new());
         reading.lines.retain(|line| match &line.entry {
             LogEntry::Spoke { device, .. } => {
                 seen.insert((line.at.time, line.call.clone(), device.clone()))
             }
-            _ => true,
+            other => other.note_key().is_none_or(|key| notes.insert(key)),
         });
         Ok(reading)
     }

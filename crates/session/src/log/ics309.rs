@@ -1,5 +1,6 @@
 //! `muster ics309`: the communications log of an operational period, from several devices' logs.
 
+mod clocks;
 mod form;
 mod merge;
 mod sources;
@@ -12,6 +13,8 @@ use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil};
 
 use self::form::Form;
+use super::print;
+use super::story::Happening;
 use crate::failure::{Failure, Reason};
 
 #[derive(Args)]
@@ -44,6 +47,9 @@ pub struct ReportCommand {
     operator: String,
 }
 
+/// Talk that runs on for this long into a period is that period's too.
+const RUNS_ON: jiff::SignedDuration = jiff::SignedDuration::from_secs(2);
+
 /// A typed time.
 #[derive(Clone, Copy)]
 struct When {
@@ -55,11 +61,17 @@ struct When {
 impl ReportCommand {
     /// Prints it. The `home` matters only if no log was given.
     pub fn run(mut self, home: Result<PathBuf, Failure>) -> Result<(), Failure> {
-        let to = self.to.map(|to| to.time);
+        let mut to = self.to.map(|to| to.time);
         // A night shift begins the day before it ends.
         let is_to_come = |time: Timestamp| time >= to.unwrap_or_else(Timestamp::now);
-        let from =
+        let mut from =
             self.from.map(|it| it.yesterday.filter(|_| is_to_come(it.time)).unwrap_or(it.time));
+        // A shift that has yet to begin today is yesterday's.
+        let yesterday =
+            self.from.and_then(|it| it.yesterday).zip(self.to.and_then(|it| it.yesterday));
+        if let Some(period) = yesterday.filter(|_| from > Some(Timestamp::now())) {
+            (from, to) = Some(period).unzip();
+        }
         if from.zip(to).is_some_and(|(from, to)| from >= to) {
             return Err(Reason::NotPossible.because("--to must be later than --from"));
         }
@@ -69,12 +81,14 @@ impl ReportCommand {
         let logs = self.logs.iter().map(|it| sources::read(it)).collect::<Result<Vec<_>, _>>()?;
         let flaws = Vec::from_iter(logs.iter().filter_map(|log| log.flaw.clone()));
         let calls = self.chosen_calls(&logs)?;
+        let holes = Vec::from_iter(logs.iter().flat_map(|log| holes(log, from)));
         let (mut entries, mut remarks) = merge::merge(logs);
         entries.retain(|it| {
-            from.is_none_or(|from| it.time >= from)
+            from.is_none_or(|from| it.time >= from || it.end().duration_since(from) >= RUNS_ON)
                 && to.is_none_or(|to| it.time < to)
                 && (calls.is_empty() || calls.contains(&it.row.call_name))
         });
+        remarks.extend(holes.into_iter().chain(merge::doubts(&entries)));
         if self.csv {
             remarks.iter().for_each(|remark| eprintln!("muster: {remark}"));
         }
@@ -104,6 +118,20 @@ impl ReportCommand {
         }
         Ok(names)
     }
+}
+
+/// What `log` is known to lack of a period that begins at `from`.
+fn holes(log: &sources::Log, from: Option<Timestamp>) -> Vec<String> {
+    let begins = log.begins.filter(|time| Some(*time) > from);
+    let begins = begins.map(|time| format!("{} {}.", log.name, print::beginning(time)));
+    let losses = log.rows.iter().filter(|it| it.event == Happening::Lost && Some(it.time) > from);
+    let losses = losses.map(|row| {
+        let time = print::time(row.time, &TimeZone::system());
+        format!("{} lacks some rows before {time}, which its disk did not take.", log.name)
+    });
+    let mut holes = Vec::from_iter(begins.into_iter().chain(losses));
+    holes.dedup();
+    holes
 }
 
 /// In this system's zone, unless it names an offset. A bare date `is_end` of its day, or the start.

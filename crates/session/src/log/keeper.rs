@@ -1,5 +1,6 @@
 //! Keeping the log of a running peer. A thread of its own writes it, so audio never waits.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
@@ -8,21 +9,25 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use muster_node::{CallId, DeviceId, Event, Name, Note, Peer, Phase, Time, View};
+use muster_node::{
+    Body, CallId, DeviceId, Event, Incarnation, Name, Note, Peer, Phase, Time, View,
+};
 
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
-use super::{LogEntry, Moment, Speaker};
-use crate::names::label;
-use crate::report::Report;
+use super::{Frames, LogEntry, Moment, Provenance, Speaker};
+use crate::report::{AlertChange, Report};
 use crate::sound::{Take, lock};
 
 /// A silence this long ends a stretch of talk.
 const PAUSE: Duration = Duration::from_secs(1);
 /// Longer talk is written in parts.
 const LONGEST_TALK: Duration = Duration::from_secs(60);
-const FRAME: Duration = Duration::from_millis(20);
 /// So long without a review means that the peer slept. It is then given as long to catch up.
 const SLEEP: Duration = Duration::from_secs(3);
+/// The frames that waited for it have been handled this long after it woke.
+const BACKLOG: Duration = Duration::from_millis(300);
+/// After so many notes, the writer is told again which the peer holds, and forgets the others.
+const RECOUNT: usize = 500;
 /// What may wait for a stalled disk. More is lost.
 const QUEUE: usize = 4_096;
 
@@ -45,6 +50,10 @@ pub struct LogKeeper {
     unended: Vec<CallId>,
     /// Whether anything has found it full since the last review.
     overflowed: bool,
+    /// Whether a row has, and the writer has yet to be told.
+    has_lost: bool,
+    /// How many more notes may come before [`Self::recover_notes`] is due.
+    recount_in: usize,
     trouble: Arc<Mutex<Option<String>>>,
     was_writable: bool,
     writer: Option<(SyncSender<ToWriter>, JoinHandle<()>)>,
@@ -56,6 +65,8 @@ struct Stretch {
     time: Moment,
     began: Time,
     last: Time,
+    frames: Frames,
+    late: bool,
     speaker: Option<Speaker>,
     take: Option<Take>,
 }
@@ -78,6 +89,8 @@ impl LogKeeper {
             vetted: BTreeSet::new(),
             unended: Vec::new(),
             overflowed: false,
+            has_lost: false,
+            recount_in: 0,
             trouble,
             was_writable: true,
             writer: Some((notes, thread)),
@@ -108,8 +121,8 @@ impl LogKeeper {
                 });
                 let time = Moment::ago(passage.age);
                 let seats_us = view.seat(&peer.device()).is_some_and(|it| it.since == view.number);
-                let late =
-                    !seats_us && (!self.live.contains(&call) || self.has_slept(muster_node::now()));
+                let late = !seats_us
+                    && (!self.live.contains(&call) || self.has_slept(muster_node::now(), SLEEP));
                 self.note(time, call, LogNews::View { passage: passage.clone(), late });
                 return;
             }
@@ -138,6 +151,10 @@ impl LogKeeper {
 
     /// Writes what is newly known of the people of `view`. Call it about once a second.
     pub fn vet(&mut self, peer: &Peer, call: CallId, view: &View) {
+        self.recover_notes(peer);
+        for device in peer.guests(view.call()) {
+            self.show(call, device, Paper::Guest, LogEntry::Guest { device: device.to_string() });
+        }
         for credential in peer.verified(view.call()) {
             self.show(call, credential.device, Paper::Card, LogEntry::Card { credential });
         }
@@ -176,38 +193,52 @@ impl LogKeeper {
 
     /// Names a speaker who is about to be heard through a `view` that the log may never be told of.
     pub fn introduce(&mut self, view: &View, device: DeviceId) {
-        let Some(seat) = view.seat(&device) else { return };
-        self.introduced.entry((view.call(), device)).or_insert_with(|| Speaker {
-            name: seat.name.clone(),
-            call_name: view.charter.name.clone(),
-            tagged: label(view, &device) != seat.name.as_str(),
-            guest: false,
-        });
+        if let Entry::Vacant(place) = self.introduced.entry((view.call(), device))
+            && let Some(speaker) = Speaker::of(view, &device)
+        {
+            place.insert(speaker);
+        }
     }
 
-    /// Takes each frame that is played or sent. Gives when its stretch of talk began, and the place
-    /// for a recording, which ends with that stretch and is named in its row.
+    /// Takes the number of each frame that is played or sent. Gives when its stretch of talk began,
+    /// and the place for a recording, which ends with that stretch and is named in its row.
     pub fn handle_frame(
         &mut self,
         now: Time,
-        call: CallId,
-        speaker: DeviceId,
+        talker: (CallId, DeviceId),
+        sequence: u32,
+        incarnation: impl Fn() -> Option<Incarnation>,
     ) -> (jiff::Timestamp, &mut Option<Take>) {
-        let talker = (call, speaker);
-        // After a sleep, frames come before the review that would have ended it.
-        if self.talking.get(&talker).is_some_and(|stretch| stretch.is_over(now)) {
+        let frame = Frames { voice: None, first: sequence, last: sequence };
+        let voice =
+            || incarnation().map(|Incarnation([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]));
+        let has_restarted = |it: &Frames| sequence <= it.last && voice() != it.voice;
+        // After a sleep, frames come before the review that would have ended it, and all at once.
+        let ends = |it: &Stretch| {
+            it.is_over(now) || it.frames.distance(&frame) > PAUSE || has_restarted(&it.frames)
+        };
+        if self.talking.get(&talker).is_some_and(ends) {
             self.end_talk(|of, _| of == talker);
         }
+        let late = self.has_slept(now, BACKLOG);
         let fresh = || Stretch {
             time: Moment::now(),
             began: now,
             last: now,
+            frames: Frames { voice: voice(), ..frame },
+            late,
             speaker: self.introduced.get(&talker).cloned(),
             take: None,
         };
         let stretch = self.talking.entry(talker).or_insert_with(fresh);
-        stretch.last = now;
+        (stretch.last, stretch.frames) = (now, stretch.frames.with(&frame));
         (stretch.time.time, &mut stretch.take)
+    }
+
+    /// A recording has got its path. Its row is saved before its file is begun.
+    pub fn handle_recording(&mut self) {
+        self.tell_of_talk();
+        self.send(ToWriter::Hurry);
     }
 
     pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId, late: bool) {
@@ -228,22 +259,50 @@ impl LogKeeper {
     /// Writes the `report` of a text or an alert.
     pub fn handle_note(&mut self, call: CallId, author: DeviceId, report: &Report) {
         let (device, speaker) = (author.to_string(), self.introduced.get(&(call, author)).cloned());
+        let named = |id: &String, sent| Provenance {
+            id: Some(id.clone()),
+            sent: Some(sent),
+            ..Provenance::default()
+        };
         let entry = match report {
             Report::Alert(alert) => {
                 let by = alert.by.as_ref().map(|by| by.subject.clone());
+                let by_device = alert.by.as_ref().map(|by| by.device.clone());
                 LogEntry::Alert {
                     device,
                     state: alert.state,
+                    note: Provenance { by_device, ..named(&alert.id, alert.time) },
                     by,
                     position: alert.position,
                     speaker,
                 }
             }
-            Report::Text(it) => LogEntry::Text { device, text: it.text.clone(), speaker },
+            Report::Text(it) => LogEntry::Text {
+                device,
+                text: it.text.clone(),
+                note: named(&it.id, it.time),
+                speaker,
+            },
             Report::Urgent { late, .. } => return self.handle_urgent(call, author, *late),
             _ => return,
         };
+        self.recount_in = self.recount_in.saturating_sub(1);
         self.note(Moment::now(), call, LogNews::Entry(entry));
+    }
+
+    /// Writes the texts and alerts that `peer` holds and the log has lost. Call it about once a second.
+    pub fn recover_notes(&mut self, peer: &Peer) {
+        if self.recount_in == 0 {
+            let calls = BTreeMap::from_iter(peer.newest_views().map(|it| (it.call().origin(), it)));
+            let held = calls.iter().flat_map(|(origin, view)| {
+                peer.board().notes(*origin).filter_map(|held| {
+                    Some((view.call(), recovered(&held.note, view.charter.name.clone())?))
+                })
+            });
+            if self.send(ToWriter::Held(held.collect())) {
+                self.recount_in = RECOUNT;
+            }
+        }
     }
 
     /// Writes the talk that has ended, and how far the rest has got. Call it about once a second.
@@ -256,13 +315,17 @@ impl LogKeeper {
         self.end_talk(|_, stretch| stretch.is_over(now));
         self.tell_of_talk();
         self.introduced.clear();
+        self.has_lost = self.has_lost && !self.send(ToWriter::Overflowed);
         let stalled = std::mem::take(&mut self.overflowed).then(|| "the disk is too slow".into());
         let state = lock(&self.trouble).clone().or(stalled).map_or(Ok(()), Err);
+        if state.is_ok() && !self.was_writable {
+            self.recount_in = 0;
+        }
         (std::mem::replace(&mut self.was_writable, state.is_ok()) != state.is_ok()).then_some(state)
     }
 
-    fn has_slept(&self, now: Time) -> bool {
-        now > self.reviewed_at + SLEEP || self.woke_at.is_some_and(|at| now < at + SLEEP)
+    fn has_slept(&self, now: Time, within: Duration) -> bool {
+        now > self.reviewed_at + SLEEP || self.woke_at.is_some_and(|at| now < at + within)
     }
 
     fn tell_of_talk(&mut self) {
@@ -282,7 +345,10 @@ impl LogKeeper {
     }
 
     fn note(&mut self, time: Moment, call: CallId, news: LogNews) -> bool {
-        self.send(ToWriter::Note(LogNote(time, call, news).into()))
+        let is_offered_again = matches!(news, LogNews::Paper(..) | LogNews::Entry(LogEntry::Ended));
+        let sent = self.send(ToWriter::Note(LogNote(time, call, news).into()));
+        self.has_lost |= !sent && !is_offered_again;
+        sent
     }
 
     /// Returns whether there was room.
@@ -293,17 +359,35 @@ impl LogKeeper {
     }
 }
 
+/// The row of a text or an alert, from the note alone.
+fn recovered(held: &Note, call_name: Name) -> Option<LogEntry> {
+    let speaker = Some(Speaker { name: held.name.clone(), call_name, tagged: false, guest: false });
+    let (device, id) = (held.author.to_string(), Some(held.id().to_string()));
+    let sent = jiff::Timestamp::from_second(held.stamp).ok();
+    let note = Provenance { id, sent, by_device: None, recovered: true };
+    match &held.body {
+        Body::Text(text) => Some(LogEntry::Text { device, text: text.clone(), note, speaker }),
+        Body::Alert(alert) => {
+            let (state, position) = (AlertChange::Raised, alert.position);
+            Some(LogEntry::Alert { device, state, note, by: None, position, speaker })
+        }
+        _ => None,
+    }
+}
+
 impl Stretch {
     fn is_over(&self, now: Time) -> bool {
         now - self.last > PAUSE || now - self.began > LONGEST_TALK
     }
 
     fn entry(&self, speaker: &DeviceId) -> LogEntry {
-        let ms = (self.last - self.began + FRAME).as_millis() as u64;
+        let ms = self.frames.length().as_millis() as u64;
         let recording = self.take.as_ref().map(|take| take.path().display().to_string());
         LogEntry::Spoke {
             device: speaker.to_string(),
             ms,
+            frames: Some(self.frames),
+            late: self.late,
             recording,
             speaker: self.speaker.clone(),
         }

@@ -1,4 +1,4 @@
-//! What outlasts its file: urgent presses, alerts and expulsions, with all that it takes to read and verify them.
+//! What outlasts its file: urgent presses, alerts, texts and expulsions, with all that it takes to read and verify them.
 //!
 //! Each kind has room of its own, in which only newer ones of that kind push out the oldest.
 
@@ -17,6 +17,7 @@ use crate::names::tag;
 const EXPULSIONS: usize = 8 << 20;
 const PRESSES: usize = 4 << 20;
 const ALERTS: usize = 4 << 20;
+const TEXTS: usize = 16 << 20;
 /// The cards of those who have left a call that goes on. They can still be expelled from it.
 const ABSENTEES: usize = 1 << 20;
 
@@ -45,6 +46,8 @@ pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine>
     kept.fill(PRESSES, presses.map(|row| log.press(row)));
     let alerts = of(Happening::Alert).filter(|row| row.line < doomed);
     kept.fill(ALERTS, alerts.map(|row| log.press(row)));
+    let texts = of(Happening::Text).filter(|row| row.line < doomed);
+    kept.fill(TEXTS, texts.map(|row| log.press(row)));
     kept.fill(ABSENTEES, absentees);
     kept.chosen.into_values().collect()
 }
@@ -91,16 +94,19 @@ impl<'a> Index<'a> {
         let mut index = Self { lines, stories, links, papers, last_papers };
         for (at, LogLine { call, entry, .. }) in lines.iter().enumerate() {
             let device = match entry {
-                LogEntry::Card { credential } => credential.device,
-                LogEntry::Revoked { notice } => notice.device,
+                LogEntry::Card { credential } => credential.device.to_string(),
+                LogEntry::Revoked { notice } => notice.device.to_string(),
+                LogEntry::Guest { device } => device.clone(),
                 LogEntry::Link { .. } => {
                     index.links.entry(call).or_default().push(at);
                     continue;
                 }
                 _ => continue,
             };
-            index.papers.entry(device.to_string()).or_default().entry(call).or_default().push(at);
-            index.last_papers.insert(call, at);
+            index.papers.entry(device).or_default().entry(call).or_default().push(at);
+            if !matches!(entry, LogEntry::Guest { .. }) {
+                index.last_papers.insert(call, at);
+            }
         }
         index
     }
@@ -118,15 +124,11 @@ impl<'a> Index<'a> {
             guest: row.mark == Some("guest"),
         });
         let mut excerpt = self.subject(row);
-        let entry = match row.state {
-            Some(state) => LogEntry::Alert {
-                device,
-                state,
-                by: row.by.clone(),
-                position: row.position,
-                speaker,
-            },
-            None => LogEntry::Urgent { device, late: row.late, speaker },
+        let (note, by, position) = (row.note.clone(), row.by.clone(), row.position);
+        let entry = match (row.state, row.text.clone()) {
+            (Some(state), _) => LogEntry::Alert { device, state, note, by, position, speaker },
+            (_, Some(text)) => LogEntry::Text { device, text, note, speaker },
+            _ => LogEntry::Urgent { device, late: row.late, speaker },
         };
         excerpt.insert((row.line, true, &row.call), entry);
         excerpt

@@ -11,8 +11,10 @@ mod ics309;
 mod keeper;
 mod kept;
 mod moment;
+mod noted;
 mod papers;
 mod print;
+mod provenance;
 mod stays;
 mod story;
 mod writer;
@@ -24,6 +26,7 @@ pub use self::command::LogCommand;
 pub use self::ics309::ReportCommand;
 pub use self::keeper::LogKeeper;
 use self::moment::Moment;
+use self::provenance::{Frames, Provenance};
 use crate::report::AlertChange;
 
 /// One line of the log.
@@ -59,12 +62,19 @@ enum LogEntry {
     Card { credential: muster_node::Credential },
     /// The device holds this notice about somebody in the call.
     Revoked { notice: muster_node::Notice },
+    /// That device was asked for its card, and has none of this organisation's.
+    Guest { device: String },
     /// Only in the logs of earlier releases: that device may be heard, though the chain may never name it.
     Beside { device: String, name: Name, call_name: Name },
     /// The line's time is when the talk began.
     Spoke {
         device: String,
         ms: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        frames: Option<Frames>,
+        /// It waited while this device stood still, so it began before the line's time.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        late: bool,
         /// The path of its file, if it was recorded.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         recording: Option<String>,
@@ -84,6 +94,8 @@ enum LogEntry {
     Alert {
         device: String,
         state: AlertChange,
+        #[serde(flatten)]
+        note: Provenance,
         /// Who has acknowledged it, as the screens named them.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         by: Option<String>,
@@ -96,6 +108,8 @@ enum LogEntry {
     Text {
         device: String,
         text: String,
+        #[serde(flatten)]
+        note: Provenance,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
     },
@@ -107,6 +121,8 @@ enum LogEntry {
     CutOff,
     /// It does again.
     InTouch,
+    /// The disk failed for so long that some lines before this one were given up.
+    Lost,
     /// It has gone on in another call.
     Moved { successor: String },
     /// The call is over for it.
@@ -126,6 +142,14 @@ struct Speaker {
     guest: bool,
 }
 
+impl Speaker {
+    fn of(view: &muster_node::View, device: &muster_node::DeviceId) -> Option<Self> {
+        let name = view.seat(device)?.name.clone();
+        let tagged = crate::names::label(view, device) != name.as_str();
+        Some(Self { name, call_name: view.charter.name.clone(), tagged, guest: false })
+    }
+}
+
 impl LogEntry {
     fn speaker(&self) -> Option<(&str, &Speaker)> {
         match self {
@@ -137,8 +161,31 @@ impl LogEntry {
         }
     }
 
+    /// The same with its speaker's name from `view`, if it is a text, an alert or an urgent press.
+    fn standing_alone(&self, view: Option<&muster_node::View>) -> Option<Self> {
+        let mut entry = self.clone();
+        let (Self::Urgent { device, speaker, .. }
+        | Self::Alert { device, speaker, .. }
+        | Self::Text { device, speaker, .. }) = &mut entry
+        else {
+            return None;
+        };
+        let seat = view.and_then(|it| it.seats.iter().find(|it| it.device.to_string() == *device));
+        *speaker = speaker.take().or_else(|| Speaker::of(view?, &seat?.device));
+        Some(entry)
+    }
+
     fn is_paper(&self) -> bool {
-        matches!(self, Self::Card { .. } | Self::Revoked { .. })
+        matches!(self, Self::Card { .. } | Self::Revoked { .. } | Self::Guest { .. })
+    }
+
+    /// Tells a text, or a change of an alert, from every other.
+    fn note_key(&self) -> Option<String> {
+        match self {
+            Self::Alert { note, state, .. } => note.key(Some(*state)),
+            Self::Text { note, .. } => note.key(None),
+            _ => None,
+        }
     }
 }
 
@@ -148,6 +195,7 @@ impl LogLine {
         let other = match &self.entry {
             LogEntry::Spoke { device: id, .. }
             | LogEntry::Beside { device: id, .. }
+            | LogEntry::Guest { device: id }
             | LogEntry::VoteFailed { device: id, .. }
             | LogEntry::Urgent { device: id, .. }
             | LogEntry::Alert { device: id, .. }

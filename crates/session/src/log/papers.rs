@@ -1,6 +1,6 @@
 //! Who was who in one call: the credentials and notices that the log's device was shown there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
 use muster_node::{Credential, Name, OrgId};
@@ -18,6 +18,8 @@ pub struct LoggedPapers {
     /// That of the device's last card in the call. None if it had no card to check others by.
     pub organisation: Option<OrgId>,
     credentials: BTreeMap<String, BTreeMap<OrgId, Credential>>,
+    /// Those who were asked for a card, and had none.
+    pub guests: BTreeSet<String>,
     /// The callsign of each revoked device, and the notice's first place and time in the log.
     revoked: BTreeMap<(OrgId, String), (Name, usize, Timestamp)>,
 }
@@ -47,6 +49,7 @@ impl LoggedPapers {
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
                 return Err("a card or notice is not signed by its organisation");
             }
+            LogEntry::Guest { device } => _ = self.guests.insert(device.clone()),
             _ => {}
         }
         Ok(())

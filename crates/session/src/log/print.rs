@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use muster_node::Cause;
 
@@ -70,6 +71,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         }
         Happening::CutOff => "This device was cut off from the majority".to_owned(),
         Happening::InTouch => "This device was back in touch".to_owned(),
+        Happening::Lost => {
+            "Some rows before this one are lost: the disk did not take them".to_owned()
+        }
         Happening::Moved => {
             format!(
                 "This device moved to {}",
@@ -99,7 +103,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     if votes && row.name.is_some() && !row.members.is_empty() {
         what += &format!("; certified by {members}");
     }
-    format!("{}  {}  {what}", time(row, zone), tag(quoted(&row.call_name), &row.call))
+    format!("{}  {}  {what}", time(row.time, zone), tag(quoted(&row.call_name), &row.call))
 }
 
 /// What was verified of one call, and what had to be taken on trust.
@@ -121,7 +125,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
     let id = |id: &Option<String>| id.as_ref().map(|id| format!("#{id}")).unwrap_or_default();
     let cells = |row: &&Row| {
         Ok([
-            time(row, zone),
+            time(row.time, zone),
             tag(&row.call_name, &row.call),
             row.view.map(|view| view.to_string()).unwrap_or_default(),
             word(row.event)?,
@@ -180,8 +184,14 @@ fn list(people: &[Somebody]) -> String {
     Vec::from_iter(people.iter().map(Somebody::title)).join(", ")
 }
 
-fn time(row: &Row, zone: &TimeZone) -> String {
-    row.time.to_zoned_datetime(zone.clone()).strftime("%Y-%m-%d %H:%M:%S%:z").to_string()
+pub fn time(time: Timestamp, zone: &TimeZone) -> String {
+    time.to_zoned_datetime(zone.clone()).strftime("%Y-%m-%d %H:%M:%S%:z").to_string()
+}
+
+/// What to say of a log whose first files are gone, and whose others `begin` then.
+pub fn beginning(begin: Timestamp) -> String {
+    let time = time(begin, &TimeZone::system());
+    format!("no longer has its files from before {time}, so earlier rows may be missing")
 }
 
 /// Marks as text whatever a spreadsheet would run. One that splits lines at commas heeds the quotes

@@ -8,9 +8,10 @@ use muster_node::{CallId, Cause, DeviceId, Digest, Name, OrgId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Auditor, LinkFacts, Outcome};
+use super::files::EXACT_VERSION;
 use super::papers::{LoggedPapers, Marks, title};
 use super::stays::Stays;
-use super::{LogEntry, LogLine, Speaker};
+use super::{Frames, LogEntry, LogLine, Provenance, Speaker};
 use crate::names::{label_among, labels, tag};
 use crate::report::MotionReport;
 use crate::session::safety_code;
@@ -46,6 +47,13 @@ pub struct Row {
     pub position: Option<muster_node::Position>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
+    #[serde(flatten)]
+    pub note: Provenance,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub frames: Option<Frames>,
+    /// See [`super::Moment`]. The rows of earlier versions are printed as their releases did, without it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub steady: Option<(u32, u64)>,
     /// Who was there, or else whose votes chose the view.
     pub members: Vec<Somebody>,
     /// Why an expulsion was put to the vote. Files before version 3 do not say.
@@ -96,6 +104,7 @@ pub enum Happening {
     Text,
     CutOff,
     InTouch,
+    Lost,
     Moved,
     Ended,
 }
@@ -136,6 +145,8 @@ pub struct Story {
     /// All who have had a seat, and so a chance to show their cards.
     seated: BTreeSet<String>,
     stays: Stays,
+    /// The first line of a paper. Before it, the device had no card to check anybody by.
+    checks_from: Option<usize>,
     /// Whom its last view lists, and does not bar.
     pub unbarred: Vec<DeviceId>,
 }
@@ -159,7 +170,8 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
         stories.insert(line.call.clone(), story);
     }
     let carded = stories.values().flat_map(|story| story.papers.holders()).collect();
-    stories.values_mut().for_each(|story| story.unmark_the_unmet(&carded));
+    let guests = stories.values().flat_map(|story| story.papers.guests.clone()).collect();
+    stories.values_mut().for_each(|story| story.unmark_the_unchecked(lines, &carded, &guests));
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories
 }
@@ -202,7 +214,8 @@ impl Story {
                     }
                 };
             }
-            LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
+            LogEntry::Card { .. } | LogEntry::Revoked { .. } | LogEntry::Guest { .. } => {
+                self.checks_from.get_or_insert(self.line);
                 return self.papers.read(self.place, line).unwrap_or_else(|flaw| self.reject(flaw));
             }
             LogEntry::Beside { device, name, call_name } => {
@@ -211,7 +224,8 @@ impl Story {
                 }
                 return self.introduce(device, name);
             }
-            LogEntry::Spoke { device, ms, recording, .. } => Row {
+            LogEntry::Spoke { device, ms, frames, recording, .. } => Row {
+                frames: *frames,
                 recording: recording.clone(),
                 view: None,
                 seconds: Some(*ms as f64 / 1e3),
@@ -220,14 +234,16 @@ impl Story {
             LogEntry::Urgent { device, .. } => {
                 Row { view: None, ..self.about(line, Happening::Urgent, device.clone()) }
             }
-            LogEntry::Alert { device, state, by, position, .. } => Row {
+            LogEntry::Alert { device, state, note, by, position, .. } => Row {
+                note: note.clone(),
                 view: None,
                 state: Some(*state),
                 by: by.clone(),
                 position: *position,
                 ..self.about(line, Happening::Alert, device.clone())
             },
-            LogEntry::Text { device, text, .. } => Row {
+            LogEntry::Text { device, text, note, .. } => Row {
+                note: note.clone(),
                 view: None,
                 text: Some(text.clone()),
                 ..self.about(line, Happening::Text, device.clone())
@@ -247,6 +263,7 @@ impl Story {
             },
             LogEntry::CutOff => self.row(line, Happening::CutOff),
             LogEntry::InTouch => self.row(line, Happening::InTouch),
+            LogEntry::Lost => self.row(line, Happening::Lost),
             LogEntry::Moved { successor } => {
                 Row { successor: Some(successor.clone()), ..self.row(line, Happening::Moved) }
             }
@@ -332,17 +349,33 @@ impl Story {
         }
     }
 
-    /// Cards are shown after a join. So somebody who only ever shared the call with this device for a
-    /// moment is not known to be a guest, and nor is one of the `carded`.
-    fn unmark_the_unmet(&mut self, carded: &BTreeSet<(OrgId, String)>) {
+    /// Leaves the mark of a guest only on the `guests`, who were asked for a card and had none. Older
+    /// lines do not tell those. There it goes to whoever had time to show a card, and is not `carded`.
+    fn unmark_the_unchecked(
+        &mut self,
+        lines: &[LogLine],
+        carded: &BTreeSet<(OrgId, String)>,
+        guests: &BTreeSet<String>,
+    ) {
         let Some(ours) = self.papers.organisation else { return };
-        let unmark = |mark: &mut Option<&str>, device: &String| {
-            let is_unmet =
-                || self.stays.were_brief(device) || carded.contains(&(ours, device.clone()));
-            mark.take_if(|it| *it == "guest" && is_unmet());
-        };
-        // People have acted on an urgent press, so it keeps the mark that they were shown.
-        for row in self.rows.iter_mut().filter(|it| it.event != Happening::Urgent) {
+        for row in &mut self.rows {
+            let (line, is_press) = (&lines[row.line], row.event == Happening::Urgent);
+            let is_kept_as_guest = line.entry.speaker().is_some_and(|(_, it)| it.guest);
+            let could_check = self.checks_from < Some(row.line);
+            let is_guest = |device: &String| {
+                let is_carded = carded.contains(&(ours, device.clone()));
+                match line.version >= EXACT_VERSION {
+                    true => (is_kept_as_guest || guests.contains(device)) && !is_carded,
+                    // People have acted on an urgent press, so it keeps the mark that they were shown.
+                    false => {
+                        (is_kept_as_guest || could_check)
+                            && (is_press || !is_carded && !self.stays.were_brief(device))
+                    }
+                }
+            };
+            let unmark = |mark: &mut Option<&str>, device: &String| {
+                mark.take_if(|it| *it == "guest" && !is_guest(device));
+            };
             row.device.iter().for_each(|device| unmark(&mut row.mark, device));
             let lists = [&mut row.members, &mut row.approved_by, &mut row.upheld_by];
             lists.into_iter().flatten().for_each(|it| unmark(&mut it.marks.mark, &it.device));
@@ -406,7 +439,11 @@ impl Story {
             time: line.at.time,
             late: matches!(
                 line.entry,
-                LogEntry::Link { late: true, .. } | LogEntry::Urgent { late: true, .. }
+                LogEntry::Link { late: true, .. }
+                    | LogEntry::Urgent { late: true, .. }
+                    | LogEntry::Spoke { late: true, .. }
+                    | LogEntry::Text { note: Provenance { recovered: true, .. }, .. }
+                    | LogEntry::Alert { note: Provenance { recovered: true, .. }, .. }
             ),
             call: line.call.clone(),
             call_name: self.name.clone(),
@@ -421,6 +458,9 @@ impl Story {
             by: None,
             position: None,
             text: None,
+            note: Provenance::default(),
+            frames: None,
+            steady: line.at.steady.filter(|_| line.version >= EXACT_VERSION),
             members: Vec::new(),
             cause: None,
             approved_by: Vec::new(),

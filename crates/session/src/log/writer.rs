@@ -1,7 +1,7 @@
 //! The thread that turns the keeper's notes into lines, and gets those onto the disk.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
@@ -11,11 +11,14 @@ use data_encoding::BASE64;
 use muster_node::{CROWD, CallId, ChainLink, DeviceId, Passage, View};
 
 use super::files::{self, OpenLog, VERSION};
+use super::noted::Noted;
 use super::{LogEntry, LogLine, Moment};
 use crate::sound::lock;
 
 /// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
 const SYNC_WITHIN: Duration = Duration::from_secs(3);
+/// The same for a text, an alert, and the row of a recording, whose file is begun after twice this.
+const SYNC_SOON: Duration = Duration::from_millis(200);
 /// The bytes that may wait for a disk that fails. More is lost.
 const MAX_UNWRITTEN: usize = 4 << 20;
 /// So many bytes of spare views do not count towards filling a file.
@@ -40,12 +43,19 @@ pub enum LogNews {
 pub enum Paper {
     Card,
     Notice,
+    Guest,
 }
 
 pub enum ToWriter {
     Note(Box<LogNote>),
     /// All the talk that has not ended, as far as it has got.
     Talking(Vec<(Moment, CallId, LogEntry)>),
+    /// A recording has begun, and its row is among that talk.
+    Hurry,
+    /// Every text and alert that the peer holds, to be written if the log lacks it.
+    Held(Vec<(CallId, LogEntry)>),
+    /// Some notes found the queue full.
+    Overflowed,
     /// The view that a call was saved with, in an earlier life.
     Saved(Arc<View>),
 }
@@ -61,13 +71,32 @@ pub struct LogWriter {
     spared: usize,
     /// The talk that has not ended, if the disk has yet to take it.
     talking: Option<String>,
-    /// The last view of each call that goes on.
-    views: BTreeMap<CallId, Arc<View>>,
-    /// That of each saved call of which this life has written nothing.
+    context: Context,
+    /// What that was before the first line that is not synced, and that line's time.
+    opening: Option<(Moment, Context)>,
+    /// The view of each saved call of which this life has written nothing.
     saved: BTreeMap<CallId, Arc<View>>,
-    papers: BTreeMap<(CallId, DeviceId, Paper), LogEntry>,
+    noted: Noted,
+    /// The texts, alerts and presses that are not synced. No amount of other lines pushes them out.
+    precious: Vec<(Moment, CallId, LogEntry)>,
     /// Why the last try to save failed.
     trouble: Arc<Mutex<Option<String>>>,
+}
+
+/// All that it takes to read the next line without those before it.
+#[derive(Clone, Default)]
+struct Context {
+    /// The last view of each call that goes on.
+    views: BTreeMap<CallId, Arc<View>>,
+    papers: BTreeMap<(CallId, DeviceId, Paper), LogEntry>,
+}
+
+impl Context {
+    fn lines(&self, time: Moment) -> String {
+        let bases = self.views.iter().map(|(of, it)| (*of, whole(it)));
+        let papers = self.papers.iter().map(|((of, ..), paper)| (*of, paper.clone()));
+        papers.chain(bases).map(|(of, it)| line(time, of, it)).collect()
+    }
 }
 
 impl LogWriter {
@@ -79,14 +108,17 @@ impl LogWriter {
             repeated: 0,
             spared: 0,
             talking: None,
-            views: BTreeMap::new(),
+            context: Context::default(),
+            opening: None,
             saved: BTreeMap::new(),
-            papers: BTreeMap::new(),
+            noted: Noted::default(),
+            precious: Vec::new(),
             trouble,
         }
     }
 
     pub fn run(mut self, queue: Receiver<ToWriter>) {
+        self.noted = Noted::read(&self.home);
         // Talk that a crash cut short goes into the log proper.
         self.unwritten = files::unfinished_talk(&self.home).iter().map(files::stored).collect();
         self.talking = (!self.unwritten.is_empty()).then(String::new);
@@ -95,8 +127,10 @@ impl LogWriter {
             let left = due.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match queue.recv_timeout(left) {
                 Ok(message) => {
+                    let is_pressing = message.is_pressing() && lock(&self.trouble).is_none();
                     self.take(message);
-                    due.get_or_insert_with(|| Instant::now() + SYNC_WITHIN);
+                    let by = Instant::now() + if is_pressing { SYNC_SOON } else { SYNC_WITHIN };
+                    due = Some(due.map_or(by, |due| due.min(by)));
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
@@ -105,8 +139,8 @@ impl LogWriter {
                 due = (!self.save()).then(|| Instant::now() + SYNC_WITHIN);
             }
         }
-        if due.is_some() {
-            self.save();
+        if let Some(Err(cause)) = due.map(|_| self.sync()) {
+            let _ = writeln!(io::stderr(), "muster: the log may lack its last rows: {cause}");
         }
     }
 
@@ -117,39 +151,95 @@ impl LogWriter {
                 self.talking = Some(talk.map(|(time, call, it)| line(time, call, it)).collect());
             }
             ToWriter::Saved(view) => _ = self.saved.insert(view.call(), view),
-            ToWriter::Note(note) => {
-                self.make_room(note.0);
-                let LogNote(time, call, news) = *note;
-                let base = self.resume(call, &news);
-                for entry in base.into_iter().chain(self.entries(call, news)) {
-                    self.unwritten += &line(time, call, entry);
+            ToWriter::Note(note) => self.add(*note),
+            ToWriter::Hurry => {}
+            ToWriter::Held(notes) => {
+                let ids = notes.iter().filter_map(|(_, it)| it.note_key());
+                let lacking = self.noted.lacking(ids.collect());
+                for (call, entry) in notes {
+                    if entry.note_key().is_some_and(|id| lacking.contains(&id)) {
+                        self.add(LogNote(Moment::now(), call, LogNews::Entry(entry)));
+                    }
                 }
-                // What fails stays in `unwritten`, for `save` to try again and to report.
                 let _ = self.write();
             }
+            ToWriter::Overflowed => self.admit_loss(Moment::now()),
+        }
+    }
+
+    fn add(&mut self, LogNote(time, call, news): LogNote) {
+        let in_doubt = self.tail.as_ref().map_or(0, |tail| tail.in_doubt().len());
+        if self.unwritten.len() + in_doubt > self.repeated + MAX_UNWRITTEN {
+            self.shed(time);
+        }
+        self.make_room(time);
+        self.opening.get_or_insert_with(|| (time, self.context.clone()));
+        let base = self.resume(call, &news);
+        for entry in base.into_iter().chain(self.entries(call, news)) {
+            entry.note_key().into_iter().for_each(|key| self.noted.handle_line(key));
+            let alone = entry.standing_alone(self.context.views.get(&call).map(Arc::as_ref));
+            self.precious.extend(alone.map(|it| (time, call, it)));
+            self.unwritten += &line(time, call, entry);
+        }
+        // What fails stays in `unwritten`, for `save` to try again and to report.
+        let _ = self.write();
+    }
+
+    /// Gives up all that waits, but for as many of the newest precious lines as fill half of the room.
+    fn shed(&mut self, now: Moment) {
+        (self.tail, self.opening, self.unwritten) = (None, None, String::new());
+        self.noted.handle_lines_lost();
+        let mut used = 0;
+        let newest = std::mem::take(&mut self.precious).into_iter().rev().take_while(|it| {
+            used += line(it.0, it.1, it.2.clone()).len();
+            used <= MAX_UNWRITTEN / 2
+        });
+        self.make_room(now);
+        for (time, call, entry) in Vec::from_iter(newest).into_iter().rev() {
+            self.add(LogNote(time, call, LogNews::Entry(entry)));
+        }
+        self.admit_loss(now);
+    }
+
+    fn admit_loss(&mut self, time: Moment) {
+        for call in Vec::from_iter(self.context.views.keys().copied()) {
+            self.add(LogNote(time, call, LogNews::Entry(LogEntry::Lost)));
         }
     }
 
     /// Starts a new file if one is needed, with all that it takes to read it by itself.
     fn make_room(&mut self, time: Moment) {
-        let in_doubt = self.tail.as_ref().map_or(0, OpenLog::in_doubt);
-        if self.unwritten.len() + in_doubt > self.repeated + MAX_UNWRITTEN {
-            (self.tail, self.unwritten) = (None, String::new());
-        }
-        let is_spent = |tail: &OpenLog| tail.is_spent(self.repeated + self.spared.min(MAX_SPARED));
-        let is_due = |tail: &OpenLog| is_spent(tail) && tail.in_doubt() == 0;
+        self.leave_deleted_file();
+        let is_full = |tail: &OpenLog| tail.is_full(self.repeated + self.spared.min(MAX_SPARED));
+        let is_due = |tail: &OpenLog| is_full(tail) && tail.in_doubt().is_empty();
         if self.unwritten.is_empty() && self.tail.as_ref().is_none_or(is_due) {
             if let Some(Err(error)) = self.tail.as_mut().map(OpenLog::sync) {
                 *lock(&self.trouble) = Some(error.to_string());
             }
-            if self.tail.as_ref().is_some_and(|tail| tail.in_doubt() > 0) {
+            if self.tail.as_ref().is_some_and(|tail| !tail.in_doubt().is_empty()) {
                 return;
             }
-            self.tail = None;
-            let bases = self.views.iter().map(|(of, it)| (*of, whole(it)));
-            let papers = self.papers.iter().map(|((of, ..), paper)| (*of, paper.clone()));
-            self.unwritten = papers.chain(bases).map(|(of, it)| line(time, of, it)).collect();
+            (self.tail, self.opening, self.unwritten) = (None, None, self.context.lines(time));
             (self.repeated, self.spared) = (self.unwritten.len(), 0);
+        }
+    }
+
+    /// Whoever has taken the file away has what was written to it. The rest goes to the next.
+    fn leave_deleted_file(&mut self) {
+        match self.tail.as_ref().filter(|tail| tail.is_deleted()) {
+            Some(gone) if self.unwritten.is_empty() && gone.in_doubt().is_empty() => {
+                self.tail = None
+            }
+            Some(_) => self.start_over(),
+            None => {}
+        }
+    }
+
+    /// Has all since the last sync written to another file.
+    fn start_over(&mut self) {
+        self.tail.take().inspect(|gone| self.unwritten.insert_str(0, gone.unsynced()));
+        if let Some((time, context)) = &self.opening {
+            self.unwritten.insert_str(0, &context.lines(*time));
         }
     }
 
@@ -159,7 +249,7 @@ impl LogWriter {
             return None;
         }
         let view = self.saved.remove(&call).filter(|_| matches!(news, LogNews::Entry(_)))?;
-        self.views.insert(call, view.clone());
+        self.context.views.insert(call, view.clone());
         Some(link(&ChainLink::base(view), None, true))
     }
 
@@ -167,8 +257,8 @@ impl LogWriter {
         match news {
             LogNews::View { passage, late } => {
                 let is_seated = |device| passage.view.seat(&device).is_some();
-                self.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
-                let last = self.views.insert(call, passage.view.clone());
+                self.context.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
+                let last = self.context.views.insert(call, passage.view.clone());
                 let links = passage.links(last.as_deref());
                 let (newest, earlier) = links.split_last().expect("a passage has a link");
                 let spare = passage.previous().filter(|it| {
@@ -180,12 +270,12 @@ impl LogWriter {
                 earlier.chain([link(newest, spare, late)]).collect()
             }
             LogNews::Paper(device, kind, paper) => {
-                self.papers.insert((call, device, kind), paper.clone());
+                self.context.papers.insert((call, device, kind), paper.clone());
                 vec![paper]
             }
             LogNews::Entry(LogEntry::Ended) => {
-                self.papers.retain(|(of, ..), _| *of != call);
-                Vec::from_iter(self.views.remove(&call).map(|_| LogEntry::Ended))
+                self.context.papers.retain(|(of, ..), _| *of != call);
+                Vec::from_iter(self.context.views.remove(&call).map(|_| LogEntry::Ended))
             }
             LogNews::Entry(other) => Vec::from_iter(self.can_tell(&call, &other).then_some(other)),
         }
@@ -193,19 +283,29 @@ impl LogWriter {
 
     /// A join that came to nothing is no part of any call's story, unless somebody was heard there.
     fn can_tell(&self, call: &CallId, entry: &LogEntry) -> bool {
-        self.views.contains_key(call) || entry.speaker().is_some()
+        self.context.views.contains_key(call) || entry.speaker().is_some()
     }
 
     fn write(&mut self) -> io::Result<()> {
-        if !self.unwritten.is_empty() {
-            let held = || Vec::from_iter(self.saved.keys().chain(self.views.keys()).copied());
+        self.leave_deleted_file();
+        while !self.unwritten.is_empty() {
+            let held =
+                || Vec::from_iter(self.saved.keys().chain(self.context.views.keys()).copied());
             let tail = match &mut self.tail {
                 Some(tail) => tail,
-                none => none.insert(OpenLog::open(&self.home, &held())?),
+                none => {
+                    self.noted.handle_file_opened();
+                    none.insert(OpenLog::open(&self.home, &held())?)
+                }
             };
             tail.add(&self.unwritten)?;
             self.unwritten = String::new();
+            if tail.is_deleted() {
+                self.start_over();
+            }
         }
+        // The next sync tries again, and reports it.
+        let _ = self.noted.save(&self.home);
         Ok(())
     }
 
@@ -219,12 +319,25 @@ impl LogWriter {
     fn sync(&mut self) -> io::Result<()> {
         self.write()?;
         self.tail.iter_mut().try_for_each(OpenLog::sync)?;
+        self.opening = None;
+        self.precious.clear();
+        self.noted.handle_lines_synced();
+        self.noted.save(&self.home)?;
         // Only now, since talk that has ended must be in one file or the other.
         if let Some(talking) = &self.talking {
             files::save_unfinished_talk(&self.home, talking)?;
         }
         self.talking = None;
         Ok(())
+    }
+}
+
+impl ToWriter {
+    fn is_pressing(&self) -> bool {
+        match self {
+            Self::Note(note) => matches!(&note.2, LogNews::Entry(it) if it.note_key().is_some()),
+            other => matches!(other, Self::Hurry),
+        }
     }
 }
 

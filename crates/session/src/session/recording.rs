@@ -1,6 +1,6 @@
 //! Logging each frame that is heard or sent, and recording it where its row will point.
 
-use muster_node::{CallId, Context, DeviceId, Frame};
+use muster_node::{CallId, Context, DeviceId, Frame, Incarnation, Peer};
 use muster_voice::Reel;
 
 use super::Session;
@@ -18,12 +18,13 @@ impl Session {
     ) {
         let recorder = self.sound.as_ref().and_then(|sound| sound.recorder());
         let Some(call) = self.calls.get(&id) else { return };
+        let (talker, voice) = ((seated_in, speaker), || incarnation(cx.peer, id, &speaker));
         let Some(recorder) = recorder.filter(|_| call.is_played() && Reel::takes(frame)) else {
-            self.log.handle_frame(cx.now, seated_in, speaker);
+            self.log.handle_frame(cx.now, talker, frame.sequence, voice);
             return;
         };
         let view = self.view_of(id, &speaker).cloned();
-        let (time, take) = self.log.handle_frame(cx.now, seated_in, speaker);
+        let (time, take) = self.log.handle_frame(cx.now, talker, frame.sequence, voice);
         let describe = || {
             let seats = view.as_deref().filter(|view| view.seat(&speaker).is_some());
             let view = seats.or_else(|| cx.peer.heard_through(id, &speaker));
@@ -38,9 +39,20 @@ impl Session {
                 nonce: Label::fresh_nonce(),
             }
         };
-        if take.is_none() {
+        let is_new = take.is_none();
+        if is_new {
             *take = recorder.begin(cx.now, describe);
         }
-        take.iter().for_each(|take| take.add(cx.now, frame, describe));
+        if take.as_ref().is_some_and(|take| take.add(cx.now, frame, describe) || is_new) {
+            self.log.handle_recording();
+        }
     }
+}
+
+/// That of the speaker's newest seat in any branch of the call. It is heard before that view is saved.
+fn incarnation(peer: &Peer, call: CallId, speaker: &DeviceId) -> Option<Incarnation> {
+    let views = peer.newest_views().filter(|view| view.call().origin() == call.origin());
+    let seats =
+        views.filter_map(|it| Some((it.charter.ancestors.len(), it.seat(speaker)?.incarnation)));
+    seats.max_by_key(|(depth, _)| *depth).map(|(_, incarnation)| incarnation)
 }

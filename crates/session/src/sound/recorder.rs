@@ -46,7 +46,7 @@ struct Shared {
     held: AtomicUsize,
     has_refused: AtomicBool,
     is_closing: AtomicBool,
-    /// When the writer last finished a round, and how that failed.
+    /// When the disk had last done all that it was asked, and how the last round failed.
     round: Mutex<(Time, Option<String>)>,
 }
 
@@ -139,15 +139,18 @@ impl Recorder {
 }
 
 impl Take {
-    /// `label` says who is speaking, as far as is known by now.
-    pub fn add(&self, now: Time, frame: &Frame, label: impl FnOnce() -> Label) {
+    /// `label` says who is speaking, as far as is known by now. Returns whether that has changed the path.
+    pub fn add(&self, now: Time, frame: &Frame, label: impl FnOnce() -> Label) -> bool {
         let queue = &mut *lock(&self.queue);
         queue.frames.push((now, frame.clone()));
         queue.count += 1;
         self.shared.held.fetch_add(1, Ordering::Relaxed);
         if !queue.is_fixed && queue.count.is_multiple_of(RELABEL) && now < queue.began + REORDER {
+            let before = queue.label.path(&self.shared.folder);
             queue.label = Label { nonce: queue.label.nonce, ..label() };
+            return queue.label.path(&self.shared.folder) != before;
         }
+        false
     }
 
     pub fn path(&self) -> PathBuf {
@@ -181,7 +184,9 @@ impl Shared {
                 failed => jobs.extend(failed),
             }
             let failure = jobs.iter().find_map(|job| job.trouble.as_ref());
-            *lock(&self.round) = (muster_node::now(), failure.map(ToString::to_string));
+            let syncing = jobs.iter().flat_map(|job| &job.open).filter(|it| it.syncing.is_some());
+            let answered_at = syncing.map(|it| it.synced_at).min().unwrap_or_else(muster_node::now);
+            *lock(&self.round) = (answered_at, failure.map(ToString::to_string));
             thread::park_timeout(if is_closing { WRITE_EVERY / 20 } else { WRITE_EVERY });
         }
     }

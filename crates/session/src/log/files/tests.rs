@@ -23,7 +23,14 @@ fn the_log_stays_bounded_and_keeps_the_newest() {
 fn a_flipped_byte_is_noticed_or_harmless() {
     let home = tempfile::tempdir().unwrap();
     let spoke = LogLine {
-        entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234, recording: None, speaker: None },
+        entry: LogEntry::Spoke {
+            device: "ab".into(),
+            ms: 1_234,
+            frames: None,
+            late: false,
+            recording: None,
+            speaker: None,
+        },
         ..line(1)
     };
     OpenLog::open(home.path(), &[]).unwrap().add(&stored(&spoke)).unwrap();
@@ -44,7 +51,14 @@ fn a_flipped_byte_is_noticed_or_harmless() {
 fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
     let home = tempfile::tempdir().unwrap();
     let spoke = |ms| LogLine {
-        entry: LogEntry::Spoke { device: format!("{ms}"), ms, recording: None, speaker: None },
+        entry: LogEntry::Spoke {
+            device: format!("{ms}"),
+            ms,
+            frames: None,
+            late: false,
+            recording: None,
+            speaker: None,
+        },
         ..line(1)
     };
     let lines = [1_234, 5_678].map(spoke);
@@ -75,7 +89,7 @@ fn a_line_that_a_crash_tore_is_dropped() {
     tail.add(&stored(&line(1))).unwrap();
     tail.add("{\"time\":\"20").unwrap();
     OpenLog::open(home.path(), &[]).unwrap().add(&stored(&line(2))).unwrap();
-    let Reading { lines, damaged } = Reading::of_home(home.path()).unwrap();
+    let Reading { lines, damaged, .. } = Reading::of_home(home.path()).unwrap();
     assert_eq!((lines.len(), damaged.len()), (2, 0));
 }
 
@@ -90,7 +104,7 @@ fn a_bad_file_is_named_and_neither_hides_the_others_nor_ends_logging() {
     // No read of a folder succeeds, as with a bad sector.
     fs::create_dir(file(3)).unwrap();
     add(12);
-    let Reading { lines, damaged } = Reading::of_home(home.path()).unwrap();
+    let Reading { lines, damaged, .. } = Reading::of_home(home.path()).unwrap();
     assert!(lines.iter().map(|line| line.call.parse::<usize>().unwrap()).eq(0..13));
     assert!(damaged[0].contains("00000001") && damaged[1].contains("00000003"), "{damaged:?}");
 }
@@ -140,7 +154,7 @@ fn presses(first: usize) -> String {
 }
 
 fn pressers(home: &Path) -> Vec<usize> {
-    let Reading { lines, damaged } = Reading::of_home(home).unwrap();
+    let Reading { lines, damaged, .. } = Reading::of_home(home).unwrap();
     assert_eq!(damaged, [""; 0]);
     let presser = |line: LogLine| match line.entry {
         LogEntry::Urgent { device, .. } => device.parse().ok(),
@@ -189,4 +203,16 @@ fn a_turn_that_fails_or_is_cut_short_neither_loses_a_press_nor_doubles_it() {
     }
     fs::remove_file(home.join("log/00000003.kept.jsonl")).unwrap();
     assert!(Reading::of_home(home).unwrap().damaged[0].contains("00000003.kept.jsonl"));
+}
+
+#[test]
+fn a_text_outlasts_its_file_and_the_log_says_that_files_have_gone() {
+    let home = tempfile::tempdir().unwrap();
+    let (device, text) = ("ab".into(), "Gave 10 mg".into());
+    let entry = LogEntry::Text { device, text, note: Default::default(), speaker: None };
+    add(home.path(), &stored(&LogLine { entry, ..line(1) }));
+    assert!(Reading::of_home(home.path()).unwrap().begins.is_none());
+    add_routine_files(home.path(), FILES + 2);
+    let read = Reading::of_home(home.path()).unwrap();
+    assert!(read.begins.is_some() && matches!(read.lines[0].entry, LogEntry::Text { .. }));
 }

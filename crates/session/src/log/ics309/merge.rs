@@ -1,159 +1,261 @@
-//! Several logs as one. Devices with no network have clocks that disagree, so each log is first put
-//! on the clock of those before it, by the views and the talk that they share.
+//! Several logs as one. Rows are the same if they name the same note, or the same frames.
+//!
+//! Logs from before 0.5.0 name neither. Their rows are the same only if they are alike and of one
+//! moment. Any others both stand, and the form says which may be one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 
+use super::clocks::{self, Sighting, periods, shifted};
 use super::sources::{Log, Row};
 use crate::log::story::Happening;
+use crate::log::{Frames, print};
 use crate::report::AlertChange;
 
-/// How far a clock may have wandered since it was last compared.
-const DRIFT: SignedDuration = SignedDuration::from_secs(3);
-/// Two devices that hear all of a transmission time it this much alike, in seconds.
-const ALIKE: f32 = 0.3;
 /// Talk with less between is one transmission. One device's own rows are over a second apart.
 const JOINED: SignedDuration = SignedDuration::from_millis(700);
-/// Copies of an urgent press, a text or an alert arrive within this time, unless a device was away.
-const DELIVERY: SignedDuration = SignedDuration::from_mins(10);
-/// A smaller difference between clocks is not worth a remark.
-const UNREMARKED: SignedDuration = SignedDuration::from_secs(5);
+/// Devices that are in touch get a note or a press within this time of each other.
+const AT_ONCE: SignedDuration = SignedDuration::from_secs(2);
+/// An urgent press that was not heard is logged this long after its alert.
+const UNHEARD_AFTER: SignedDuration = SignedDuration::from_secs(2);
+/// Rows that are alike and this close may be copies, of which one came late or by a clock that drifts.
+const NOTE_IN_DOUBT: SignedDuration = SignedDuration::from_hours(24);
+const TALK_IN_DOUBT: SignedDuration = SignedDuration::from_secs(30);
+/// The most rows that a remark names.
+const NAMED: usize = 20;
 
 /// One line of the form.
 pub struct Entry {
-    /// By the first log's clock.
+    /// On the time line while it is merged, and then by the first log's clock.
     pub time: Timestamp,
     pub length: SignedDuration,
     /// That of the log which knows most about the sender.
     pub row: Row,
-    /// The files of each log that has any.
-    recordings: BTreeMap<usize, Vec<String>>,
+    /// The files of each log that has any, and how much they hold.
+    recordings: BTreeMap<usize, (SignedDuration, Vec<String>)>,
     /// Which logs have it.
     pub logs: BTreeSet<usize>,
+    timing: Timing,
+    /// The note that it tells of. For a press, that is the alert which it raised.
+    id: Option<String>,
+    frames: Option<Frames>,
+    /// Whether it may be a copy of another entry.
+    is_in_doubt: bool,
 }
 
-/// What is the same in every copy of an entry: the call's origin, the sender, and the content.
-type Key = (String, String, (Happening, Option<u8>, Option<String>));
-
-#[derive(Default)]
-struct Merged {
-    /// When each view was made.
-    views: BTreeMap<(String, u32), Timestamp>,
-    /// Each list is in the order of time.
-    entries: BTreeMap<Key, Vec<Entry>>,
+/// What a time is worth, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timing {
+    Known,
+    /// It happened before that.
+    Late,
+    /// It is by a clock that could not be checked.
+    Unchecked,
 }
 
-/// The entries in the order of time, and what a reader should know about the clocks.
+/// The call's origin, the sender, and what kind of thing it sent.
+type Kind = (String, String, Happening);
+
+/// The entries in the order in which they happened, and what a reader should know about the clocks.
 pub fn merge(logs: Vec<Log>) -> (Vec<Entry>, Vec<String>) {
-    let (mut merged, mut remarks) = (Merged::default(), Vec::new());
-    let mut left = Vec::from_iter(logs.into_iter().enumerate());
-    while !left.is_empty() {
-        // A log may share nothing with the first, and much with a later one.
-        let mut shared = left.iter().enumerate().map(|(at, (_, log))| {
-            Some((at, log.rows.iter().find_map(|row| merged.offset_by_view(row))?))
-        });
-        let (at, offset) = shared.find_map(|it| it).unzip();
-        let (number, log) = left.remove(at.unwrap_or(0));
-        match offset {
-            None if number > 0 && !log.rows.is_empty() => remarks.push(format!(
-                "{} shares no join or leave with the logs before it, so it keeps its own clock.",
-                log.name
-            )),
-            Some(offset) if offset.abs() >= UNREMARKED => remarks.push(format!(
-                "The clock of {} was {} s {}, which has been corrected.",
-                log.name,
-                offset.abs().as_secs_f64().round(),
-                if offset.is_positive() { "behind" } else { "ahead" }
-            )),
-            _ => {}
+    let (sightings, dial, remarks) = clocks::set(logs);
+    let mut kinds = BTreeMap::<Kind, Vec<Entry>>::new();
+    for sighting in sightings {
+        if let Some(kind) = kind_of(&sighting.row) {
+            kinds.entry(kind).or_default().push(Entry::of(sighting));
         }
-        merged.add(number, log.rows, offset.unwrap_or_default());
     }
-    let mut entries = Vec::from_iter(merged.entries.into_values().flatten());
+    kinds.values_mut().for_each(|copies| copies.sort_by_key(|it| it.time));
+    let mut entries = Vec::new();
+    while let Some(((origin, device, event), mut copies)) = kinds.pop_first() {
+        if let (Happening::Urgent, Some(alerts)) =
+            (event, kinds.get(&(origin, device, Happening::Alert)))
+        {
+            name_presses(&mut copies, alerts);
+        }
+        entries.extend(if event == Happening::Spoke { talk(copies) } else { notes(copies) });
+    }
     entries.sort_by_key(|entry| entry.time);
+    for entry in entries.iter_mut().filter(|it| it.timing != Timing::Unchecked) {
+        entry.time = dial.show(entry.time);
+    }
     (entries, remarks)
 }
 
-impl Merged {
-    fn add(&mut self, log: usize, rows: Vec<Row>, mut offset: SignedDuration) {
-        // All are timed first, so that no log is compared with itself.
-        let timed = Vec::from_iter(rows.into_iter().map(|row| {
-            let found = self.offset_by_view(&row).or_else(|| self.offset_by_talk(&row, offset));
-            offset = found.unwrap_or(offset);
-            (shifted(row.time, offset), row)
-        }));
-        for (time, row) in timed {
-            if let Some(view) = view_of(&row) {
-                self.views.entry(view).or_insert(time);
-            }
-            let Some(key) = key_of(&row) else { continue };
-            let length = SignedDuration::try_from_secs_f32(row.seconds.unwrap_or_default());
-            let length = length.unwrap_or_default().abs();
-            let recordings = row.recording.iter().map(|it| (log, vec![it.clone()])).collect();
-            let entry = Entry { time, length, row, recordings, logs: [log].into() };
-            let entries = self.entries.entry(key).or_default();
-            match entry.row.event {
-                Happening::Spoke => add_talk(entries, entry),
-                _ => add_note(entries, entry),
-            }
+/// What to say of those that may stand twice.
+pub fn doubts(entries: &[Entry]) -> Option<String> {
+    let doubtful = Vec::from_iter(entries.iter().filter(|it| it.is_in_doubt));
+    let times = doubtful.iter().take(NAMED).map(|it| print::time(it.time, &TimeZone::system()));
+    let more = doubtful.get(NAMED).map(|_| format!("and {} more", doubtful.len() - NAMED));
+    (!doubtful.is_empty()).then(|| {
+        format!(
+            "The logs do not tell whether some rows are copies of each other, so all are kept, and a \
+             message may stand twice: {}.",
+            Vec::from_iter(times.chain(more)).join(", ")
+        )
+    })
+}
+
+/// Gives each press the id of the alert that came to the same device with it.
+fn name_presses(presses: &mut [Entry], alerts: &[Entry]) {
+    let mut pairs = Vec::new();
+    for (at, press) in presses.iter().enumerate() {
+        let time = if press.row.late { shifted(press.time, -UNHEARD_AFTER) } else { press.time };
+        let raised = within(alerts, time, AT_ONCE).filter(|it| {
+            alerts[*it].logs == press.logs && alerts[*it].row.state == Some(AlertChange::Raised)
+        });
+        pairs.extend(raised.map(|it| (alerts[it].time.duration_since(time).abs(), at, it)));
+    }
+    pairs.sort();
+    let mut taken = BTreeSet::new();
+    for (_, press, alert) in pairs {
+        if presses[press].id.is_none() && taken.insert(alert) {
+            presses[press].id.clone_from(&alerts[alert].id);
         }
     }
-
-    fn offset_by_view(&self, row: &Row) -> Option<SignedDuration> {
-        Some(self.views.get(&view_of(row)?)?.duration_since(row.time))
-    }
-
-    fn offset_by_talk(&self, row: &Row, offset: SignedDuration) -> Option<SignedDuration> {
-        let (seconds, expected) = (row.seconds?, shifted(row.time, offset));
-        let entries = self.entries.get(&key_of(row)?)?;
-        let alike = entries[within(entries, expected, DRIFT)]
-            .iter()
-            .filter(|it| (it.length.as_secs_f32() - seconds).abs() <= ALIKE);
-        let nearest = alike.min_by_key(|it| it.time.duration_since(expected).abs())?;
-        Some(nearest.time.duration_since(row.time))
-    }
 }
 
-/// A device with a gap has one transmission in pieces, and every device has a long one in parts.
-fn add_talk(entries: &mut Vec<Entry>, mut new: Entry) {
-    let first = entries.partition_point(|it| shifted(it.end(), JOINED) < new.time);
-    let last = entries.partition_point(|it| it.time <= shifted(new.end(), JOINED));
-    for old in entries.drain(first..last).rev() {
-        new = old.joined_with(new);
+/// One sender's texts, alerts or presses.
+fn notes(copies: Vec<Entry>) -> Vec<Entry> {
+    let (mut named, mut unnamed): (Vec<_>, Vec<_>) =
+        copies.into_iter().partition(|it| it.id.is_some());
+    named.sort_by(|one, other| one.id.cmp(&other.id));
+    let mut named = joined(named, |one, next| one.id == next.id);
+    named.sort_by_key(|it| it.time);
+    let mut alike = BTreeMap::<_, Vec<Entry>>::new();
+    named.into_iter().for_each(|it| alike.entry(it.words()).or_default().push(it));
+    // The same words can be sent twice, so each entry takes one copy from each log.
+    unnamed.sort_by_key(|it| it.logs.first().copied());
+    for mut new in unnamed {
+        let entries = alike.entry(new.words()).or_default();
+        let open = within(entries, new.time, AT_ONCE)
+            .filter(|at| entries[*at].logs.is_disjoint(&new.logs));
+        if let Some(at) = open.min_by_key(|at| entries[*at].time.duration_since(new.time).abs()) {
+            new = entries.remove(at).joined_with(new);
+        }
+        entries.insert(entries.partition_point(|it| it.time <= new.time), new);
     }
-    entries.insert(first, new);
+    alike.into_values().flat_map(|entries| with_doubts(entries, NOTE_IN_DOUBT)).collect()
 }
 
-/// The same words can be sent twice, so each entry takes one copy from each log.
-fn add_note(entries: &mut Vec<Entry>, mut new: Entry) {
-    let unmatched =
-        within(entries, new.time, DELIVERY).filter(|at| entries[*at].logs.is_disjoint(&new.logs));
-    if let Some(at) = unmatched.min_by_key(|at| entries[*at].time.duration_since(new.time).abs()) {
-        new = entries.remove(at).joined_with(new);
+/// One speaker's talk. A device with a gap has a transmission in pieces, and all have a long one in parts.
+fn talk(mut copies: Vec<Entry>) -> Vec<Entry> {
+    copies.sort_by_key(|it| it.frames.map(|it| (it.voice, it.first)));
+    let mut entries = joined(copies, |one, next| {
+        one.frames.zip(next.frames).is_some_and(|(one, next)| {
+            one.voice.is_some()
+                && one.voice == next.voice
+                && one.distance(&next) <= JOINED.unsigned_abs()
+        })
+    });
+    // Devices may know a speaker by two voices while its call moves. But nobody says two things at once.
+    entries.sort_by_key(|it| it.time);
+    let (mut unsure, sure): (Vec<_>, Vec<_>) =
+        entries.into_iter().partition(|it| it.timing != Timing::Known && it.frames.is_some());
+    let mut entries =
+        joined(sure, |one, next| next.time <= shifted(one.end(), JOINED) && !one.is_not(next));
+    entries.append(&mut unsure);
+    entries.sort_by_key(|it| it.time);
+    with_doubts(entries, TALK_IN_DOUBT)
+}
+
+/// Joins each entry to the one before it, if it `is_same`.
+fn joined(copies: Vec<Entry>, is_same: impl Fn(&Entry, &Entry) -> bool) -> Vec<Entry> {
+    let mut entries = Vec::<Entry>::new();
+    for next in copies {
+        let entry = match entries.pop_if(|last| is_same(last, &next)) {
+            Some(last) => last.joined_with(next),
+            None => next,
+        };
+        entries.push(entry);
     }
-    entries.insert(entries.partition_point(|it| it.time <= new.time), new);
+    entries
+}
+
+/// Marks those of these alike entries, in the order of time, that another log may have at another time.
+fn with_doubts(mut entries: Vec<Entry>, span: SignedDuration) -> Vec<Entry> {
+    for at in 0..entries.len() {
+        let (one, near) = (&entries[at], &entries[within(&entries, entries[at].time, span)]);
+        entries[at].is_in_doubt =
+            near.iter().any(|it| !one.is_not(it) && one.logs.is_disjoint(&it.logs));
+    }
+    entries
 }
 
 impl Entry {
-    /// The files of one recorder. Another's would only repeat them.
-    pub fn recordings(&self) -> &[String] {
-        self.recordings.values().next().map_or(&[], Vec::as_slice)
+    fn of(Sighting { log, time, is_timed, row }: Sighting) -> Self {
+        let (time, timing) = match row.note.sent.filter(|_| row.note.recovered) {
+            Some(sent) => (sent, Timing::Unchecked),
+            None if !is_timed => (time, Timing::Unchecked),
+            None => (time, if row.late { Timing::Late } else { Timing::Known }),
+        };
+        let length = SignedDuration::try_from_secs_f32(row.seconds.unwrap_or_default());
+        let length = length.unwrap_or_default().abs();
+        Self {
+            time,
+            length,
+            recordings: row.recording.iter().map(|it| (log, (length, vec![it.clone()]))).collect(),
+            logs: [log].into(),
+            timing,
+            id: row.note.key(row.state),
+            frames: row.frames.filter(|it| it.first <= it.last),
+            is_in_doubt: false,
+            row,
+        }
     }
 
-    fn end(&self) -> Timestamp {
+    /// The files of the recorder that has most. Another's would only repeat them.
+    pub fn recordings(&self) -> &[String] {
+        self.recordings.values().min_by_key(|(length, _)| -*length).map_or(&[], |it| &it.1)
+    }
+
+    pub fn end(&self) -> Timestamp {
         shifted(self.time, self.length)
     }
 
+    /// Whether the logs say that `other` is something else.
+    fn is_not(&self, other: &Self) -> bool {
+        match self.frames.zip(other.frames) {
+            Some((ours, theirs)) => ours.distance(&theirs) > JOINED.unsigned_abs(),
+            None => self.id.is_some() && other.id.is_some(),
+        }
+    }
+
+    /// What every copy says. Each device has its own marks and callsigns for whoever acknowledged it.
+    fn words(&self) -> (Option<u8>, Option<String>) {
+        let by = self.row.by.as_deref().and_then(|by| {
+            by.trim_start_matches("guest ").trim_start_matches("revoked ").split(['(', '#']).next()
+        });
+        let words = self.row.text.as_deref().or(by.map(str::trim_end));
+        (self.row.state.map(|state| state as u8), words.map(Into::into))
+    }
+
     fn joined_with(mut self, mut later: Self) -> Self {
-        let (time, end) = (self.time.min(later.time), self.end().max(later.end()));
-        for (log, files) in later.recordings {
-            self.recordings.entry(log).or_default().extend(files);
+        let frames = self.frames.zip(later.frames).map(|(one, other)| one.with(&other));
+        let start = |it: &Self| {
+            let missed = it.frames.zip(frames).map_or(0, |(own, all)| own.first - all.first);
+            (it.timing, shifted(it.time, -periods(missed)))
+        };
+        let (timing, time) = start(&self).min(start(&later));
+        let (time, length) = match frames {
+            Some(all) => (time, periods(all.last - all.first) + periods(1)),
+            None if self.row.event != Happening::Spoke => (time, SignedDuration::ZERO),
+            None => {
+                let time = self.time.min(later.time);
+                (time, self.end().max(later.end()).duration_since(time))
+            }
+        };
+        for (log, (length, files)) in later.recordings {
+            let (all, ours) = self.recordings.entry(log).or_default();
+            *all = all.saturating_add(length);
+            ours.extend(files);
         }
         self.logs.append(&mut later.logs);
         let knows = |row: &Row| (row.callsign.is_some(), row.mark.is_some());
         let row = if knows(&later.row) > knows(&self.row) { later.row } else { self.row };
-        Self { time, length: end.duration_since(time), row, ..self }
+        Self { time, length, timing, frames, row, ..self }
     }
 }
 
@@ -162,28 +264,18 @@ fn within(entries: &[Entry], time: Timestamp, by: SignedDuration) -> std::ops::R
         ..entries.partition_point(|it| it.time <= shifted(time, by))
 }
 
-fn shifted(time: Timestamp, by: SignedDuration) -> Timestamp {
-    time.saturating_add(by).expect("it is no span of days")
-}
-
-/// The view that a row tells of, if its device learnt of that as it was made. A first view can be entered late.
-fn view_of(row: &Row) -> Option<(String, u32)> {
-    use Happening::*;
-    let is_change = matches!(row.event, Present | Joined | Returned | Left | Dropped | Expelled);
-    Some((row.call.clone(), row.view.filter(|view| is_change && !row.late && *view > 1)?))
-}
-
 /// None for a row that is no communication.
-fn key_of(row: &Row) -> Option<Key> {
+fn kind_of(row: &Row) -> Option<Kind> {
     use Happening::*;
     let device =
         row.device.clone().filter(|_| matches!(row.event, Spoke | Urgent | Alert | Text))?;
     // The end of a call's id stays through every move, and devices move at different times.
     let origin =
         row.call.get(row.call.len().saturating_sub(2 * size_of::<muster_node::Origin>())..);
-    let state = row.state.map(|state: AlertChange| state as u8);
-    Some((origin?.to_owned(), device, (row.event, state, row.text.clone().or(row.by.clone()))))
+    Some((origin?.to_owned(), device, row.event))
 }
 
+#[cfg(test)]
+mod properties;
 #[cfg(test)]
 mod tests;

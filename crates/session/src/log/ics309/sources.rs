@@ -11,13 +11,15 @@ use serde::Deserialize;
 use crate::failure::{Failure, Reason};
 use crate::log::command::order;
 use crate::log::files::Reading;
-use crate::log::story::{Happening, tell};
+use crate::log::story::{self, Happening, tell};
+use crate::log::{Frames, Provenance};
 use crate::report::AlertChange;
 
 /// A whole log prints far less.
 const MAX_READ: u64 = 256 << 20;
 const HOW: &str = "give a home, its log folder, or what `muster log --json` prints";
 
+#[derive(Default)]
 pub struct Log {
     /// As it was typed.
     pub name: String,
@@ -25,6 +27,8 @@ pub struct Log {
     pub rows: Vec<Row>,
     /// The first thing that could not be read.
     pub flaw: Option<String>,
+    /// If its first files are gone, when the others begin.
+    pub begins: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -46,16 +50,21 @@ pub struct Row {
     pub by: Option<String>,
     pub position: Option<Position>,
     pub text: Option<String>,
+    #[serde(flatten)]
+    pub note: Provenance,
+    pub frames: Option<Frames>,
+    pub steady: Option<(u32, u64)>,
 }
 
 pub fn read(path: &Path) -> Result<Log, Failure> {
-    let (rows, flaw) = if path.is_dir() { of_folder(path)? } else { of_file(path)? };
-    Ok(Log { name: path.display().to_string(), rows, flaw })
+    let log = if path.is_dir() { of_folder(path)? } else { of_file(path)? };
+    Ok(Log { name: path.display().to_string(), ..log })
 }
 
-fn of_folder(folder: &Path) -> Result<(Vec<Row>, Option<String>), Failure> {
-    let is_home = folder.join("log").is_dir() || folder.join("identity").exists();
-    let Reading { lines, damaged } =
+fn of_folder(folder: &Path) -> Result<Log, Failure> {
+    let is_home = folder.join("log").is_dir()
+        || ["identity", "card"].iter().any(|it| folder.join(it).exists());
+    let Reading { lines, damaged, begins } =
         if is_home { Reading::of_home(folder)? } else { Reading::of_folder(folder)? };
     if !is_home && lines.is_empty() && damaged.is_empty() {
         return Err(Reason::BadLog.because(format!("{folder:?} holds no log: {HOW}")));
@@ -63,12 +72,15 @@ fn of_folder(folder: &Path) -> Result<(Vec<Row>, Option<String>), Failure> {
     let (stories, order) = (tell(&lines, false), order(&lines));
     let mut rows = Vec::from_iter(stories.values().flat_map(|story| &story.rows));
     rows.sort_by_key(|row| order[row.line]);
-    let convert = |row| serde_json::to_value(row).and_then(serde_json::from_value);
-    let rows = rows.into_iter().map(|row| convert(row).expect("it has every field")).collect();
-    Ok((rows, damaged.into_iter().chain(stories.values().filter_map(|it| it.flaw.clone())).next()))
+    let convert = |told: &story::Row| {
+        let row = serde_json::to_value(told).and_then(serde_json::from_value);
+        Row { steady: lines[told.line].at.steady, ..row.expect("it has every field") }
+    };
+    let flaw = damaged.into_iter().chain(stories.values().filter_map(|it| it.flaw.clone())).next();
+    Ok(Log { rows: rows.into_iter().map(convert).collect(), flaw, begins, ..Log::default() })
 }
 
-fn of_file(path: &Path) -> Result<(Vec<Row>, Option<String>), Failure> {
+fn of_file(path: &Path) -> Result<Log, Failure> {
     let refuse = |cause: &dyn std::fmt::Display| {
         Reason::BadLog.because(format!("cannot read {path:?}: {cause}"))
     };
@@ -94,6 +106,6 @@ fn of_file(path: &Path) -> Result<(Vec<Row>, Option<String>), Failure> {
     }
     match flaw {
         Some(_) if rows.is_empty() => Err(refuse(&format_args!("it is no log: {HOW}"))),
-        flaw => Ok((rows, flaw)),
+        flaw => Ok(Log { rows, flaw, ..Log::default() }),
     }
 }

@@ -61,7 +61,8 @@ impl Desk {
 
     fn hear(&mut self, ms: std::ops::Range<u64>) {
         for now in ms.step_by(20) {
-            self.log.handle_frame(at(now), self.call, DeviceId([7; 32]));
+            self.log
+                .handle_frame(at(now), (self.call, DeviceId([7; 32])), now as u32 / 20, || None);
             if now % 1_000 == 980 {
                 self.log.review(at(now));
             }
@@ -74,7 +75,7 @@ impl Desk {
 }
 
 fn entries(home: &Path) -> Vec<LogEntry> {
-    let Reading { lines, damaged } = Reading::of_home(home).unwrap();
+    let Reading { lines, damaged, .. } = Reading::of_home(home).unwrap();
     assert_eq!(damaged, [""; 0]);
     lines.into_iter().map(|line| line.entry).collect()
 }
@@ -92,7 +93,7 @@ fn eventually(mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {
         assert!(began.elapsed() < Duration::from_secs(45), "it never happened");
-        thread::sleep(FRAME);
+        thread::sleep(muster_node::FRAME_PERIOD);
     }
 }
 
@@ -200,4 +201,74 @@ fn a_folder_that_is_deleted_during_talk_leaves_no_lost_file() {
     fs::create_dir_all(desk.home.path().join("log")).unwrap();
     desk.hear(0..500);
     assert_eq!(talk(desk.stop().path()), [500]);
+}
+
+fn text(id: u32) -> LogEntry {
+    let note = Provenance { id: Some(format!("{id:016x}")), ..Provenance::default() };
+    LogEntry::Text { device: "07".into(), text: "Gave 10 mg".into(), note, speaker: None }
+}
+
+fn texts(home: &Path) -> usize {
+    entries(home).iter().filter(|entry| matches!(entry, LogEntry::Text { .. })).count()
+}
+
+#[test]
+fn talk_that_waited_through_a_stall_has_its_own_lengths() {
+    let mut desk = Desk::new();
+    for sequence in (0..50).chain(150..175) {
+        desk.log.handle_frame(at(9_000), (desk.call, DeviceId([7; 32])), sequence, || None);
+    }
+    assert_eq!(talk(desk.stop().path()), [1_000, 500]);
+}
+
+#[test]
+fn a_speaker_who_restarts_at_once_begins_a_new_transmission() {
+    let mut desk = Desk::new();
+    for (life, sequence) in [1, 2].into_iter().flat_map(|life| (0..40).map(move |it| (life, it))) {
+        let incarnation = || Some(Incarnation([life; 32]));
+        desk.log.handle_frame(at(0), (desk.call, DeviceId([7; 32])), sequence, incarnation);
+    }
+    assert_eq!(talk(desk.stop().path()), [800, 800]);
+}
+
+#[test]
+fn a_saved_text_that_a_crash_kept_from_the_log_gets_its_row_unless_the_past_was_deleted() {
+    let mut desk = Desk::new();
+    let held = |desk: &mut Desk, count| {
+        desk.log.send(ToWriter::Held((0..count).map(|id| (desk.call, text(id))).collect()));
+    };
+    held(&mut desk, 0);
+    desk.log.note(Moment::now(), desk.call, LogNews::Entry(text(0)));
+    for (is_deleted, expected) in [(false, 2), (false, 2), (true, 0)] {
+        let elsewhere = tempfile::tempdir().unwrap();
+        desk.log = LogKeeper::start(elsewhere.path()).unwrap();
+        if is_deleted {
+            fs::remove_dir_all(desk.home.path().join("log")).unwrap();
+        }
+        desk.log = LogKeeper::start(desk.home.path()).unwrap();
+        desk.log.recount_in = RECOUNT;
+        desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+        held(&mut desk, 2);
+        desk.log = LogKeeper::start(elsewhere.path()).unwrap();
+        assert_eq!(texts(desk.home.path()), expected);
+    }
+}
+
+#[test]
+fn what_a_failing_disk_makes_the_log_give_up_is_admitted_and_spares_the_texts() {
+    let mut desk = Desk::new();
+    let home = tempfile::tempdir().unwrap();
+    fs::write(home.path().join("log"), "in the way").unwrap();
+    desk.log = LogKeeper::start(home.path()).unwrap();
+    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    let bulky = LogEntry::Moved { successor: "a".repeat(1 << 20) };
+    for entry in [text(0)].into_iter().chain(vec![bulky; 6]) {
+        desk.log.note(Moment::now(), desk.call, LogNews::Entry(entry));
+    }
+    // The writer has taken those once there has been room for all of these.
+    (0..=QUEUE).for_each(|_| desk.log.writer.as_ref().unwrap().0.send(ToWriter::Hurry).unwrap());
+    fs::remove_file(home.path().join("log")).unwrap();
+    drop(desk);
+    assert_eq!(texts(home.path()), 1);
+    assert!(entries(home.path()).iter().any(|it| matches!(it, LogEntry::Lost)));
 }
