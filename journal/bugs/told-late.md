@@ -40,3 +40,15 @@ lately met any queue left people untold on links with room. So did giving a clos
 
 - A device whose disk is full, which has a warning of its own.
 - The time in which a closing gathers its signers, or has them all.
+
+## The refusals that were not traced
+
+A developer (a model) counted them again while 0.5.0 was being made, with a throwaway addition to the checker, on seeds 175000000 to 175000299. Any that took over 20 s was left out.
+`cut_off` was said 526 times to a peer that the checker counted as connected, in 145 seeds, and about three times as often to one that it did not.
+
+- 510 came within 3 s of a fault. Most came in the first second of the connection, before the peer could know of it.
+- 403 then stood for at most 1 s of connected time, and 19 for over 3 s. The longest stood for 9.3 s.
+- The checker counts those who *could close* their call as a quorum. The first part of the timelines was read for the four longest that came late, on good links. In three the call was frozen until it closed, so
+  the word was true. In the fourth, 175000278, about 25 peers said the same. The others were not read.
+
+No false refusal was shown, and nothing was changed.
