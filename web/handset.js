@@ -55,6 +55,8 @@ export class HandsetSound {
     // Nobody hears a locked screen's sound for sure, so it must not count as listening.
     document.addEventListener("visibilitychange", () => this.#relink());
     addEventListener("pointerup", () => this.#silent && this.#play());
+    // The system may stop it too, as for a telephone call.
+    this.#speaker.onpause = () => this.#linked && this.#play();
   }
 
   start() {
@@ -164,8 +166,9 @@ export class HandsetSound {
       this.#linked = true;
       if (performance.now() < countedAt + STATISTICS_MS) return;
       countedAt = performance.now();
-      const answer = new Uint8Array(12);
+      const answer = new Uint8Array(13);
       answer.set(new Uint8Array(data));
+      answer[12] = Number(!this.#speaker.paused);
       (await sender.getStats()).forEach(({ type, packetsSent }) => {
         if (type === "outbound-rtp") new DataView(answer.buffer).setUint32(8, packetsSent, true);
       });

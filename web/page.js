@@ -74,7 +74,7 @@ const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
 const notes = wireNotes(send);
 wireTickets(send);
-const isRestarting = line ? wireSettings(send, showProblem) : () => false;
+const settings = line && wireSettings(send, showProblem);
 
 /** Unset while there is no peer. @type {Scene | undefined} */
 let scene;
@@ -127,6 +127,7 @@ function handle(data) {
 }
 
 function handleClose() {
+  if (handset) settings?.reopen();
   for (const act of handset?.handleClose() ?? []) {
     if (typeof act === "string") continue;
     const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
@@ -141,7 +142,7 @@ function end(why) {
   clearTimeout(staleTimer);
   if (scene) sound.stop();
   scene = undefined;
-  const isPassing = why === LOST && isRestarting();
+  const isPassing = why === LOST && settings?.isRestarting();
   const ending = isPassing ? RESTARTING : { ...why, detail: `${why.detail} ${NEW_PAGE}` };
   const nothing = { me: "", desk: null, ring: null, standby: null, calls: [], sound: false };
   draw({

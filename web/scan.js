@@ -3,11 +3,17 @@
 import { show } from "./dialogs.js";
 import { find, findAs, findButton, write } from "./draw.js";
 
-/** @typedef {(picture: ArrayBuffer) => Promise<string | null>} Read */
+/** @import { Scanned } from "./scene.js" */
+/** @typedef {(picture: ArrayBuffer) => Promise<Scanned>} Read */
+
+export const SEVERAL =
+  "There are several QR codes in that picture. Show one, and cover the others.";
 
 /** The longest side of a picture that is sent. A card's code needs about 500 points. */
 const SIDE = 1600;
 const REST_MS = 150;
+/** How often a code must be read alone, once it has been seen beside another. */
+const STEADY = 5;
 
 const dialog = findAs(document, "#scanner", HTMLDialogElement);
 const video = findAs(dialog, "video", HTMLVideoElement);
@@ -44,10 +50,18 @@ export async function scan(read) {
   if (!stream) return null;
   video.srcObject = stream;
   let text = null;
+  /** @type {string | null} */
+  let last = null;
+  let [times, needed] = [0, 1];
   while (dialog.open && !text) {
     await new Promise((resolve) => setTimeout(resolve, REST_MS));
-    if (video.videoWidth)
-      text = await read(greyPicture(video, video.videoWidth, video.videoHeight));
+    if (!video.videoWidth) continue;
+    const found = await read(greyPicture(video, video.videoWidth, video.videoHeight));
+    // In a moving picture one of two codes is often blurred, so after that a code must hold still.
+    if (found.several) [needed, last] = [STEADY, null];
+    if (found.several) write(words, SEVERAL);
+    if (found.text) [times, last] = [found.text === last ? times + 1 : 1, found.text];
+    if (times >= needed) text = found.text;
   }
   for (const track of stream.getTracks()) track.stop();
   video.srcObject = null;

@@ -197,7 +197,7 @@ export interface Pairing {
 
 export type SettingsWord =
   | { state: Settings; lasting: string | null }
-  | { scanned: string | null }
+  | { scanned: Scanned }
   | { problem: string }
   | { pairing: Pairing }
   | { restarting: boolean };
@@ -220,4 +220,10 @@ declare global {
     readonly port: MessagePort;
   }
   function registerProcessor(name: string, processor: new () => AudioWorkletProcessor): void;
+}
+
+/** What a picture held. It has a text only if it has exactly one code. */
+export interface Scanned {
+  text: string | null;
+  several: boolean;
 }

@@ -4,15 +4,17 @@ import { focusTalk } from "./button.js";
 import { confirm, drawCode, show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 import { connect } from "./line.js";
-import { greyPicture, scan } from "./scan.js";
+import { greyPicture, SEVERAL, scan } from "./scan.js";
 import { keepLasting, secret } from "./secret.js";
 
-/** @import { Pairing, Send, Settings, SettingsAct, SettingsWord } from "./scene.js" */
+/** @import { Pairing, Scanned, Send, Settings, SettingsAct, SettingsWord } from "./scene.js" */
 
 /** No card's file is longer, even with a whole message around it. */
 const MAX_CARD = 200_000;
 /** How long the peer may take to start again as somebody else. */
 const RESTART_MS = 10_000;
+const NO_CODE = { text: null, several: false };
+const UNDONE = "Muster did not answer, so that may not have been done. Try again.";
 
 const dialog = findAs(document, "#settings", HTMLDialogElement);
 const card = findAs(document, "#card", HTMLDialogElement);
@@ -25,26 +27,35 @@ function turnTo(next) {
 }
 
 /**
- * Returns the function that tells whether the peer has gone only to start again.
+ * `isRestarting` tells whether the peer has gone only to start again. Call `reopen` whenever it has
+ * been lost: this socket is mostly silent, and would not show that by itself.
  * @param {Send} sendGesture @param {(text: string) => void} tellProblem
  */
 export function wireSettings(sendGesture, tellProblem) {
   let restartedAt = -Infinity;
-  /** Takes what the last picture said. @type {(text: string | null) => void} */
+  /** Takes what the last picture said. @type {(found: Scanned) => void} */
   let scanned = () => {};
-  const line = connect("/settings", secret, handle, () => scanned(null));
-  const send = (/** @type {SettingsAct} */ act) => line.send(JSON.stringify(act));
-  /** @param {ArrayBuffer} picture @returns {Promise<string | null>} */
+  let unanswered = 0;
+  const line = connect("/settings", secret, handle, () => scanned(NO_CODE), handleOpen);
+  /** @param {SettingsAct} act */
+  const send = (act) => (line.send(JSON.stringify(act)) ? unanswered++ : tellProblem(UNDONE));
+  /** @param {ArrayBuffer} picture @returns {Promise<Scanned>} */
   const read = (picture) =>
     new Promise((resolve) => {
       scanned = resolve;
-      if (!line.send(picture)) resolve(null);
+      if (!line.send(picture)) resolve(NO_CODE);
     });
+
+  function handleOpen() {
+    if (unanswered) tellProblem(UNDONE);
+    unanswered = 0;
+  }
 
   /** @param {string | ArrayBuffer} data */
   function handle(data) {
     /** @type {SettingsWord} */
     const word = JSON.parse(String(data));
+    if (!("state" in word || "scanned" in word)) unanswered--;
     if ("state" in word) {
       keepLasting(word.lasting ?? "");
       draw(word.state, send);
@@ -79,11 +90,11 @@ export function wireSettings(sendGesture, tellProblem) {
     const chosen = file.files?.[0];
     if (!chosen) return;
     const image = await createImageBitmap(chosen).catch(() => {});
-    const text = image
+    const { text, several } = image
       ? await read(greyPicture(image, image.width, image.height))
-      : await textOf(chosen);
+      : { text: await textOf(chosen), several: false };
     file.value = "";
-    if (text === null) tellProblem("No QR code can be read in that picture.");
+    if (text === null) tellProblem(several ? SEVERAL : "No QR code can be read in that picture.");
     takeCard(text);
   };
   findButton(card, ".scan").onclick = async () => {
@@ -96,7 +107,7 @@ export function wireSettings(sendGesture, tellProblem) {
     if (ticket) sendGesture({ ticket });
     focusTalk();
   };
-  return () => performance.now() < restartedAt + RESTART_MS;
+  return { isRestarting: () => performance.now() < restartedAt + RESTART_MS, reopen: line.reopen };
 }
 
 /** Notepad saves in UTF-16 too. @param {File} file */

@@ -129,8 +129,8 @@ impl Settings for DeviceSettings {
         Ok(json!({"restarting": lock(&self.change).is_some()}))
     }
 
-    fn scan(&self, picture: &[u8]) -> Option<String> {
-        scan::scan(picture)
+    fn scan(&self, picture: &[u8]) -> Vec<String> {
+        scan::scan(picture).unwrap_or_default()
     }
 }
 

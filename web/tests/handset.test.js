@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
-import { readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -71,11 +71,11 @@ function spareTheMicrophone() {
 }
 
 /** @param {Page} phone @param {Peer} member */
-async function joinWith(phone, member) {
+async function joinWith(phone, member, shown = "On the air") {
   await button(phone, "Join with a ticket").press("Enter");
   await phone.getByLabel("Paste the ticket").fill(member.ask("invite").ticket);
   await phone.keyboard.press("Enter");
-  await sees(phone, "On the air");
+  await sees(phone, shown);
 }
 
 /** @param {Page} phone @param {boolean} hidden */
@@ -299,4 +299,51 @@ test("Pair again puts a phone out, though no other scans the code", async (t) =>
   await button(desk, "This device").press("Enter");
   await button(desk, "Pair again: Hal").press("Enter");
   await phone.locator("#ending").waitFor();
+});
+
+test("a handset counts as a listener only while its player runs", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await sees(phone, "Hal");
+  // As a browser does that has seen no tap.
+  await phone.evaluate(() => {
+    const { prototype } = HTMLMediaElement;
+    const play = prototype.play;
+    prototype.play = () => Promise.reject(new DOMException("", "NotAllowedError"));
+    addEventListener("pointerdown", () => Object.assign(prototype, { play }), true);
+  });
+  const ana = await new Peer(t, "Ana").start("call", "--audio=synthetic");
+  await joinWith(phone, ana, "silent until you tap");
+  await sleep(3000);
+  assert.equal(ana.ask("status").calls[0].heard_by, 0);
+  await phone.click("#me");
+  await eventually("it counts", () => ana.ask("status").calls[0].heard_by === 1);
+});
+
+test("a handset's shift can be ended after a power cut has left its sockets open", async (t) => {
+  const [, , office] = enrol(t, "Hal,H-1,MED-1", "Ben,B-2,MED-1");
+  const { lan, laptop, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await button(phone, "Take a card").waitFor();
+  await phone.setInputFiles("#card .file", join(office.home, "cards/H-1.card"));
+  await sees(phone, "MED-1");
+  await button(phone, "This device").waitFor();
+  // A host with no power does not go on trying to close its connections.
+  writeFileSync("/proc/sys/net/ipv4/tcp_orphan_retries", "1");
+  lan.run(`nft 'table inet cut { chain in { type filter hook input priority 0; iifname eth0 drop; };
+    chain out { type filter hook output priority 0; oifname eth0 drop; }; }'`);
+  await laptop.stop("SIGKILL");
+  await sees(phone, "Muster is");
+  await sleep(3000);
+  lan.lose(0);
+  await laptop.up();
+  await sees(phone, "MED-1");
+  await button(phone, "This device").tap();
+  await button(phone, "End shift").tap();
+  await confirm(phone, "End shift");
+  await button(phone, "Take a card").waitFor();
 });

@@ -1,7 +1,8 @@
 //! One WebRTC connection: Opus both ways, and a channel on which the page shows that it is awake.
 //!
 //! Twice a second the peer sends its time on that channel, as 8 bytes. The page sends them back with 4
-//! more, the count of packets that it has sent. Both are little-endian. Text on it is for the peer.
+//! more, the count of packets that it has sent, and a last that is 1 while it plays what it gets. The
+//! numbers are little-endian. Text on it is for the peer.
 
 use std::io;
 use std::net::{IpAddr, UdpSocket};
@@ -55,7 +56,7 @@ pub struct Link {
     played: u64,
     /// When the link is given up.
     deadline: Instant,
-    is_awake: bool,
+    is_playing: bool,
 }
 
 impl Link {
@@ -79,7 +80,7 @@ impl Link {
             pending: Default::default(),
             played: 0,
             deadline: Instant::now() + SETTING_UP,
-            is_awake: false,
+            is_playing: false,
         };
         Ok((link, answer))
     }
@@ -149,13 +150,10 @@ impl Link {
     }
 
     fn handle_answer(&mut self, now: Time, answer: &[u8]) {
-        let Some((stamp, Ok(sent))) = answer.split_first_chunk().map(|it| (it.0, it.1.try_into()))
-        else {
-            return;
-        };
+        let Some((stamp, &[a, b, c, d, plays])) = answer.split_first_chunk() else { return };
         let stamp = Time::from_micros(u64::from_le_bytes(*stamp)).min(now);
-        self.clock.handle_answer(stamp, u32::from_le_bytes(sent).into());
-        (self.deadline, self.is_awake) = (Instant::now() + PATIENCE, true);
+        self.clock.handle_answer(stamp, u32::from_le_bytes([a, b, c, d]).into());
+        (self.deadline, self.is_playing) = (Instant::now() + PATIENCE, plays == 1);
     }
 
     fn handle_packet(&mut self, peer: &mut impl Earpiece, packet: &MediaData) {
@@ -181,7 +179,7 @@ impl Link {
     }
 
     fn play(&mut self, peer: &mut impl Earpiece, now: Instant) -> Result<(), RtcError> {
-        let Some(audio) = self.audio.filter(|_| self.is_awake) else { return Ok(()) };
+        let Some(audio) = self.audio.filter(|_| self.is_playing) else { return Ok(()) };
         let (Some(first), Some(second)) = (peer.play(), peer.play()) else {
             self.rtc.disconnect();
             return Ok(());

@@ -18,6 +18,8 @@ use crate::sound::lock;
 
 /// How long after its launch a browser is waited for, to tell it of a refusal.
 const ARRIVAL: Duration = Duration::from_secs(8);
+/// The same for an open page. A browser holds back a socket for up to 5 s after others have failed.
+const RETURN: Duration = Duration::from_secs(8);
 /// How long an exit waits for the open pages to take the last scene.
 const FAREWELL: Duration = Duration::from_millis(200);
 
@@ -73,6 +75,11 @@ impl Page {
             if fs::read_to_string(&launch.file).is_ok_and(|lead| lead.contains(&self.address())) {
                 let _ = fs::remove_file(launch.file);
             }
+        }
+        // So it does for a page that may have outlived the last peer, and is still looking for this one.
+        let may_come = || self.awaited_since.is_some_and(|since| since.elapsed() < RETURN);
+        while bad_news && !self.watched.load(Ordering::SeqCst) && may_come() {
+            thread::sleep(REFRESH);
         }
         let since = Instant::now();
         while self.watchers.load(Ordering::SeqCst) > 0 && since.elapsed() < FAREWELL {

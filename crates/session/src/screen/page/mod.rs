@@ -83,6 +83,8 @@ pub struct Page {
     watchers: AtomicUsize,
     /// Whether there has ever been one.
     watched: AtomicBool,
+    /// When it began to be served, if an earlier peer had a page.
+    awaited_since: Option<std::time::Instant>,
 }
 
 /// How a handset's page is reached: by TLS, under the name of the laptop's root.
@@ -100,6 +102,7 @@ impl Page {
 
     pub fn serve(screens: Arc<Screens>, handset: Option<HandsetDoor>) -> io::Result<Arc<Self>> {
         let ip = handset.as_ref().map_or(Ipv4Addr::LOCALHOST.into(), |door| door.ip);
+        let awaited_since = Self::is_awaited(&screens.home).then(std::time::Instant::now);
         let (keys, listener) = Keys::open(&screens.home, ip, handset.is_some())?;
         let name = handset.as_ref().map_or(ip.to_string(), |door| door.root.name().to_owned());
         let host = format!("{name}:{}", listener.local_addr()?.port());
@@ -111,6 +114,7 @@ impl Page {
             launch: Mutex::default(),
             watchers: AtomicUsize::new(0),
             watched: AtomicBool::new(false),
+            awaited_since,
         });
         let server = page.clone();
         thread::Builder::new().spawn(move || server.accept(&listener, &screens))?;

@@ -19,9 +19,9 @@ pub trait Settings: Send + Sync {
     fn state(&self) -> Value;
     /// Returns what to tell the page.
     fn act(&self, act: Value) -> std::result::Result<Value, Failure>;
-    /// The text of the QR code in a picture, which is its width in two bytes and then a grey byte for
+    /// The texts of the QR codes in a picture, which is its width in two bytes and then a grey byte for
     /// each point.
-    fn scan(&self, picture: &[u8]) -> Option<String>;
+    fn scan(&self, picture: &[u8]) -> Vec<String>;
 }
 
 pub fn converse(
@@ -39,7 +39,10 @@ pub fn converse(
         }
         let answer = match read(&mut socket)? {
             _ if !is_paired() => return socket.close(None),
-            Some(Message::Binary(picture)) => json!({"scanned": settings.scan(&picture)}),
+            Some(Message::Binary(picture)) => match &settings.scan(&picture)[..] {
+                [text] => json!({"scanned": {"text": text, "several": false}}),
+                all => json!({"scanned": {"text": null, "several": !all.is_empty()}}),
+            },
             Some(Message::Text(act)) => settings
                 .act(serde_json::from_str(&act).map_err(io::Error::from)?)
                 .unwrap_or_else(|failure| json!({"problem": words_for(&failure)})),

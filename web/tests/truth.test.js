@@ -1,0 +1,78 @@
+// What the page says of votes, listeners and cards is so.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { copyFileSync, existsSync, readFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { button, confirm, ENV, enrol, eventually, folder, MUSTER, Peer, sees } from "./rig.js";
+
+/** @param {import("node:test").TestContext} t */
+async function callOfFive(t) {
+  const ana = await new Peer(t, "Ana").start("call");
+  const admit = (/** @type {string} */ name) => ana.admit(name);
+  return {
+    ana,
+    ben: await admit("Ben"),
+    cy: await admit("Cy"),
+    di: await admit("Di"),
+    eve: await admit("Eve"),
+  };
+}
+
+test("a page that was left open learns that its device was expelled meanwhile", async (t) => {
+  const { ana, ben, cy, eve } = await callOfFive(t);
+  const page = await eve.page();
+  await sees(page, "On the air");
+  await eve.stop("SIGKILL");
+  ana.ask("expel", "Eve");
+  for (const member of [ben, cy]) {
+    await eventually("it is asked", () => member.ask("vote").polls.length);
+    member.ask("vote", "yes");
+  }
+  await eventually("it is carried", () => !ana.ask("vote").polls.length);
+  await sees(page, "Muster is not answering");
+  await eve.start("join", "--no-page");
+  await sees(page, "This device has been expelled");
+});
+
+test("a picture with two cards' codes is refused", async (t) => {
+  const [, , office] = enrol(t, "Ana,A-1,MED-1", "Ben,B-2,MED-1");
+  const tablet = await new Peer(t, "Tablet").start("up");
+  const page = await tablet.page();
+  await button(page, "Take a card").waitFor();
+  const cards = ["A-1", "B-2"].map((it) => [...readFileSync(join(office.home, `cards/${it}.png`))]);
+  const both = await page.evaluate(async (files) => {
+    const canvas = new OffscreenCanvas(1600, 800);
+    for (const [at, bytes] of files.entries()) {
+      const image = await createImageBitmap(new Blob([Uint8Array.from(bytes)]));
+      canvas.getContext("2d")?.drawImage(image, at * 800, 0, 800, 800);
+    }
+    return [...new Uint8Array(await (await canvas.convertToBlob()).arrayBuffer())];
+  }, cards);
+  await page.setInputFiles("#card .file", {
+    name: "sheet.png",
+    mimeType: "image/png",
+    buffer: Buffer.from(both),
+  });
+  await sees(page, "several QR codes");
+  assert(!existsSync(join(tablet.home, "card")));
+});
+
+test("a shift begins and ends though the program's file has gone", async (t) => {
+  const [, , office] = enrol(t, "Ana,A-1,MED-1", "Ben,B-2,MED-1");
+  const [tablet, program] = [new Peer(t, "Tablet"), join(folder, "muster")];
+  copyFileSync(MUSTER, program);
+  const child = spawn(program, tablet.options("up", "--json"), { env: ENV, stdio: "ignore" });
+  t.after(() => child.kill("SIGKILL"));
+  await eventually("it is up", () => existsSync(join(tablet.home, "run/control")));
+  const page = await tablet.page();
+  await button(page, "Take a card").waitFor();
+  rmSync(program);
+  await page.setInputFiles("#card .file", join(office.home, "cards/A-1.png"));
+  await sees(page, "MED-1");
+  await button(page, "This device").tap();
+  await button(page, "End shift").tap();
+  await confirm(page, "End shift");
+  await eventually("it is nobody's", async () => (await page.innerText("#me")) === "Tablet");
+});
