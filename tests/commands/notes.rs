@@ -1,5 +1,7 @@
 //! Alerts, texts and roll calls.
 
+mod kept;
+
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 

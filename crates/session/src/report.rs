@@ -121,6 +121,12 @@ pub enum Report {
         id: String,
         call: String,
     },
+    /// The peer has hung up before anybody had these.
+    Unsent {
+        #[serde(flatten)]
+        notes: Unsent,
+        call: String,
+    },
     MissedTalk {
         #[serde(flatten)]
         talk: MissedTalk,
@@ -224,6 +230,10 @@ pub enum Report {
         channels: Vec<ChannelState>,
         ring: Option<Box<RingNews>>,
         missed: Vec<MissedRing>,
+        #[serde(default)]
+        ended_calls: Vec<CallNotes>,
+        #[serde(default)]
+        unsent: Unsent,
     },
     /// The reply to `page`. Whoever has the address can talk and listen as this device.
     Page {

@@ -53,6 +53,7 @@ impl Narrator {
             | Report::RollCall(_)
             | Report::Text(_)
             | Report::Delivered { .. }
+            | Report::Unsent { .. }
             | Report::MissedTalk { .. }
             | Report::NotHeard(_)
             | Report::Replay { .. }
@@ -62,9 +63,24 @@ impl Narrator {
             Report::Started { name, device, listen } => {
                 return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
             }
-            Report::Status { name, device, listen, card, calls, sound, channels, ring, missed } => {
-                let calls: String =
-                    calls.iter().map(|call| format!("\n\n{}", state(call))).collect();
+            Report::Status {
+                name,
+                device,
+                listen,
+                card,
+                calls,
+                sound,
+                channels,
+                ring,
+                missed,
+                ended_calls,
+                ..
+            } => {
+                let calls: String = calls
+                    .iter()
+                    .map(|call| format!("\n\n{}", state(call)))
+                    .chain(ended_calls.iter().map(notes::ended))
+                    .collect();
                 let sound: String =
                     sound.iter().map(|part| format!("\n{}", part.message)).collect();
                 let card: String = card.iter().map(|card| format!("\n{card}")).collect();
@@ -214,7 +230,7 @@ impl Narrator {
             }
             Report::Unsaved { cause: Some(cause) } => {
                 return Some(format!(
-                    "Cannot save to the home folder: {cause}. Until it can, a restart may forget whom to keep out, and what you have left."
+                    "Cannot save to the home folder: {cause}. Until it can, a restart may forget texts and alerts, whom to keep out, and what you have left."
                 ));
             }
             Report::Unsaved { cause: None } => return Some("Everything is saved again.".into()),

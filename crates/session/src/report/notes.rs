@@ -1,7 +1,7 @@
 //! Reports of alerts, texts, roll calls, positions and what was said.
 
 use jiff::Timestamp;
-use muster_node::Position;
+use muster_node::{Body, Held, Position};
 use serde::{Deserialize, Serialize};
 
 /// Somebody, who may have no seat.
@@ -53,13 +53,50 @@ pub struct TextReport {
     pub id: String,
     pub time: Timestamp,
     pub call: String,
+    /// The peer crashed as this came, and may have reported it before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub again: bool,
 }
 
-/// How many have saved a note of this device's, of those whom it is for.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// How many have saved a note of this device's, of all who should know of it.
+#[derive(Clone, Default, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Count {
     pub got: usize,
     pub of: usize,
+    /// Those of them who had dropped out, and to whom it is not on its way.
+    #[serde(default)]
+    pub dropped: Vec<String>,
+    /// Those who get it only after a press.
+    #[serde(default)]
+    pub withheld: Vec<String>,
+}
+
+/// What would be lost with this device's notes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unsent {
+    /// Its texts, alerts and cancels that nobody else is known to have.
+    pub texts: usize,
+    pub alert: bool,
+    pub cancel: bool,
+}
+
+impl Unsent {
+    pub fn of<'a>(notes: impl Iterator<Item = &'a Held>) -> Self {
+        notes.fold(Self::default(), |sum, held| match held.note.body {
+            Body::Alert(_) => Self { alert: true, ..sum },
+            Body::End => Self { cancel: true, ..sum },
+            _ => Self { texts: sum.texts + 1, ..sum },
+        })
+    }
+}
+
+/// What waits for the person in a call that is not listed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallNotes {
+    pub call: String,
+    pub call_name: String,
+    #[serde(flatten)]
+    pub notes: NotesState,
 }
 
 /// A member has spoken while this device was away.
@@ -127,6 +164,8 @@ pub struct NotesState {
     pub roll_calls: Vec<StandingState>,
     /// The latest, oldest first.
     pub texts: Vec<TextState>,
+    /// How many more the device holds, which only the log shows.
+    pub earlier_texts: usize,
     pub missed_talk: Vec<MissedTalk>,
     /// The latest, oldest first.
     pub transmissions: Vec<TransmissionReport>,
@@ -144,6 +183,9 @@ pub struct StandingState {
     pub time: Timestamp,
     pub mine: bool,
     pub position: Option<Position>,
+    /// Whether it is on this device's disk.
+    #[serde(default)]
+    pub saved: bool,
     /// Whether the person here has acknowledged or answered it.
     pub answered: bool,
     /// Whether its sender has no seat, so that it can be cleared here.
@@ -152,7 +194,7 @@ pub struct StandingState {
     #[serde(flatten)]
     pub count: Option<Count>,
     pub answered_by: Vec<Somebody>,
-    /// Of this device's own roll call, with the dropped.
+    /// Of this device's own, with the dropped.
     pub unanswered: Vec<Unanswered>,
 }
 
@@ -162,6 +204,9 @@ pub struct Unanswered {
     pub who: Somebody,
     pub callsign: Option<String>,
     pub in_touch: bool,
+    /// It has hung up, or been expelled.
+    #[serde(default)]
+    pub has_left: bool,
     /// How many seconds ago it was last in touch. None if that was before this peer started.
     pub last_contact: Option<u64>,
     pub position: Option<Position>,
@@ -183,4 +228,7 @@ pub struct TextState {
     pub waiting: Vec<String>,
     /// The members who had no seat when it was sent.
     pub away: Vec<String>,
+    /// Whether the screens say unasked who lacks it.
+    #[serde(skip)]
+    pub is_pressing: bool,
 }

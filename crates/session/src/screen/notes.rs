@@ -15,6 +15,10 @@ pub struct NotesScene {
     pub cards: Vec<Card>,
     /// One for each call.
     pub boards: Vec<BoardScene>,
+    /// Whose they are. A page keeps drafts only for as long as this stays.
+    pub device: String,
+    /// If this device's own alert stands: whether it is on the disk.
+    pub raised: Option<bool>,
     /// Whether this device sends its position, and that in words.
     pub sharing: bool,
     pub position: String,
@@ -47,12 +51,16 @@ pub struct BoardScene {
     /// Oldest first.
     pub texts: Vec<TextRow>,
     pub unread: usize,
+    /// Says so if there are earlier ones.
+    pub earlier: Option<String>,
     /// Newest first.
     pub talks: Vec<TalkRow>,
     /// How this device's roll call stands, if it has one.
     pub roll: Option<String>,
     /// Who has not answered it, and their last contact.
     pub missing: Vec<Row>,
+    /// The same for its alert.
+    pub unaware: Vec<Row>,
     pub places: Vec<Row>,
 }
 
@@ -86,11 +94,20 @@ impl NotesScene {
     pub fn new(glance: &Glance) -> Self {
         let calls = || glance.calls.iter().map(|(_, call)| call);
         let several = glance.calls.len() > 1;
-        let mut cards = Vec::from_iter(calls().flat_map(|call| cards(call, several)));
+        let listed = calls().map(|it| (&it.view.call, several.then(|| title(it)), &it.notes));
+        let others =
+            glance.other_notes.iter().map(|it| (&it.call, Some(it.call_name.clone()), &it.notes));
+        let all = listed.chain(others);
+        let own = all.clone().flat_map(|(.., notes)| &notes.alerts).filter(|alert| alert.mine);
+        let raised = own.map(|alert| alert.saved).max();
+        let mut cards =
+            Vec::from_iter(all.flat_map(|(call, title, notes)| cards(call, title, notes)));
         cards.sort_by_key(|(rank, _)| *rank);
         Self {
             cards: cards.into_iter().map(|(_, card)| card).collect(),
             boards: calls().map(board).collect(),
+            device: glance.device.clone(),
+            raised,
             sharing: glance.sharing.on,
             position: words::sharing(&glance.sharing),
             wants_fix: glance.sharing.on && glance.sharing.gpsd.is_none(),
@@ -99,15 +116,15 @@ impl NotesScene {
 }
 
 /// The cards of one call, each with its rank.
-fn cards(call: &CallState, several: bool) -> Vec<(u8, Card)> {
-    let NotesState { alerts, roll_calls, texts, missed_talk, transmissions, .. } = &call.notes;
-    let on = if several { format!(" on {}", title(call)) } else { String::new() };
+fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card)> {
+    let NotesState { alerts, roll_calls, texts, missed_talk, transmissions, .. } = notes;
+    let on = title.filter(|it| !it.is_empty()).map(|it| format!(" on {it}")).unwrap_or_default();
     let mut cards = Vec::new();
     let mut add =
         |rank, id: &str, mood, (headline, detail), choices: Vec<(&'static str, NoteRequest)>| {
             let choices =
                 choices.into_iter().map(|(verb, request)| Choice { verb, request }).collect();
-            let (id, call) = (id.to_owned(), call.view.call.clone());
+            let (id, call) = (id.to_owned(), call.to_owned());
             cards.push((rank, Card { id, call, mood, headline, detail, choices }));
         };
     for alert in alerts {
@@ -150,6 +167,28 @@ fn cards(call: &CallState, several: bool) -> Vec<(u8, Card)> {
             Mood::Calm,
             (headline, text.clone()),
             vec![("OK", NoteRequest::Read(id.clone()))],
+        );
+    }
+    let is_due = |it: &&TextState| {
+        it.count.iter().flat_map(|it| &it.dropped).any(|name| it.away.contains(name))
+    };
+    let mut lacked = texts.iter().filter(|text| text.is_pressing);
+    if let Some(text) = lacked.clone().find(is_due).or(lacked.next_back()) {
+        let id = Some(text.id.clone());
+        let choices = match is_due(&text) {
+            true => vec![
+                ("Send it now", NoteRequest::TextAgain(id.clone())),
+                ("No need", NoteRequest::Clear(id)),
+            ],
+            false => vec![("OK", NoteRequest::Clear(id))],
+        };
+        let headline = format!("Not everybody has your text{on}, {}", words::clock(text.time));
+        add(
+            5,
+            &text.id,
+            Mood::Doubtful,
+            (headline, format!("{}.", words::receipts(text))),
+            choices,
         );
     }
     // A later press has taken the place of the one before.
@@ -211,24 +250,24 @@ fn board(call: &CallState) -> BoardScene {
             playing,
         }
     };
-    let missing = roll.iter().flat_map(|roll| &roll.unanswered);
-    let places = notes.positions.iter().map(|it| {
-        row(
-            &it.who.device,
-            &it.who,
-            format!("{} at {}", words::place(it.position), words::clock(it.time)),
-        )
-    });
+    let missing = |of: Option<&StandingState>| {
+        let lines = of.into_iter().flat_map(|it| &it.unanswered);
+        lines.map(|it| row(&it.who.device, &it.who, words::contact(it))).collect()
+    };
+    let places = notes.positions.iter().map(|it| row(&it.who.device, &it.who, words::fix(it)));
     BoardScene {
         call: call.view.call.clone(),
         origin: call.origin.clone(),
         name: title(call),
         texts: notes.texts.iter().map(text).collect(),
         unread: notes.texts.iter().filter(|text| !text.read).count(),
+        earlier: (notes.earlier_texts > 0)
+            .then(|| format!("{} more are in the log.", notes.earlier_texts)),
         talks: notes.transmissions.iter().rev().map(talk).collect(),
         roll: roll
             .map(|it| format!("Called at {}. {}", words::clock(it.time), words::roll_call(it))),
-        missing: missing.map(|it| row(&it.who.device, &it.who, words::contact(it))).collect(),
+        missing: missing(roll),
+        unaware: missing(notes.alerts.iter().find(|alert| alert.mine)),
         places: places.collect(),
     }
 }

@@ -246,7 +246,7 @@ impl ShownCall {
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: refusal.map(|refusal| self.explain(refusal)),
             voted_on: status.voted_on,
-            writable: status.writable,
+            writable: status.writable && cx.peer.board().is_writable(),
             rung: self.rung,
             notes: Default::default(),
             ticket_round: self.ticket_round,

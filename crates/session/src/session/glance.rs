@@ -8,7 +8,7 @@ use super::Session;
 use super::call::ShownCall;
 use crate::failure::Failure;
 use crate::org::Cardholder;
-use crate::report::{CallState, ChannelState, Report, SharingReport};
+use crate::report::{CallNotes, CallState, ChannelState, Report, SharingReport, Unsent};
 use crate::ring_news::{MissedRing, RingNews};
 
 /// What the screens are drawn from.
@@ -17,6 +17,8 @@ pub struct Glance {
     pub device: String,
     /// The calls that the person is in or asks to be, and that there is something to say of.
     pub calls: Vec<(CallId, CallState)>,
+    /// What waits for the person in any other call, ended or not.
+    pub other_notes: Vec<CallNotes>,
     /// None without a card.
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
@@ -40,10 +42,12 @@ impl Session {
             }
             (!self.is_hidden(status)).then_some((status.call, state))
         };
+        let calls = Vec::from_iter(cx.peer.status(cx.now).iter().filter_map(state));
         Glance {
             name: self.name.to_string(),
             device: self.device.to_string(),
-            calls: cx.peer.status(cx.now).iter().filter_map(state).collect(),
+            other_notes: self.notes_besides(cx, &Vec::from_iter(calls.iter().map(|it| it.0))),
+            calls,
             channels: self.channels(cx),
             revoked: self.is_disowned || cx.peer.notices().revokes(&self.device),
             put_out: Vec::from_iter(self.put_out.clone()),
@@ -67,6 +71,7 @@ impl Session {
     pub(super) fn status(&self, cx: &mut Context, name: Option<String>) -> Result<Report, Failure> {
         let calls =
             if name.is_some() { vec![self.pick(cx, name, None)?] } else { self.open_calls(cx) };
+        let open = Vec::from_iter(self.open_calls(cx).iter().map(|it| it.call));
         Ok(Report::Status {
             name: self.name.to_string(),
             device: self.device.to_string(),
@@ -76,6 +81,8 @@ impl Session {
             channels: self.channels(cx).unwrap_or_default(),
             ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
             missed: self.standby.desk.missed(cx.now),
+            ended_calls: self.notes_besides(cx, &open),
+            unsent: Unsent::of(cx.peer.board().unsent()),
             calls: calls
                 .iter()
                 .map(|status| self.state(cx, &self.calls[&status.call], status))

@@ -30,6 +30,7 @@ struct UrgentPress {
     /// Whether it has just been announced again. That is another call's word of the same press if the
     /// numbers go on, and a new press if they start over, as they do after a restart.
     is_repeated: bool,
+    is_cancelled: bool,
     /// Kept here, because whoever is in danger may well lose their seat next.
     cited: String,
 }
@@ -90,15 +91,26 @@ impl SpeakerCounts {
             first_frame: first,
             last_frame: None,
             is_repeated: false,
+            is_cancelled: false,
             cited,
         };
         self.urgent.insert(speaker, press);
         true
     }
 
+    /// The speaker has cancelled their alert. The mark goes with it, unless they still talk.
+    pub fn unmark_urgent(&mut self, now: Time, speaker: &DeviceId) {
+        if self.counts.get(speaker).is_none_or(|count| now >= count.last_frame + LATELY) {
+            self.urgent.entry(*speaker).and_modify(|press| press.is_cancelled = true);
+        }
+    }
+
     /// Those who have lately made an urgent press. A short one must not be gone when people look.
     pub fn urgent(&self, now: Time) -> impl Iterator<Item = (DeviceId, &str)> {
-        let recent = self.urgent.iter().filter(move |it| now < it.1.announced_at + URGENT_LIMIT);
+        let recent = self
+            .urgent
+            .iter()
+            .filter(move |it| !it.1.is_cancelled && now < it.1.announced_at + URGENT_LIMIT);
         recent.map(|(device, press)| (*device, press.cited.as_str()))
     }
 

@@ -233,6 +233,7 @@ impl Session {
     /// Whether there is a reason to go on besides the calls.
     fn stays(&self, cx: &Context) -> bool {
         self.stays_up
+            || self.notes.is_flushing
             || self.rings.is_awaited()
             || (cx.peer.current_ring().is_some() && !self.is_stopping)
     }
@@ -287,7 +288,10 @@ impl App for Session {
 
     fn handle_kept(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {
         let report = Report::Unsaved { cause: result.as_ref().err().map(ToString::to_string) };
-        self.tell_once_begun(report);
+        self.notes.is_more_unsaved = result.is_err();
+        if !self.notes.is_unsaved {
+            self.tell_once_begun(report);
+        }
     }
 
     fn poll_timeout(&self) -> Option<Time> {

@@ -1,21 +1,24 @@
 //! Alerts, texts and roll calls, as the person meets them: orders, news, and the alarm.
 
+mod alert;
 mod news;
 mod orders;
 pub(super) mod people;
+mod replies;
+mod roll;
 mod state;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use muster_node::{Body, CallId, CallStatus, Context, Note, NoteId, NoteNews, Origin, Time};
+use muster_node::{Body, CallId, CallStatus, Context, Held, Note, NoteNews, Origin, Time};
 use muster_voice::Tone;
 
 pub use self::orders::NoteRequest;
 use self::people::People;
-use super::{Session, Subscriber};
-use crate::report::Report;
+use self::replies::NoteWaiter;
+use super::Session;
 
 /// How often an alert sounds; and how often while an urgent voice is heard, which it would mask.
 const ALARM_EVERY: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(10)];
@@ -26,6 +29,9 @@ const UNATTENDED: Duration = Duration::from_secs(30);
 const REMIND_EVERY: Duration = Duration::from_secs(15);
 /// An urgent press and its alert come together, and share one siren.
 const ONE_SIREN: Duration = Duration::from_secs(1);
+
+/// How often an exit looks whether the notes are written.
+const FLUSH_LOOK: Duration = Duration::from_millis(10);
 
 /// What the session keeps beside the peer's board.
 #[derive(Default)]
@@ -38,20 +44,17 @@ pub struct Notes {
     presses: Vec<(Time, std::sync::Arc<Note>)>,
     /// Why the disk last refused them.
     refusal: String,
+    /// Whether the person has been told that the disk refuses the notes, or anything else.
+    pub(super) is_unsaved: bool,
+    pub(super) is_more_unsaved: bool,
+    /// The exit waits for what the disk has yet to take.
+    pub(super) is_flushing: bool,
+    /// Since when no person could get this device's alert.
+    stranded_since: Option<Time>,
     /// When the siren last sounded, and when the last alert came.
     sounded_at: Option<Time>,
     raised_at: Time,
     reminded_at: Time,
-}
-
-/// A command that ends once its note is saved.
-struct NoteWaiter {
-    id: NoteId,
-    sink: Subscriber,
-    /// Until it is saved.
-    report: Option<Report>,
-    /// A text's then waits for its receipts, until this time.
-    counts: Option<(CallId, Time)>,
 }
 
 impl Session {
@@ -66,12 +69,19 @@ impl Session {
             statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
         {
             self.notes.people.entry(status.call.origin()).or_default().follow(cx, status);
+            self.keep_title(cx, status.call);
         }
         self.notes.people.retain(|origin, _| statuses.iter().any(|it| it.call.origin() == *origin));
         for (origin, news) in std::mem::take(&mut self.notes.early) {
             self.handle_note(cx, origin, news);
         }
+        self.review_alert(cx);
+        self.review_rolls(cx);
+        self.review_disk(cx);
+        let is_ending = !self.stays_up && !self.calls.values().any(|call| call.is_shown());
+        self.notes.is_flushing = is_ending && cx.peer.board_mut().flush();
         let dues = [
+            self.notes.is_flushing.then(|| cx.now + FLUSH_LOOK),
             self.release_texts(cx),
             self.tell_unheard_presses(cx),
             self.sound_alarms(cx),
@@ -91,10 +101,20 @@ impl Session {
 
     fn sound_alarms(&mut self, cx: &Context) -> Option<Time> {
         let sound = self.sound.clone()?;
-        let played = self.calls.iter().filter(|(_, call)| call.is_played());
-        let notes = played.flat_map(|(id, _)| cx.peer.board().notes(id.origin()));
-        let open =
-            notes.filter(|it| it.stands() && !it.is_answered() && it.note.author != self.device);
+        let board = cx.peer.board();
+        // An alert outlives its call, where there is a person to stop the siren.
+        let sounds = |it: &&Held| match self.shown_call(it.note.origin) {
+            Some(id) => self.calls[&id].is_played(),
+            None => {
+                it.is_standing_alert()
+                    && !sound.is_unattended()
+                    && board.title(it.note.origin).is_some()
+            }
+        };
+        let open = board
+            .all()
+            .filter(|it| it.stands() && !it.is_answered() && it.note.author != self.device)
+            .filter(sounds);
         let (alerts, rolls): (Vec<_>, Vec<_>) =
             open.partition(|it| matches!(it.note.body, Body::Alert(_)));
         let remind_at = |notes: &Notes| notes.reminded_at + REMIND_EVERY;
@@ -116,6 +136,21 @@ impl Session {
             self.sound_siren(cx.now);
         }
         self.notes.sounded_at.map(|at| (at + gap).min(cx.now + ALARM_EVERY[0]))
+    }
+
+    /// A rung call keeps the name of the other person after they have gone.
+    fn keep_title(&self, cx: &mut Context, id: CallId) {
+        let call = &self.calls[&id];
+        let kept =
+            || cx.peer.board().title(id.origin()).filter(|_| call.rung).map(|it| it.1.clone());
+        let title = call.partner(self.device).map(ToString::to_string).or_else(kept);
+        let title = title.unwrap_or_else(|| call.saved_title(cx, id));
+        cx.peer.board_mut().set_title(id, title);
+    }
+
+    /// The call of this origin that the person is in, or asks to be.
+    fn shown_call(&self, origin: Origin) -> Option<CallId> {
+        self.call_of(origin).filter(|id| self.calls[id].is_shown())
     }
 
     /// The call of this origin that the person is in, or was last.

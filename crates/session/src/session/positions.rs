@@ -59,9 +59,18 @@ pub struct Positions {
     fix: Option<(Position, Time)>,
     /// What each call was last sent, when, and in which view.
     sent: BTreeMap<Origin, (Position, Time, u32)>,
-    /// Each member's last, with its time by that member's clock.
-    known: BTreeMap<(Origin, DeviceId), (Position, Timestamp, Name)>,
+    known: BTreeMap<(Origin, DeviceId), Known>,
     reminded_at: Time,
+}
+
+/// The position of a member's that came last. Its age runs by our clock, which nobody sets.
+struct Known {
+    /// As old as it was when it came.
+    position: Position,
+    came_at: Time,
+    /// The date of the fix, by our clock.
+    date: i64,
+    note: Note,
 }
 
 impl Positions {
@@ -85,18 +94,27 @@ impl Positions {
     pub fn own(&self, now: Time) -> Option<Position> {
         let polled = self.receiver.as_ref().and_then(Receiver::fix);
         let (position, at) = [self.fix, polled].into_iter().flatten().max_by_key(|(_, at)| *at)?;
-        let age = position.age.saturating_add((now - at).as_secs() as u32);
-        self.is_on().then_some(Position { age, ..position })
+        self.is_on().then_some(older(position, (now - at).as_secs()))
     }
 
-    pub fn of(&self, origin: Origin, device: &DeviceId) -> Option<Position> {
-        Some(self.known.get(&(origin, *device))?.0)
+    /// A member's last, as old as it is now.
+    pub fn of(&self, now: Time, origin: Origin, device: &DeviceId) -> Option<Position> {
+        let Known { position, came_at, .. } = self.known.get(&(origin, *device))?;
+        Some(older(*position, (now - *came_at).as_secs()))
     }
 
-    /// Where the author of `note` has been since it wrote that.
-    pub fn since(&self, note: &Note) -> Option<Position> {
-        let (position, time, _) = self.known.get(&(note.origin, note.author))?;
-        (*time > time_of(note)).then_some(*position)
+    /// The same as it came, with the date of the fix.
+    pub fn dated(&self, origin: Origin, device: &DeviceId) -> Option<(Position, i64)> {
+        self.known.get(&(origin, *device)).map(|it| (it.position, it.date))
+    }
+
+    /// Where the author of an alert last was.
+    pub fn of_alert(&self, now: Time, note: &Note) -> Option<Position> {
+        let is_later =
+            self.known.get(&(note.origin, note.author)).is_some_and(|it| it.note.follows(note));
+        let borne = borne_by(note);
+        // Where somebody was before an alert that has no position may be anywhere.
+        self.of(now, note.origin, &note.author).filter(|_| is_later || borne.is_some()).or(borne)
     }
 
     pub fn reports(
@@ -105,10 +123,11 @@ impl Positions {
         name: &dyn Fn(&DeviceId, Option<&Name>) -> Somebody,
     ) -> Vec<PositionReport> {
         let known = self.known.iter().filter(|((of, _), _)| *of == origin);
-        let report = |((_, device), (position, time, said)): (&(_, _), &(_, _, _))| {
-            PositionReport { who: name(device, Some(said)), position: *position, time: *time }
+        let report = |((_, device), Known { note, .. }): (&(_, _), &Known)| {
+            let who = name(device, Some(&note.name));
+            Some(PositionReport { who, position: note.body.position()?, time: time_of(note) })
         };
-        known.map(report).collect()
+        known.filter_map(report).collect()
     }
 
     pub fn report(&self, now: Time) -> SharingReport {
@@ -196,7 +215,7 @@ impl Session {
             if reminds {
                 self.standby.positions.reminded_at = cx.now;
                 let alerts = cx.peer.board().notes(status.call.origin()).filter(|it| it.stands());
-                alerts.for_each(|held| self.mark(status.call, &held.note, Marker::Alert));
+                alerts.for_each(|held| self.mark(cx.now, status.call, &held.note, Marker::Alert));
             }
             let Some((position, view)) = position.zip(status.view.as_ref()) else { continue };
             let is_due = self.standby.positions.sent.get(&status.call.origin()).is_none_or(
@@ -222,23 +241,28 @@ impl Session {
     }
 
     /// Keeps the position of a note that has been reported, and tells the map.
-    pub(super) fn show_on_map(&mut self, call: CallId, note: &Note, report: &Report) {
+    pub(super) fn show_on_map(&mut self, now: Time, call: CallId, note: &Note, report: &Report) {
         let marker = match report {
             Report::Position { .. } => Marker::Person,
             Report::Alert(alert) if alert.state == AlertChange::Raised => Marker::Alert,
             Report::Alert(alert) if alert.state == AlertChange::Cancelled => Marker::Cancelled,
             _ => return,
         };
-        if let Some(position) = note.body.position()
-            && self.standby.positions.since(note).is_none_or(|_| marker == Marker::Person)
+        // An alert may be passed on long after its author has moved. Its date alone cannot tell, for
+        // its author's clock may have been set back.
+        let known = self.standby.positions.known.get(&(note.origin, note.author));
+        let is_outdated = marker == Marker::Alert && known.is_some_and(|it| it.note.follows(note));
+        if let Some(position) =
+            borne_by(note).filter(|_| marker != Marker::Cancelled && !is_outdated)
         {
-            let known = (position, time_of(note), note.name.clone());
+            let date = stamp() - i64::from(position.age);
+            let known = Known { position, came_at: now, date, note: note.clone() };
             self.standby.positions.known.insert((note.origin, note.author), known);
         }
-        self.mark(call, note, marker);
+        self.mark(now, call, note, marker);
     }
 
-    fn mark(&self, call: CallId, note: &Note, marker: Marker) {
+    fn mark(&self, now: Time, call: CallId, note: &Note, marker: Marker) {
         let Some(map) = self.standby.positions.map.as_ref().filter(|_| note.body != Body::RollCall)
         else {
             return;
@@ -247,15 +271,24 @@ impl Session {
         let callsign = people.and_then(|people| people.callsign(&note.author)).map(Name::to_string);
         let callsign = callsign
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
-        let position =
-            self.standby.positions.of(note.origin, &note.author).or(note.body.position());
-        // Where somebody was before an alert that has no position may be anywhere.
-        let is_placed = note.body.position().or(self.standby.positions.since(note)).is_some();
-        let position = position.filter(|_| is_placed);
+        let position = self.standby.positions.of_alert(now, note);
         let title = self.calls.get(&call).map_or("", |call| call.title());
         let xml = cot::event(marker, &note.author, &callsign, title, position, Timestamp::now());
         let own =
             self.listen.parse().map_or(Ipv6Addr::UNSPECIFIED.into(), |it: SocketAddr| it.ip());
         map.show(map::Event { device: note.author, marker, xml, own });
+    }
+}
+
+/// The position in a note, as old as it is now. Only an alert can have waited on its way.
+fn borne_by(note: &Note) -> Option<Position> {
+    let waited = if note.body.can_stand() { stamp().saturating_sub(note.stamp) } else { 0 };
+    Some(older(note.body.position()?, waited.try_into().unwrap_or(0)))
+}
+
+fn older(position: Position, seconds: u64) -> Position {
+    Position {
+        age: position.age.saturating_add(seconds.try_into().unwrap_or(u32::MAX)),
+        ..position
     }
 }

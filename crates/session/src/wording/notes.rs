@@ -6,8 +6,9 @@ use muster_node::Position;
 
 use super::list;
 use crate::report::{
-    AlertChange, Count, MissedTalk, NotesState, ReplayState, Report, RollCallChange, SharingReport,
-    Somebody, StandingState, TextState, TransmissionReport, Unanswered,
+    AlertChange, CallNotes, Count, MissedTalk, NotesState, PositionReport, ReplayState, Report,
+    RollCallChange, SharingReport, Somebody, StandingState, TextState, TransmissionReport,
+    Unanswered, Unsent,
 };
 
 /// How many of the latest texts `status` prints.
@@ -42,7 +43,7 @@ pub fn tell(report: &Report) -> Option<(&str, String)> {
         Report::Text(text) => {
             (&text.call, format!("Text from {}: {}", text.who.subject, printable(&text.text)))
         }
-        Report::Delivered { count, call, .. } => (call, format!("{}.", delivered(*count))),
+        Report::Delivered { count, call, .. } => (call, format!("{}.", delivered(count))),
         Report::MissedTalk { talk, call } => (call, missed(talk)),
         Report::NotHeard(talk) => {
             (&talk.call, format!("{} `muster replay --say-again` repeats it.", not_heard(talk)))
@@ -56,12 +57,13 @@ pub fn tell(report: &Report) -> Option<(&str, String)> {
             },
         ),
         Report::Transmissions { transmissions } if transmissions.is_empty() => {
-            ("", "Nobody has spoken in the last 15 minutes.".into())
+            ("", "Nothing is kept. This device keeps what it has played since it started, for 15 minutes.".into())
         }
         Report::Transmissions { transmissions } => {
             let line = |it: &TransmissionReport| format!("{:>5}  {}", it.number, spoken(it));
             ("", Vec::from_iter(transmissions.iter().map(line)).join("\n"))
         }
+        Report::Unsent { notes, call } => (call, format!("{} That goes out only if you come back.", unsent(*notes)?)),
         Report::Sharing(sharing) => ("", self::sharing(sharing)),
         _ => return None,
     })
@@ -91,7 +93,8 @@ pub fn state(notes: &NotesState) -> Vec<String> {
     }
     lines.extend(notes.missed_talk.iter().map(missed));
     for text in &notes.texts[notes.texts.len().saturating_sub(TEXTS_IN_STATUS)..] {
-        let count = text.count.map(|_| format!(" ({})", receipts(text))).unwrap_or_default();
+        let count =
+            text.count.as_ref().map(|_| format!(" ({})", receipts(text))).unwrap_or_default();
         lines.push(format!(
             "Text from {} at {}{count}: {}",
             text.who.subject,
@@ -100,27 +103,39 @@ pub fn state(notes: &NotesState) -> Vec<String> {
         ));
     }
     let places = notes.positions.iter();
-    lines.extend(places.map(|it| {
-        format!("{} was at {} at {}.", it.who.subject, place(it.position), clock(it.time))
-    }));
+    lines.extend(places.map(|it| format!("{} was at {}.", it.who.subject, fix(it))));
     lines
+}
+
+/// The same for a call that has ended.
+pub fn ended(CallNotes { call_name, notes, .. }: &CallNotes) -> String {
+    let title =
+        if call_name.is_empty() { "In no call".into() } else { format!("{call_name} (ended)") };
+    format!("\n\n{title}\n{}", state(notes).join("\n"))
 }
 
 /// How an alert stands.
 pub fn alert(alert: &StandingState) -> String {
-    let answers = match (alert.count, &alert.answered_by[..]) {
+    let answers = match (&alert.count, &alert.answered_by[..]) {
         (Some(count), []) => format!("Nobody has acknowledged it. {}.", delivered(count)),
         (Some(count), by) => format!("Acknowledged by {}. {}.", subjects(by), delivered(count)),
         (None, _) if alert.answered => "You have acknowledged it.".into(),
         (None, _) => "They need help.".into(),
     };
     let gone = if alert.sender_gone { " They are out of the call." } else { "" };
-    format!("{answers}{gone}{}", whereabouts(alert.position))
+    let silent = Vec::from_iter(alert.unanswered.iter().map(|it| it.who.clone()));
+    let silent = match silent.is_empty() || alert.answered_by.is_empty() {
+        true => String::new(),
+        false => format!(" Not yet acknowledged by {}.", subjects(&silent)),
+    };
+    let at = alert.position.map(|it| format!(" At {}.", aged(it))).unwrap_or_default();
+    format!("{answers}{silent}{gone}{at}")
 }
 
 pub fn roll_call(roll: &StandingState) -> String {
     let (answered, missing) = (roll.answered_by.len(), roll.unanswered.len());
     match (roll.mine, roll.answered) {
+        (true, _) if answered + missing == 0 => "Nobody has been there to answer.".into(),
         (true, _) if missing == 0 => format!("All {answered} have answered."),
         (true, _) => format!("{answered} of {} have answered.", answered + missing),
         (false, true) => "You have answered.".into(),
@@ -134,19 +149,37 @@ pub fn contact(line: &Unanswered) -> String {
         (false, None) => "no contact since this device started".into(),
         (false, Some(seconds)) => format!("last contact {} ago", span(seconds)),
     };
-    line.position.map_or(contact.clone(), |it| format!("{contact}, at {}", place(it)))
+    let contact =
+        if line.has_left { format!("left without answering, {contact}") } else { contact };
+    line.position.map_or(contact.clone(), |it| format!("{contact}, at {}", aged(it)))
+}
+
+/// What would be lost, if anything.
+pub fn unsent(Unsent { texts, alert, cancel }: Unsent) -> Option<String> {
+    let parts = [
+        alert.then(|| "your alert".into()),
+        cancel.then(|| "the cancel of your alert".into()),
+        (texts > 0).then(|| format!("{texts} of your texts")),
+    ];
+    let parts = Vec::from_iter(parts.into_iter().flatten());
+    (!parts.is_empty()).then(|| format!("Nobody else has {} yet.", parts.join(", or ")))
+}
+
+/// A place, and the time of the fix itself.
+pub fn fix(report: &PositionReport) -> String {
+    let taken =
+        report.time.checked_sub(jiff::SignedDuration::from_secs(report.position.age.into()));
+    format!("{} at {}", place(report.position), clock(taken.unwrap_or(report.time)))
 }
 
 /// Who has a text of this device's.
 pub fn receipts(text: &TextState) -> String {
-    let Some(Count { got, of }) = text.count else { return String::new() };
-    let part = |label, names: &[String]| match names {
-        [] => String::new(),
-        names => format!(". {label}: {}", list(names)),
-    };
+    let Some(Count { got, of, dropped, .. }) = &text.count else { return String::new() };
+    let dropped = Vec::from_iter(dropped.iter().filter(|it| !text.away.contains(it)).cloned());
     format!(
-        "{got} of {of}{}{}",
+        "{got} of {of}{}{}{}",
         part("Not yet", &text.waiting),
+        part("Dropped out", &dropped),
         part("Away when it was sent", &text.away)
     )
 }
@@ -193,8 +226,10 @@ pub fn printable(text: &str) -> String {
     text.replace("\r\n", "\n").chars().map(shown).collect()
 }
 
+/// With its date, unless that is today.
 pub fn clock(time: Timestamp) -> String {
-    time.to_zoned_datetime(TimeZone::system()).strftime("%H:%M").to_string()
+    let [then, now] = [time, Timestamp::now()].map(|it| it.to_zoned_datetime(TimeZone::system()));
+    then.strftime(if then.date() == now.date() { "%H:%M" } else { "%H:%M on %Y-%m-%d" }).to_string()
 }
 
 pub fn exact(time: Timestamp) -> String {
@@ -217,8 +252,23 @@ fn whereabouts(position: Option<Position>) -> String {
     }
 }
 
-fn delivered(Count { got, of }: Count) -> String {
-    format!("Delivered to {got} of {of}")
+fn aged(position: Position) -> String {
+    match position.age {
+        0..10 => place(position),
+        age => format!("{}, {} ago", place(position), span(age.into())),
+    }
+}
+
+fn delivered(Count { got, of, dropped, withheld }: &Count) -> String {
+    let withheld = part(
+        "Nothing proves who is in this call, so it waits until you press to talk. Withheld from",
+        withheld,
+    );
+    format!("Delivered to {got} of {of}{}{withheld}", part("Dropped out", dropped))
+}
+
+fn part(label: &str, names: &[String]) -> String {
+    if names.is_empty() { String::new() } else { format!(". {label}: {}", list(names)) }
 }
 
 fn subjects(people: &[Somebody]) -> String {

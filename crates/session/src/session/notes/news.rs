@@ -2,18 +2,14 @@
 
 use std::time::Duration;
 
-use muster_node::{Body, CallId, Context, DeviceId, Name, Note, NoteId, NoteNews, Origin, Time};
+use muster_node::{Body, CallId, Context, DeviceId, Name, Note, NoteNews, Origin, Time};
 use muster_voice::Tone;
 
 use super::time_of;
-use crate::failure::Reason;
 use crate::report::{
-    AlertChange, Count, MissedTalk, Report, RollCallChange, Somebody, StandingReport, TextReport,
+    AlertChange, MissedTalk, Report, RollCallChange, Somebody, StandingReport, TextReport,
 };
 use crate::session::Session;
-
-/// How long `text` waits for its receipts.
-pub(super) const RECEIPTS: Duration = Duration::from_secs(1);
 
 /// How long after its alert an urgent press may yet be heard.
 const FRAMES_FOLLOW: Duration = Duration::from_secs(2);
@@ -33,7 +29,8 @@ impl Session {
         origin: Origin,
         news: NoteNews,
     ) {
-        let (Some(_), Some(call)) = (self.next_review, self.call_of(origin)) else {
+        let call = self.call_of(origin).or(cx.peer.board().title(origin).map(|(call, _)| *call));
+        let (Some(_), Some(call)) = (self.next_review, call) else {
             return self.notes.early.extend(self.next_review.is_none().then_some((origin, news)));
         };
         // A note can come with its sender's seat, before any review.
@@ -47,11 +44,14 @@ impl Session {
             NoteNews::Answered(note, device, name) => (note, Change::Answered(*device, name)),
             NoteNews::Over(note) => (note, Change::Over),
             NoteNews::Saved(id, saved) => return self.handle_note_saved(cx, *id, *saved),
-            NoteNews::Counted(id, got, of) => return self.handle_count(cx, call, *id, *got, *of),
+            NoteNews::Counted(id, ..) => return self.handle_count(cx, call, *id),
             NoteNews::Listed(..) | NoteNews::Sealed(..) => return,
         };
-        let Some(report) = self.report_of(call, note, change) else { return };
-        self.show_on_map(call, note, &report);
+        let Some(mut report) = self.report_of(call, note, change) else { return };
+        if let Report::Text(text) = &mut report {
+            text.again = matches!(news, NoteNews::Recalled(_));
+        }
+        self.show_on_map(cx.now, call, note, &report);
         if matches!(report, Report::Position { .. }) {
             return self.audience.announce(report);
         }
@@ -63,7 +63,12 @@ impl Session {
         {
             self.notes.presses.push((cx.now + FRAMES_FOLLOW, note.clone()));
         }
-        if self.calls[&call].is_played() {
+        if let (Body::Alert(_), Change::Over, Some(call)) =
+            (&note.body, change, self.calls.get_mut(&call))
+        {
+            call.hearing.unmark_urgent(cx.now, &note.author);
+        }
+        if self.calls.get(&call).is_some_and(|it| it.is_played()) {
             self.sound_note(cx.now, note, change);
         }
         self.audience.announce(report);
@@ -74,7 +79,12 @@ impl Session {
         let seated_in = self.logged_call(cx, call, note.author);
         let is_seated =
             self.view_of(call, &note.author).is_some_and(|it| it.seat(&note.author).is_some());
-        if let Some(title) = self.calls[&call].title().parse().ok().filter(|_| !is_seated) {
+        let title = self.calls.get(&call).map(|it| it.title()).or(cx
+            .peer
+            .board()
+            .title(note.origin)
+            .map(|it| it.1.as_str()));
+        if let Some(title) = title.and_then(|it| it.parse().ok()).filter(|_| !is_seated) {
             let label = self.somebody(note.origin, &note.author, Some(&note.name)).name;
             self.log.introduce_author(seated_in, title, note, label != note.name.as_str());
         }
@@ -137,7 +147,7 @@ impl Session {
                 Report::RollCall(StandingReport { who, state, by, id, time, position: None, call })
             }
             Body::Text(text) => {
-                Report::Text(TextReport { text: text.clone(), who, id, time, call })
+                Report::Text(TextReport { text: text.clone(), who, id, time, call, again: false })
             }
             &Body::Missed { times, seconds } if note.author != self.device => {
                 Report::MissedTalk { talk: MissedTalk { who, times, seconds, id, time }, call }
@@ -161,51 +171,4 @@ impl Session {
             None => super::People::default().name(device, said),
         }
     }
-
-    /// Takes why the disk has refused the notes.
-    pub(in crate::session) fn handle_notes_refused(&mut self, cause: &std::io::Error) {
-        self.notes.refusal = cause.to_string();
-    }
-
-    fn handle_note_saved(&mut self, cx: &Context, id: NoteId, saved: bool) {
-        let failure = Reason::BadHome.because(format!(
-            "the running peer has sent that, but cannot save it yet, and a restart would undo it: {}",
-            self.notes.refusal
-        ));
-        self.notes.waiters.retain_mut(|waiter| {
-            if let Some(report) = waiter.report.take_if(|_| waiter.id == id) {
-                waiter.sink.send(if saved { report } else { Report::Error(failure.clone()) });
-                waiter.counts = waiter.counts.filter(|_| saved).map(|it| (it.0, cx.now + RECEIPTS));
-            }
-            waiter.report.is_some() || waiter.counts.is_some()
-        });
-        self.next_review = Some(cx.now);
-    }
-
-    fn handle_count(&mut self, cx: &Context, call: CallId, id: NoteId, got: usize, of: usize) {
-        let body = cx.peer.board().get(id).map(|held| &held.note.body);
-        if let Some(Body::Text(_) | Body::Alert(_) | Body::RollCall) = body {
-            self.audience.announce(delivered(call, id, (got, of)));
-            self.release_texts(cx);
-        }
-    }
-
-    /// Tells each `text` its count, once that is whole or has been waited for long enough.
-    pub(super) fn release_texts(&mut self, cx: &Context) -> Option<Time> {
-        self.notes.waiters.retain_mut(|waiter| {
-            let (None, Some((call, until))) = (&waiter.report, waiter.counts) else { return true };
-            let count = cx.peer.board().get(waiter.id).map(|held| held.count()).unwrap_or_default();
-            let is_done = count.0 == count.1 || cx.now >= until;
-            if is_done {
-                waiter.sink.send(delivered(call, waiter.id, count));
-            }
-            !is_done
-        });
-        let saved = self.notes.waiters.iter().filter(|waiter| waiter.report.is_none());
-        saved.filter_map(|waiter| Some(waiter.counts?.1)).min()
-    }
-}
-
-fn delivered(call: CallId, id: NoteId, (got, of): (usize, usize)) -> Report {
-    Report::Delivered { count: Count { got, of }, id: id.to_string(), call: call.to_string() }
 }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use muster_node::{Body, CallId, Context, Held, Note, NoteError, NoteId, Position};
+use muster_node::{Body, CallId, Context, Held, Note, NoteError, Position};
 use serde::{Deserialize, Serialize};
 
+use super::alert::NOWHERE;
 use super::news::Change;
-use super::{NoteWaiter, stamp};
+use super::stamp;
 use crate::failure::{Failure, Reason};
-use crate::report::Report;
 use crate::session::positions::Sharing;
 use crate::session::{Session, Subscriber};
 
@@ -20,7 +20,7 @@ pub enum NoteRequest {
     Alert,
     CancelAlert,
     Acknowledge(Option<String>),
-    /// Puts away word of missed talk, or an answered alert or roll call whose sender has gone.
+    /// Puts away word of missed talk or of a text that some lack, or an answered alert or roll call whose sender has gone.
     Clear(Option<String>),
     Text(String),
     TextAgain(Option<String>),
@@ -56,13 +56,9 @@ impl Session {
         sink: Subscriber,
     ) -> Result<(), Failure> {
         let (alert, roll_call) = (Body::ALERT, Body::RollCall);
+        let name = name.map(|name| self.present_id(name));
         match request {
-            NoteRequest::Alert => {
-                for call in self.calls_to_alert(cx, name)? {
-                    let note = self.raise_alert(cx, call, false)?;
-                    self.wait_for(call, &note, note.id(), Change::Came, &sink);
-                }
-            }
+            NoteRequest::Alert => self.call_for_help(cx, name, &sink)?,
             NoteRequest::CancelAlert => self.withdraw(cx, name, alert, &sink)?,
             NoteRequest::EndRollCall => self.withdraw(cx, name, roll_call, &sink)?,
             NoteRequest::Acknowledge(id) => self.answer(cx, name, alert, id, &sink)?,
@@ -70,14 +66,8 @@ impl Session {
             NoteRequest::RollCall => self.write(cx, name, roll_call, &sink)?,
             NoteRequest::Text(text) => self.write(cx, name, Body::Text(text), &sink)?,
             NoteRequest::TextAgain(id) => self.text_again(cx, name, id, sink)?,
-            NoteRequest::Clear(id) => self.clear(cx, name, id)?,
-            NoteRequest::Read(last) => {
-                let texts =
-                    self.find(cx, name, None, |it| matches!(it.note.body, Body::Text(_)))?;
-                let seen = texts.iter().position(|(_, note)| note.id().to_string() == last);
-                let seen = &texts[..seen.map_or(0, |at| at + 1)];
-                seen.iter().for_each(|(_, note)| cx.peer.answer_note(cx.now, note.id()));
-            }
+            NoteRequest::Clear(id) => self.clear(cx, name, id, &sink)?,
+            NoteRequest::Read(last) => self.read(cx, name, &last)?,
             NoteRequest::Transmissions => self.list_transmissions(cx, name, sink)?,
             NoteRequest::Replay(number) => self.replay(cx, name, number, sink)?,
             NoteRequest::StopReplay => self.stop_replay(),
@@ -89,36 +79,49 @@ impl Session {
         Ok(())
     }
 
-    /// Raises this device's alert, with its position if that is turned on.
-    pub(in crate::session) fn raise_alert(
-        &mut self,
-        cx: &mut Context,
-        call: CallId,
-        is_pressed: bool,
-    ) -> Result<Arc<Note>, NoteError> {
-        cx.peer.write_note(
-            cx.now,
-            call,
-            (Body::alert(self.standby.positions.own(cx.now), is_pressed), stamp()),
-            None,
-        )
+    /// A call may get a new id while the person types. Its notes go on, so any id of it will do.
+    pub(in crate::session) fn present_id(&self, name: String) -> String {
+        let mut shown = self.calls.iter().filter(|(_, call)| call.is_shown()).map(|(id, _)| id);
+        shown.find(|id| name.ends_with(&id.origin().to_string())).map_or(name, ToString::to_string)
     }
 
-    /// Somebody in danger is not asked which call they mean: it is the button's, or else every one.
-    fn calls_to_alert(
-        &self,
+    /// The person has seen the texts up to the `last`, in the order of the screens.
+    fn read(&self, cx: &mut Context, name: Option<String>, last: &str) -> Result<(), Failure> {
+        for (call, _) in self.find(cx, name, Some(last), |_| true)? {
+            let texts = self.notes_state(cx, call).texts;
+            let seen =
+                Vec::from_iter(texts.into_iter().rev().map(|it| it.id).skip_while(|id| id != last));
+            let ids = cx.peer.board().notes(call.origin()).map(|it| it.note.id());
+            for id in Vec::from_iter(ids.filter(|id| seen.contains(&id.to_string()))) {
+                cx.peer.answer_note(cx.now, id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Somebody in danger is not asked which call they mean, nor turned away for naming one wrongly.
+    fn call_for_help(
+        &mut self,
         cx: &mut Context,
         name: Option<String>,
-    ) -> Result<Vec<CallId>, Failure> {
-        let is_named = name.is_some();
-        let mut calls = self.meant(cx, name)?;
-        let has_company = |id: &CallId| self.calls[id].view.iter().any(|view| view.seats.len() > 1);
+        sink: &Subscriber,
+    ) -> Result<(), Failure> {
+        let named = name.map(|name| self.pick(cx, Some(name), None).map(|it| it.call)).transpose();
         let chosen = self.sound.as_ref().and_then(|sound| sound.talk().selected());
-        if let Some(chosen) = chosen.filter(|id| !is_named && calls.contains(id) && has_company(id))
-        {
-            calls = vec![chosen];
+        let first = named.as_ref().ok().and_then(|named| named.or(chosen));
+        for (call, note) in self.raise_alert(cx, first, false)? {
+            if call == NOWHERE {
+                let problem = "this peer is in no call, so nobody has its alert yet. It goes to the first that it joins";
+                return Err(Reason::NotPossible.because(problem));
+            }
+            self.wait_for(call, &note, note.id(), Change::Came, sink);
+            if !cx.peer.has_consent(call) {
+                self.once_saved(note.id(), Some(self.delivered(cx, call, note.id())), sink);
+            }
         }
-        Ok(calls)
+        named.map(drop).map_err(|it| {
+            it.reason.because(format!("{}. So the alert is raised in every call", it.message))
+        })
     }
 
     /// The call of this name, or else all that the person is in.
@@ -136,7 +139,7 @@ impl Session {
         }
     }
 
-    /// The notes there that pass a `test`, and have this `id` if one is given.
+    /// The notes there, or of a call that has ended, that pass a `test` and have this `id` if one is given.
     fn find(
         &self,
         cx: &mut Context,
@@ -146,7 +149,17 @@ impl Session {
     ) -> Result<Vec<(CallId, Arc<Note>)>, Failure> {
         let is_named = |held: &Held| id.is_none_or(|id| held.note.id().to_string() == id);
         let mut found = Vec::new();
-        for call in self.meant(cx, name)? {
+        let mut calls = self.ended_calls(cx);
+        calls.retain(|call| name.as_ref().is_none_or(|name| *name == call.to_string()));
+        match self.meant(cx, name) {
+            Ok(meant) => {
+                calls.retain(|it| !meant.contains(it));
+                calls.extend(meant)
+            }
+            Err(failure) if calls.is_empty() => return Err(failure),
+            Err(_) => {}
+        }
+        for call in calls {
             let notes = cx.peer.board().notes(call.origin()).filter(|it| is_named(it) && test(it));
             found.extend(notes.map(|held| (call, held.note.clone())));
         }
@@ -173,14 +186,21 @@ impl Session {
         like: Body,
         sink: &Subscriber,
     ) -> Result<(), Failure> {
-        let mut own =
-            self.find(cx, name, None, |it| stands(it, &like) && it.note.author == self.device)?;
+        let is_own = |it: &Held| stands(it, &like) && it.note.author == self.device;
+        let mut own = self.find(cx, name, None, is_own)?;
+        // Nobody can name a call that has ended.
+        own.extend(
+            self.find(cx, None, None, is_own)?
+                .into_iter()
+                .filter(|(_, it)| self.shown_call(it.origin).is_none()),
+        );
+        own.sort_by_key(|(call, _)| *call);
         own.dedup_by_key(|(call, _)| *call);
         if own.is_empty() {
             return Err(Reason::NotPossible.because(format!("this device has no {}", word(&like))));
         }
         for (call, note) in own {
-            let end = cx.peer.withdraw_note(cx.now, call, (like.clone(), stamp()))?;
+            let end = Self::withdraw_in(cx, call, &like)?;
             self.wait_for(call, &note, end.id(), Change::Over, sink);
         }
         Ok(())
@@ -215,13 +235,29 @@ impl Session {
         cx: &mut Context,
         name: Option<String>,
         id: Option<String>,
+        sink: &Subscriber,
     ) -> Result<(), Failure> {
         let may = |it: &Held| match it.note.body {
             Body::Missed { .. } => it.note.author != self.device && !it.is_cleared(),
             _ => it.stands() && it.is_answered() && !it.is_cleared() && self.has_gone(&it.note),
         };
-        let notes = self.find(cx, name, id.as_deref(), may)?;
-        notes.iter().for_each(|(_, note)| cx.peer.clear_note(cx.now, note.id()));
+        let is_lacked = |it: &Held| {
+            matches!(it.note.body, Body::Text(_))
+                && !it.is_cleared()
+                && it.note.author == self.device
+                && (it.absent().next().is_some() || it.got().is_empty())
+        };
+        // One card stands for all such texts.
+        let notes = match id.is_some()
+            && !self.find(cx, name.clone(), id.as_deref(), is_lacked)?.is_empty()
+        {
+            true => self.find(cx, name, None, is_lacked)?,
+            false => self.find(cx, name, id.as_deref(), may)?,
+        };
+        for (_, note) in &notes {
+            cx.peer.clear_note(cx.now, note.id());
+            self.once_saved(note.id(), None, sink);
+        }
         let problem =
             "only an alert that is acknowledged, and whose sender has gone, can be cleared";
         if notes.is_empty() { Err(Reason::NotPossible.because(problem)) } else { Ok(()) }
@@ -245,23 +281,10 @@ impl Session {
         Ok(())
     }
 
-    /// Has `sink` told of a `change` of `note`, once the note of this `id` is saved.
-    fn wait_for(
-        &mut self,
-        call: CallId,
-        note: &Note,
-        id: NoteId,
-        change: Change,
-        sink: &Subscriber,
-    ) {
-        let report = self.report_of(call, note, change);
-        let counts = matches!(report, Some(Report::Text(_))).then_some((call, Default::default()));
-        self.notes.waiters.push(NoteWaiter { id, sink: sink.clone(), report, counts });
-    }
-
     /// Whether its author has no seat, and so cannot end it.
     pub(super) fn has_gone(&self, note: &Note) -> bool {
-        let view = self.notes.people.get(&note.origin).and_then(|people| people.view());
+        let people = self.shown_call(note.origin).and(self.notes.people.get(&note.origin));
+        let view = people.and_then(|people| people.view());
         note.author != self.device && view.is_none_or(|view| view.seat(&note.author).is_none())
     }
 }

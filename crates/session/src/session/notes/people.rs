@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_node::{CallStatus, Context, DeviceId, Name, Time, View};
 
 use crate::names::{label_among, tag};
-use crate::report::{Somebody, Unanswered};
+use crate::report::Somebody;
 
 /// The most who are remembered, of whom the longest unheard go.
 const MAX_KNOWN: usize = 1_024;
+/// A longer wait between two looks is a sleep. For as long after it, whoever seems in touch may only
+/// have been so before it.
+const SLEEP: Duration = Duration::from_secs(5);
 
 /// Everybody whom this run has seen seated in one call.
 #[derive(Default)]
@@ -18,6 +22,8 @@ pub struct People {
     is_enrolled: bool,
     revoked: Vec<DeviceId>,
     known: BTreeMap<DeviceId, Person>,
+    looked_at: Option<Time>,
+    dazed_until: Time,
 }
 
 struct Person {
@@ -26,6 +32,10 @@ struct Person {
     is_in_touch: bool,
     /// When it was first found to be out of touch, having been in touch.
     lost_at: Option<Time>,
+    /// The same of its person: a handset's laptop is in touch without its phone.
+    is_present: bool,
+    /// When it was last surely in touch, and the date of that.
+    contact: Option<(Time, i64)>,
 }
 
 impl People {
@@ -34,7 +44,14 @@ impl People {
         let view = status.view.as_ref().filter(|view| self.view.as_ref() != Some(view));
         for seat in view.iter().flat_map(|view| &view.seats) {
             let (name, is_in_touch) = (seat.name.clone(), false);
-            let new = Person { name, callsign: None, is_in_touch, lost_at: None };
+            let new = Person {
+                name,
+                callsign: None,
+                is_in_touch,
+                lost_at: None,
+                is_present: false,
+                contact: None,
+            };
             self.known.entry(seat.device).or_insert(new).name.clone_from(&seat.name);
         }
         self.view = view.cloned().or(self.view.take());
@@ -45,8 +62,21 @@ impl People {
         }
         let mut in_touch = status.in_touch.clone();
         in_touch.sort();
+        if self.looked_at.replace(cx.now).is_some_and(|at| cx.now - at > SLEEP) {
+            self.dazed_until = cx.now + SLEEP;
+        }
+        let seats = self.view.iter().flat_map(|view| &view.seats);
+        let mut phoneless =
+            Vec::from_iter(seats.filter(|it| it.kind.holder().is_some()).map(|it| it.device));
+        if !phoneless.is_empty() {
+            let listeners = cx.peer.listeners(cx.now, status.call);
+            phoneless.retain(|it| !listeners.contains_key(it));
+        }
+        let contact = (cx.now >= self.dazed_until).then(|| (cx.now, super::stamp()));
         for (device, person) in &mut self.known {
             let is_in_touch = in_touch.binary_search(device).is_ok();
+            person.is_present = is_in_touch && !phoneless.contains(device);
+            person.contact = contact.filter(|_| person.is_present).or(person.contact);
             if std::mem::replace(&mut person.is_in_touch, is_in_touch) && !is_in_touch {
                 person.lost_at = Some(cx.now);
             }
@@ -94,16 +124,23 @@ impl People {
         Somebody { name, device: device.to_string(), subject }
     }
 
-    /// The line of a roll call for somebody who has not answered.
-    pub fn unanswered(&self, now: Time, device: &DeviceId) -> Unanswered {
-        let in_touch = self.is_in_touch(device);
-        let lost = self.lost_at(device).map(|at| (now - at).as_secs());
-        Unanswered {
-            who: self.name(device, None),
-            callsign: self.callsign(device).map(Name::to_string),
-            in_touch,
-            last_contact: if in_touch { Some(0) } else { lost },
-            position: None,
-        }
+    /// The seated who are neither recorders nor gateways.
+    pub fn persons(&self) -> impl Iterator<Item = &DeviceId> {
+        let seats = self.view.iter().flat_map(|view| &view.seats);
+        seats.filter(|seat| seat.kind.is_person()).map(|seat| &seat.device)
+    }
+
+    pub fn is_present(&self, device: &DeviceId) -> bool {
+        self.known.get(device).is_some_and(|it| it.is_present)
+    }
+
+    /// How many seconds ago it was in touch.
+    pub fn last_contact(&self, now: Time, device: &DeviceId) -> Option<u64> {
+        let person = self.known.get(device)?;
+        Some(if person.is_present { 0 } else { (now - person.contact?.0).as_secs() })
+    }
+
+    pub fn contact_date(&self, device: &DeviceId) -> Option<i64> {
+        Some(self.known.get(device)?.contact?.1)
     }
 }

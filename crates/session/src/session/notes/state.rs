@@ -1,18 +1,19 @@
 //! How a call's notes stand, for the screens and for `status`.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use muster_node::{Body, CallId, Context, DeviceId, Held, Name};
 
 use super::{People, time_of};
-use crate::report::{
-    Count, MissedTalk, NotesState, Somebody, StandingState, TextState, Unanswered,
-};
+use crate::report::{CallNotes, Count, MissedTalk, NotesState, Somebody, StandingState, TextState};
 use crate::session::Session;
 
 /// How many of a call's latest texts are shown. The log has the rest.
 const MAX_TEXTS: usize = 50;
+/// For how long after somebody has dropped out the screens say unasked that they lack a text.
+const LATELY: Duration = Duration::from_secs(15 * 60);
 
 /// Names a device, given what it has said that it is called.
 pub(in crate::session) type Namer<'a> = &'a dyn Fn(&DeviceId, Option<&Name>) -> Somebody;
@@ -31,15 +32,15 @@ impl Session {
             positions: self.standby.positions.reports(origin, name),
             ..NotesState::default()
         };
+        let mut texts = Vec::new();
         for held in cx.peer.board().notes(origin).rev() {
             let (note, is_mine) = (&held.note, held.note.author == self.device);
             let is_shown = held.stands() && !(held.is_cleared() && self.has_gone(note));
             match note.body {
                 Body::Alert(_) if is_shown => state.alerts.push(self.standing(cx, held, name)),
                 Body::RollCall if is_shown => state.roll_calls.push(self.standing(cx, held, name)),
-                Body::Text(ref text) if state.texts.len() < MAX_TEXTS => {
-                    state.texts.push(self.text_state(held, text, name))
-                }
+                Body::Text(ref text) if texts.len() < MAX_TEXTS => texts.push((held, text)),
+                Body::Text(_) => state.earlier_texts += 1,
                 Body::Missed { times, seconds } if !is_mine && !held.is_cleared() => {
                     let (who, id) = (name(&note.author, Some(&note.name)), note.id().to_string());
                     state.missed_talk.push(MissedTalk {
@@ -53,17 +54,99 @@ impl Session {
                 _ => {}
             }
         }
-        state.texts.reverse();
+        for (held, text) in texts.into_iter().rev() {
+            let text = self.text_state(cx, held, text, name);
+            // One that was sent again has come after its author's later ones.
+            let is_late = !text.mine && !held.is_meant_for(&self.device);
+            let is_later =
+                |it: &TextState| is_late && it.who.device == text.who.device && it.time > text.time;
+            state
+                .texts
+                .insert(state.texts.iter().position(is_later).unwrap_or(state.texts.len()), text);
+        }
         state
+    }
+
+    /// The calls that the person is no longer in, and of which the device has notes.
+    pub(super) fn ended_calls(&self, cx: &Context) -> Vec<CallId> {
+        titled(cx)
+            .map(|(call, _)| *call)
+            .filter(|call| self.shown_call(call.origin()).is_none())
+            .collect()
+    }
+
+    /// What still waits for the person in every call but these, whatever has become of the call.
+    pub(in crate::session) fn notes_besides(
+        &self,
+        cx: &Context,
+        listed: &[CallId],
+    ) -> Vec<CallNotes> {
+        let has_own_alert = |call: &CallId| {
+            cx.peer
+                .board()
+                .notes(call.origin())
+                .any(|it| it.is_standing_alert() && it.note.author == self.device)
+        };
+        let is_carried_on =
+            self.calls.iter().any(|(id, call)| call.is_shown() && has_own_alert(id));
+        let others =
+            titled(cx).filter(|(call, _)| listed.iter().all(|it| it.origin() != call.origin()));
+        let notes = |(last, title): &(CallId, String)| {
+            let shown = self.shown_call(last.origin());
+            let (call, has_ended) = (shown.unwrap_or(*last), shown.is_none());
+            let waits = |it: &Held| match (it.note.author == self.device, &it.note.body) {
+                (false, Body::Text(_)) => !it.is_answered(),
+                (true, Body::Text(_)) => it.got().is_empty() && !it.is_cleared(),
+                _ => it.stands() && !it.is_cleared(),
+            };
+            cx.peer.board().notes(call.origin()).find(|it| waits(it))?;
+            let NotesState { mut alerts, mut roll_calls, mut texts, .. } =
+                self.notes_state(cx, call);
+            alerts.retain(|it| !(it.mine && has_ended && is_carried_on));
+            roll_calls.retain(|_| !has_ended);
+            texts.retain(|it| !it.read || it.is_pressing);
+            let is_empty = alerts.is_empty() && roll_calls.is_empty() && texts.is_empty();
+            let notes = NotesState { alerts, roll_calls, texts, ..NotesState::default() };
+            (!is_empty).then(|| CallNotes {
+                call: call.to_string(),
+                call_name: title.clone(),
+                notes,
+            })
+        };
+        others.filter_map(notes).collect()
+    }
+
+    /// No count is whole without those who had dropped out, or those from whom an alert is withheld.
+    pub(super) fn count(&self, cx: &Context, held: &Held, name: Namer) -> Count {
+        let origin = held.note.origin;
+        let is_withheld =
+            held.stands() && self.shown_call(origin).is_some_and(|it| !cx.peer.has_consent(it));
+        let withheld = Vec::from_iter(self.away(held).filter(|_| is_withheld));
+        let dropped = held.absent().filter(|(device, _)| !withheld.contains(device));
+        let dropped =
+            Vec::from_iter(dropped.map(|(device, line)| name(device, Some(&line.name)).subject));
+        let (got, of) = held.count();
+        Count {
+            got,
+            of: of + dropped.len() + withheld.len(),
+            dropped,
+            withheld: withheld.into_iter().map(|it| name(it, None).subject).collect(),
+        }
+    }
+
+    /// The members to whom this device's note is not on its way.
+    fn away<'a>(&'a self, held: &'a Held) -> impl Iterator<Item = &'a DeviceId> {
+        let view = self.notes.people.get(&held.note.origin).and_then(People::view);
+        let seated = view.into_iter().flat_map(|view| &view.seats).map(|seat| &seat.device);
+        seated.filter(|it| {
+            held.note.author == self.device && **it != self.device && !held.is_meant_for(it)
+        })
     }
 
     fn standing(&self, cx: &Context, held: &Held, name: Namer) -> StandingState {
         let (note, mine) = (&held.note, held.note.author == self.device);
-        let people =
-            self.notes.people.get(&note.origin).filter(|_| mine && note.body == Body::RollCall);
-        let (got, of) = held.count();
         let position = match note.body {
-            Body::Alert(first) => self.standby.positions.since(note).or(first.position),
+            Body::Alert(_) => self.standby.positions.of_alert(cx.now, note),
             _ => None,
         };
         StandingState {
@@ -72,37 +155,27 @@ impl Session {
             time: time_of(note),
             mine,
             position,
+            saved: held.is_saved(),
             answered: held.is_answered(),
             sender_gone: self.has_gone(note),
-            count: mine.then_some(Count { got, of }),
+            count: mine.then(|| self.count(cx, held, name)),
             answered_by: held.answers().iter().map(|(by, said)| name(by, Some(said))).collect(),
-            unanswered: people.map(|it| self.unanswered(cx, held, it)).unwrap_or_default(),
+            unanswered: if mine { self.unanswered(cx, held, name) } else { Vec::new() },
         }
     }
 
-    /// Those out of touch come first. Whoever has hung up is not missing, and nor is a recorder.
-    fn unanswered(&self, cx: &Context, held: &Held, people: &People) -> Vec<Unanswered> {
-        let Some(view) = people.view() else { return Vec::new() };
-        let seated = view.seats.iter().filter(|it| it.kind.is_person()).map(|it| it.device);
-        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.device);
-        let is_due =
-            |it: &DeviceId| *it != self.device && held.answers().iter().all(|(by, _)| by != it);
-        let line = |device| Unanswered {
-            position: self.standby.positions.of(held.note.origin, &device),
-            ..people.unanswered(cx.now, &device)
-        };
-        let mut lines = Vec::from_iter(seated.chain(dropped).filter(is_due).map(line));
-        crate::names::sort(&mut lines, |line| &line.who.name);
-        lines.sort_by_key(|line| line.in_touch);
-        lines
-    }
-
-    fn text_state(&self, held: &Held, text: &str, name: Namer) -> TextState {
+    fn text_state(&self, cx: &Context, held: &Held, text: &str, name: Namer) -> TextState {
         let (note, mine) = (&held.note, held.note.author == self.device);
-        let view = self.notes.people.get(&note.origin).and_then(People::view).filter(|_| mine);
-        let seated = view.iter().flat_map(|view| &view.seats).map(|seat| &seat.device);
-        let away = seated.filter(|it| **it != self.device && !held.is_meant_for(it));
-        let (got, of) = held.count();
+        let people = self.notes.people.get(&note.origin);
+        let is_near = |device: &DeviceId| {
+            people.is_some_and(|it| {
+                it.is_in_touch(device) || it.lost_at(device).is_some_and(|at| cx.now - at < LATELY)
+            })
+        };
+        let is_lacked = match self.shown_call(note.origin) {
+            Some(_) => held.absent().any(|(device, _)| is_near(device)),
+            None => held.got().is_empty() && !held.owed().is_empty(),
+        };
         TextState {
             id: note.id().to_string(),
             text: text.to_owned(),
@@ -110,9 +183,18 @@ impl Session {
             time: time_of(note),
             mine,
             read: mine || held.is_answered(),
-            count: mine.then_some(Count { got, of }),
+            count: mine.then(|| self.count(cx, held, name)),
             waiting: held.owed().iter().filter(|_| mine).map(|it| name(it, None).subject).collect(),
-            away: away.map(|it| name(it, None).subject).collect(),
+            away: self.away(held).map(|it| name(it, None).subject).collect(),
+            is_pressing: mine && is_lacked && !held.is_cleared(),
         }
     }
+}
+
+/// The last id and title of each call that has notes.
+fn titled<'a>(cx: &'a Context) -> impl Iterator<Item = &'a (CallId, String)> {
+    let board = cx.peer.board();
+    BTreeSet::from_iter(board.all().map(|it| it.note.origin))
+        .into_iter()
+        .filter_map(|it| board.title(it))
 }

@@ -1,0 +1,168 @@
+//! No alert, text or missing person goes with a call, a restart or a disk.
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use super::{alert, state};
+use crate::bad_disk::{BadDisk, Fault};
+use crate::page::{Page, scene};
+use crate::support::{Device, Process, call_of, enrolled, eventually};
+
+/// Two who are up on one channel.
+fn pair() -> ([Device; 2], [Process; 2]) {
+    let [ann, bob] = enrolled([("Ann", "A-1", "OPS"), ("Bob", "B-2", "OPS")]);
+    let (mut anns, address) = ann.up(&[]);
+    let (mut bobs, _) = bob.up(&["--via", &address]);
+    seats(&mut anns, 2);
+    seats(&mut bobs, 2);
+    ([ann, bob], [anns, bobs])
+}
+
+fn seats(peer: &mut Process, members: usize) {
+    peer.until("view", |it| it["members"].as_array().unwrap().len() == members);
+}
+
+/// Waits for a card on the screens.
+fn card(device: &Device, headline: &str) -> Value {
+    let find = |scene: &Value| {
+        let mut cards = scene["notes"]["cards"].as_array().unwrap().iter();
+        cards.find(|it| it["headline"].as_str().unwrap().starts_with(headline)).cloned()
+    };
+    let mut page = Page::of(device).watch();
+    eventually(|| find(&scene(&mut page, |_| true)))
+}
+
+#[test]
+fn an_alert_and_a_text_outlive_a_rung_call_and_the_alert_follows_its_sender() {
+    let [ann, bob] = enrolled([("Ann", "A-1", ""), ("Bob", "B-2", "")]);
+    let (mut bobs, address) = bob.up(&[]);
+    let (mut anns, _) = ann.up(&["--via", &address]);
+    let mut ring = ann.run(&["ring", "B-2"]);
+    bobs.next("ring");
+    bob.ask(&["answer"]);
+    assert_eq!(ring.exit(), 0);
+    ann.ask(&["alert"]);
+    ann.ask(&["text", "second floor"]);
+    bobs.next("text");
+    bob.ask(&["leave"]);
+    anns.next("ended");
+    drop(bobs);
+    let _bobs = bob.up(&[]);
+    assert_eq!(card(&bob, "Text from Ann")["detail"], "second floor");
+    card(&bob, "ALERT from Ann");
+    card(&ann, "Your ALERT");
+    assert!(bob.words(&["status"]).contains("ALERT from Ann"));
+    assert_eq!(bob.ask(&["acknowledge"])["state"], "acknowledged");
+    assert_eq!(bob.run(&["acknowledge", "--clear"]).exit(), 0);
+    assert!(!bob.words(&["status"]).contains("ALERT"));
+
+    let cy = Device::new("Cy");
+    let (mut cys, ticket) = cy.call(&[]);
+    ann.ask(&["join", &ticket]);
+    alert(&mut cys, "raised");
+    ann.ask(&["alert", "--cancel"]);
+    assert!(!ann.words(&["status"]).contains("ALERT"));
+}
+
+#[test]
+fn an_alert_that_is_raised_in_no_call_goes_to_the_first() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (_anns, (mut bobs, ticket)) = (ann.up(&[]), bob.call(&[]));
+    assert!(ann.run(&["alert"]).fails(3, "not_possible").contains("nobody has its alert yet"));
+    ann.ask(&["join", &ticket]);
+    assert_eq!(alert(&mut bobs, "raised")["name"], "Ann");
+}
+
+#[test]
+fn an_alert_is_on_the_screen_of_a_reader_who_restarts_alone() {
+    let ([ann, bob], peers) = pair();
+    ann.ask(&["alert"]);
+    eventually(|| (state(&ann, "alerts")[0]["got"] == 1).then_some(()));
+    drop(peers);
+    let _bobs = bob.up(&[]);
+    assert_eq!(card(&bob, "ALERT from Ann")["choices"][0]["verb"], "Acknowledge");
+}
+
+#[test]
+fn an_alert_that_no_person_can_get_in_its_call_goes_to_the_others() {
+    let ([ann, _bob], [_anns, bobs]) = pair();
+    let cy = Device::new("Cy");
+    let (mut cys, ticket) = cy.call(&[]);
+    ann.ask(&["join", &ticket]);
+    drop(bobs);
+    ann.ask(&["alert", "OPS"]);
+    assert_eq!(alert(&mut cys, "raised")["name"], "Ann");
+}
+
+#[test]
+fn a_command_does_not_succeed_because_its_peer_stops_before_the_disk_refuses() {
+    let ann = Device::new("Ann");
+    drop(ann.call(&[]));
+    let disk = BadDisk::at(&ann.home.join("calls"));
+    let mut peer = Process::spawn(disk.under(ann.peer(&["call", "--new"])));
+    peer.ticket();
+    disk.begin(Fault::SlowToSync);
+    disk.begin(Fault::NoSync);
+    let mut command = ann.run(&["alert"]);
+    alert(&mut peer, "raised");
+    peer.signal(Signal::SIGINT);
+    peer.next("ended");
+    disk.end(Fault::SlowToSync);
+    command.fails(23, "bad_home");
+}
+
+#[test]
+fn no_count_is_whole_without_the_dropped_and_the_screens_offer_them_the_text() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [mut ann, _bob, cy] = call_of(&devices);
+    ann.hears(&["Bob", "Cy"]);
+    drop(cy);
+    ann.view_of(&["Ann", "Bob"]);
+    let said = devices[0].words(&["text", "bridge closed"]);
+    assert!(said.contains(" of 2. Dropped out: Cy."), "{said}");
+    let mut cy = devices[2].start(&["join"]);
+    let offer = || card(&devices[0], "Not everybody has your text")["choices"][0]["verb"].clone();
+    eventually(|| (offer() == "Send it now").then_some(()));
+    assert_eq!(devices[0].ask(&["text", "--again"])["dropped"], json!([]));
+    cy.next("text");
+}
+
+#[test]
+fn a_roll_call_keeps_its_answers_and_its_missing_through_an_exit_and_lists_no_recorder() {
+    let roster =
+        [("Ann", "A-1", "OPS"), ("Bob", "B-2", "OPS"), ("Cy", "C-3", "OPS"), ("Rec", "R-4", "OPS")];
+    let [ann, bob, cy, recorder] = enrolled(roster);
+    let (mut anns, address) = ann.up(&[]);
+    let [(mut bobs, _), (cys, _)] = [&bob, &cy].map(|it| it.up(&["--via", &address]));
+    seats(&mut anns, 3);
+    let folder = recorder.home.join("sound");
+    let words = [
+        "join",
+        "OPS",
+        "--listen=127.0.0.1:0",
+        "--via",
+        &address,
+        "--record",
+        folder.to_str().unwrap(),
+    ];
+    let records = Process::spawn(recorder.command(&words));
+    seats(&mut anns, 4);
+    eventually(|| (state(&ann, "verified").len() == 4).then_some(()));
+    for (lost, left) in [(records, 3), (cys, 2)] {
+        drop(lost);
+        seats(&mut anns, left);
+    }
+    ann.ask(&["roll-call"]);
+    bobs.next("roll_call");
+    bob.ask(&["roll-call", "--answer"]);
+    anns.until("roll_call", |it| it["state"] == "answered");
+    anns.signal(Signal::SIGTERM);
+    assert_eq!(anns.exit(), 0);
+    drop(bobs);
+    let _anns = ann.up(&[]);
+    let status = eventually(|| Some(ann.words(&["status"])).filter(|it| it.contains("Roll call")));
+    assert!(
+        status.contains("1 of 2 have answered") && status.contains("Cy (C-3): last contact"),
+        "{status}"
+    );
+}
