@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from operator import attrgetter
 
 from record import Entry
@@ -21,7 +22,7 @@ ARRIVALS = {"joined", "returned"}
 SILENCERS = {"muting", "unverified", "disk_full"}
 SYNC_S = 0.1
 UNREPORTED_S = 0.25
-"""For how long a peer with a sound disk may use a view before it reports it."""
+"""For how long a peer may use a view before it reports it, if its log does not say."""
 TIME = attrgetter("at")
 
 
@@ -59,6 +60,11 @@ class History:
             (split.at, self.next("", "heal", split.at), set(split.data["side"]))
             for split in self.all("split")
         ]
+        self._logged: dict[tuple[str, str, int], float] = {}
+        for book in self.all("logbook"):
+            for row in book.data["rows"]:
+                at = book.at + datetime.fromisoformat(row["time"]).timestamp() - book.data["unix"]
+                self._logged.setdefault((book.who, row["call"], row["view"]), at)
         self._seated: dict[tuple[str, float], set[str]] = {}
         self._seatings: dict[tuple[str | None, str], dict[str, list[Span]]] = {}
 
@@ -101,7 +107,7 @@ class History:
                     # It gains no listener by this one, and talks on to those who are with it.
                     with_it = {o for o in before if self.splits_beside(who, o, first, view.at)}
                     seated = before & (seated | with_it)
-                voted = max(first, view.at - UNREPORTED_S)
+                voted = max(first, self.learnt(view))
                 for gone in before - seated:
                     spans[gone][-1].end = view.at
                 for new in seated - before:
@@ -109,6 +115,15 @@ class History:
                 before = seated
             self._seatings[who, call] = spans
         return self._seatings[who, call][other]
+
+    def learnt(self, view: Entry) -> float:
+        """When its reporter came by it, and switched keys. The report waits for the disk."""
+        return self.logged(view, view.at - UNREPORTED_S)
+
+    def logged(self, view: Entry, otherwise: float) -> float:
+        """When its reporter's log says that it came by it."""
+        key = view.who, view.data["call"], view.data["number"]
+        return min(self._logged.get(key, otherwise), view.at)
 
     def is_stale(self, view: Entry) -> bool:
         """Whether its reporter had been dropped already, and came by it while catching up."""

@@ -237,6 +237,9 @@ def minority_changes_nothing(history: History) -> Iterator[Finding]:
                 side = members & far if who in far else members - far
                 if 2 * len(side) <= len(members):
                     changes = [v for v in history.views(who, call) if v.data["number"] > number]
+                    # One that was certified before the cut may be saved, and so reported, after it.
+                    cut_at = began + history.blur
+                    changes = [v for v in changes if history.logged(v, v.at) > cut_at]
                     changes += [
                         end
                         for end in history.all("ended", who)

@@ -1,5 +1,6 @@
 """`muster log`, held against this check's own record of who came, went and spoke."""
 
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -23,7 +24,7 @@ def read_logs(scene: Scene) -> None:
         if not any(peer.home.glob("log/*")):
             continue
         rows = peer.command("log").events
-        scene.record.add(peer.name, "logbook", {"rows": rows})
+        scene.record.add(peer.name, "logbook", {"rows": rows, "unix": time.time()})
         if any(row["view"] for row in rows):
             audit = peer.command("log", "--verify")
             scene.claim("log", "a real log verifies", audit.status == 0, (peer.name, audit.error))
