@@ -91,13 +91,21 @@ fn leak(
     if together == 1 && chain.follows_closing(lane.call) {
         return None;
     }
-    // That call's own vote may admit anybody whose bar has gone with the disks that held it.
+    // That call's own vote may admit anybody whose bar has gone with the disks that held it. Those
+    // who were never in it, or in a call that it comes of, could not have told it.
     let remembers = |who: CastIndex| {
         let bars = known_bars(case, who, cast[who].part.life_at(lane.used.start));
         bars.get(device).is_some_and(|since| *since <= lane.used.start)
     };
     let has_signed = view.seats[&speaker].since == 1 && chain.follows_closing(lane.call);
-    if has_signed && !(0..cast.len()).filter(|who| *who != listener).any(remembers) {
+    let ancestors = &view.view.charter.ancestors;
+    let is_of_its_line =
+        |it: &&Commit| it.call == lane.call || ancestors.iter().any(|(call, _)| *call == it.call);
+    let people =
+        chain.commits.iter().filter(is_of_its_line).flat_map(|it| it.seats.keys().copied());
+    if has_signed
+        && !BTreeSet::from_iter(people).into_iter().filter(|who| *who != listener).any(remembers)
+    {
         return None;
     }
 

@@ -22,6 +22,7 @@ found! {
     lab_regroups_too_soon;
     lab_tickets_of_a_vanished_call;
     lab_all_moved_since_a_closing;
+    lab_bar_of_another_line;
 }
 
 /// It takes a minute, so it has one seed. Its radio is too full for `time` and `progress`.
