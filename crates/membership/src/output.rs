@@ -348,6 +348,9 @@ pub enum CommandError {
     /// Regrouping is for a call without a quorum.
     #[error("the call still has its majority, so there is nothing to regroup")]
     HasQuorum,
+    /// Its tickets admit nobody.
+    #[error("this device's card is revoked, so it can invite nobody")]
+    Revoked,
     /// A device that cannot save cannot vote.
     #[error("this device cannot save, so it could not vote in a new call: free its disk first")]
     Unwritable,

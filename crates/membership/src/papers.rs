@@ -7,8 +7,7 @@
 //! carries the newest notice, which is usually the only one missing. Whoever still differs, and
 //! holds no more than the other, asks that one member for the rest, a page at a time.
 //!
-//! Guests are given only the notices about members of the call. Whoever brings one into the call warns
-//! them all at once. Every holder then warns each of them, slowly, and a newcomer at once.
+//! Guests are given only the notices about devices that the call lists, as warnings.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,8 +36,10 @@ pub(crate) enum Papers {
     Give(Vec<Notice>, Option<Mark>),
     /// The notice about the receiver, whom the sender is leaving behind.
     Out(Box<Notice>),
-    /// The notice about a third member.
-    Warn(Box<Notice>),
+    /// Notices about devices that the call lists.
+    Warn(Vec<Notice>),
+    /// The sender has had those about these devices.
+    Warned(Vec<DeviceId>),
     /// Answers a showing: the sender has nothing to show.
     NoCard,
 }
@@ -66,7 +67,6 @@ pub(crate) struct Acquaintances {
     /// Whom we are giving a backlog, and when each last asked.
     serving: BTreeMap<Incarnation, Time>,
     shown_at: Time,
-    warned_at: Time,
 }
 
 struct Acquaintance {
@@ -77,8 +77,6 @@ struct Acquaintance {
     shown: Option<(Summary, Duration)>,
     /// What it last showed us, until we have asked it for that.
     theirs: Option<Summary>,
-    /// The revoked members of whom we have warned it.
-    warned_of: Vec<DeviceId>,
 }
 
 impl Acquaintance {
@@ -91,8 +89,8 @@ impl Acquaintance {
 
 impl Acquaintances {
     pub fn new(me: Incarnation) -> Self {
-        let (verified, guests, links, asking, serving, shown_at, warned_at) = Default::default();
-        Self { me, verified, guests, links, asking, serving, shown_at, warned_at }
+        let (verified, guests, links, asking, serving, shown_at) = Default::default();
+        Self { me, verified, guests, links, asking, serving, shown_at }
     }
 
     /// Follows the list of `others`. A long silence may have lost what was shown, so it starts over,
@@ -154,26 +152,6 @@ impl Acquaintances {
         (Some((voice, showing)), Some(now + SHOW_EVERY))
     }
 
-    /// The next member that may be a guest and is due to be warned, with one of these `notices`.
-    pub fn next_warning(
-        &mut self,
-        now: Time,
-        others: &[&Reach],
-        notices: &[&Notice],
-    ) -> Option<(Incarnation, Papers)> {
-        let due = |seat: &&Reach| {
-            let known = self.links.get(&seat.voice).filter(|_| seat.in_touch)?;
-            let notice = notices.iter().find(|it| !known.warned_of.contains(&it.device))?;
-            let is_due = now - known.met_at < SHOW_AFTER || now - self.warned_at >= 4 * SHOW_AFTER;
-            (is_due && !self.verified.contains_key(&seat.device))
-                .then_some((known.rank, seat.voice, *notice))
-        };
-        let (_, voice, notice) = others.iter().filter_map(due).min_by_key(|(rank, ..)| *rank)?;
-        self.warned_at = now;
-        self.link(now, voice).warned_of.push(notice.device);
-        Some((voice, Papers::Warn(notice.clone().into())))
-    }
-
     /// Notes what a verified member has shown.
     pub fn handle_showing(&mut self, now: Time, from: Incarnation, showing: &Showing) {
         let known = self.link(now, from);
@@ -227,7 +205,7 @@ impl Acquaintances {
         self.links.entry(voice).or_insert_with(|| {
             let rank = Digest::of("muster queue", &(me, voice)).0;
             let rank = u32::from_le_bytes(*rank.first_chunk().expect("a digest is longer")).into();
-            Acquaintance { rank, met_at: now, shown: None, theirs: None, warned_of: Vec::new() }
+            Acquaintance { rank, met_at: now, shown: None, theirs: None }
         })
     }
 }

@@ -34,11 +34,14 @@ pub struct Ticket {
     view: Print,
     /// The issuer's incarnation. Its key is never saved, so no disk can speak for the issuer.
     incarnation: Print,
-    /// The [`mark`] of the issuer's device, which may lead on to a successor.
-    device: [u8; 7],
+    /// The issuer's device, which may lead on to a successor.
+    device: IssuerMark,
     /// Only hints: whoever answers there must prove what it says.
     places: Vec<TicketAddress>,
 }
+
+/// How a ticket names the device that gave it out.
+pub(crate) type IssuerMark = [u8; 7];
 
 /// An address. Its port is left out if the one before has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +84,7 @@ impl Ticket {
         addresses: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
         let (device, incarnation, places) =
-            (mark(&secret, &device), start(&incarnation.0), Vec::new());
+            (secret.mark(&device), start(&incarnation.0), Vec::new());
         let mut ticket =
             Self { call, secret, issued, asks: false, view, incarnation, device, places };
         ticket.lead_to(addresses, MAX_CHARS);
@@ -195,7 +198,12 @@ impl Ticket {
     }
 
     pub(crate) fn is_by(&self, device: &DeviceId) -> bool {
-        mark(&self.secret, device) == self.device
+        self.secret.mark(device) == self.device
+    }
+
+    /// Who has given it out, if it admits anybody.
+    pub(crate) fn inviter(&self) -> Option<IssuerMark> {
+        (self.secret != TicketSecret::default()).then_some(self.device)
     }
 
     pub(crate) fn leads_to(&self, address: SocketAddr) -> bool {
@@ -219,9 +227,11 @@ pub(crate) fn ticket_gate(public: &DeviceId) -> CallId {
     CallId(start(&Digest::of("muster ticket gate", public).0))
 }
 
-/// There is room for few bytes, so they depend on the secret: no key can be made to fit in advance.
-fn mark(secret: &TicketSecret, device: &DeviceId) -> [u8; 7] {
-    start(&Digest::of("muster ticket issuer", &(secret, device)).0)
+impl TicketSecret {
+    /// There is room for few bytes, so they depend on the secret: no key can be made to fit in advance.
+    pub fn mark(&self, issuer: &DeviceId) -> IssuerMark {
+        start(&Digest::of("muster ticket issuer", &(self, issuer)).0)
+    }
 }
 
 fn checksum(body: &[u8]) -> [u8; CHECK_BYTES] {

@@ -104,6 +104,10 @@ impl TicketBook {
         }
     }
 
+    pub fn secret_of(&self, public: &DeviceId) -> Option<&TicketSecret> {
+        self.held.iter().find(|(_, key)| key.device() == *public).map(|(secret, _)| secret)
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &Identity> {
         self.held.iter().map(|(_, key)| key)
     }

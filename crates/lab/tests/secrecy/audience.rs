@@ -1,5 +1,6 @@
 //! Notes go where voice goes.
 
+use muster_lab::sim::Incident;
 use muster_node::Body;
 
 use crate::{call_of, move_to_expel, notes, write};
@@ -30,4 +31,16 @@ fn an_alert_in_an_unverified_call_waits_for_a_press() {
     write(&mut call, 4, Body::ALERT);
     assert_eq!(notes(call.advance(5_000), 3, ticket.call().origin()), 0);
     call.press("4").within(1_000, |it| notes(it, 3, ticket.call().origin()) == 1);
+}
+
+/// The checker looks at who could open each envelope.
+#[test]
+fn texts_from_either_side_of_a_join_share_no_envelope() {
+    let mut call = Incident::with_members(6);
+    call.step("do = 'disk', who = 5, sync_ms = 250").make("5", "text").make("7", "join");
+    call.within(2_000, |it| it.members(5).contains(&7));
+    call.split(&["5", "0-4,7"]).make("5", "text").advance(1_500).restart("5", "intact").heal();
+    let origin = call.becomes_call_of("0-5,7", 5_000).advance(3_000).calls(0)[0].origin();
+    assert_eq!([0, 7].map(|peer| notes(&mut call, peer, origin)), [2, 1]);
+    call.finish();
 }

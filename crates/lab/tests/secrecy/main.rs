@@ -2,6 +2,11 @@
 
 mod answers;
 mod audience;
+mod revocations;
+mod scouts;
+#[path = "../seeds/mod.rs"]
+mod seeds;
+mod sweep;
 
 use muster_lab::sim::Incident;
 use muster_node::{Body, Origin};
@@ -27,6 +32,13 @@ fn gather(call: &mut Incident, members: usize, ask: bool) {
 
 fn write(call: &mut Incident, author: usize, body: Body) {
     call.command(author, |peer, now, id| peer.write_note(now, id, (body, 0), None)).unwrap();
+}
+
+/// Gives `holder` the notice about `lost`.
+fn revoke(call: &mut Incident, holder: usize, lost: usize) {
+    let card = call.operate(lost, |peer, _| peer.card().cloned()).unwrap();
+    let notices = [call.authority().revoke(card.credential())];
+    call.operate(holder, |peer, _| peer.take_notices(notices));
 }
 
 /// How many notes of others `peer` holds.

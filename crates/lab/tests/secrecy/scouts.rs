@@ -4,7 +4,7 @@ use muster_node::{Peer, Trace};
 
 use crate::call_of;
 
-/// Persons 3 to 5 are in a regroup. Person 4 misses the joins of six, who then die with person 3.
+/// Persons 3 to 7 are in a regroup. Person 4 misses the joins of four. Then all but person 5 die.
 #[test]
 fn seats_that_a_laggard_has_only_just_heard_of_are_no_quorum_to_scout_for() {
     for offset in (0..1_000).step_by(100) {
@@ -12,8 +12,8 @@ fn seats_that_a_laggard_has_only_just_heard_of_are_no_quorum_to_scout_for() {
         call.split(&["0-2", "3-11"]).advance(4_000).command(3, Peer::regroup).unwrap();
         call.advance(500).command(4, Peer::regroup).unwrap();
         let ticket = call.becomes_call_of("3,4", 2_000).invite(3);
-        call.join("5", &ticket).becomes_call_of("3-5", 2_000).fall_silent().advance(2_000);
-        call.split(&["0-2", "4", "3,5-11"]).join("6-11", &ticket);
+        call.join("5-7", &ticket).becomes_call_of("3-7", 2_000).fall_silent().advance(2_000);
+        call.split(&["0-2", "4", "3,5-11"]).join("8-11", &ticket);
         call.within(1_900, |it| it.members(5) == Vec::from_iter(3..12));
         call.make("3,6-11", "kill").advance(3_000).split(&["0-2,4", "5"]).advance(3_000 + offset);
         call.split(&["0-2", "5"]).take_traces();

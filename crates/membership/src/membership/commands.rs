@@ -20,12 +20,15 @@ const BRIEFERS: usize = 2;
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
     pub fn invite(&self, net: &dyn Net, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
-        let view = self
-            .view()
-            .filter(|view| view.seat(&self.me.0).is_some())
-            .ok_or(CommandError::NotSeated)?;
-        let secret = self.tickets.open(view).ok_or(CommandError::NotSeated)?;
-        Ok(self.ticket(net, view, secret.clone(), addresses))
+        match self.is_disowned() {
+            true => Err(CommandError::Revoked),
+            false => self.open_ticket(net, addresses).ok_or(CommandError::NotSeated),
+        }
+    }
+
+    pub(super) fn open_ticket(&self, net: &dyn Net, addresses: &[SocketAddr]) -> Option<Ticket> {
+        let view = self.view().filter(|view| view.seat(&self.me.0).is_some())?;
+        Some(self.ticket(net, view, self.tickets.open(view)?.clone(), addresses))
     }
 
     pub(super) fn ticket(

@@ -2,11 +2,9 @@
 //!
 //! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
 //! removal is still a majority's. So no view is valid or not by who holds what.
-//!
-//! A guest cannot tell whose word counts in an organisation. So on a member's warning it only keeps its
-//! sound from the device, and leaves the vote to its person.
 
 mod twin;
+mod warning;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,10 +15,11 @@ use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
 use muster_org::{Credential, Mark, Notice, Notices};
 
 use self::twin::Twin;
+use self::warning::Warnings;
 use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers, Showing};
-use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
+use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_AGAIN};
 use crate::{Motion, Output, Refusal, Standing, View, ViewNumber};
 
 /// A paper is often the first word on its link, and with the proof of that counts as so many tries.
@@ -28,12 +27,7 @@ const PAPER_TRIES: u8 = 4;
 
 pub(super) struct Enrolment {
     notices: Notices,
-    /// Those of other organisations, with which members have warned us of a device in the call.
-    warnings: Notices,
-    /// The seats that have had those from us, or were there to have them from our source.
-    passed_to: Vec<(Incarnation, ViewNumber)>,
-    /// The notices about members that we have brought into the call, and have yet to tell its guests.
-    news: Vec<Notice>,
+    warnings: Warnings,
     acquaintances: Acquaintances,
     twin: Twin,
     due: Time,
@@ -45,12 +39,10 @@ pub(super) struct Enrolment {
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
-        let (notices, warnings, passed_to, news, twin, due) = Default::default();
+        let (notices, warnings, twin, due) = Default::default();
         Self {
             notices,
             warnings,
-            passed_to,
-            news,
             acquaintances: Acquaintances::new(me),
             twin,
             due,
@@ -63,11 +55,6 @@ impl Enrolment {
 impl Membership {
     /// Says which notices the device holds.
     pub fn set_notices(&mut self, notices: &Notices) {
-        let seats = self.view().into_iter().flat_map(|view| &view.seats);
-        let new =
-            seats.filter(|it| !self.revoked(&it.device)).filter_map(|it| notices.get(&it.device));
-        let new: Vec<_> = new.cloned().collect();
-        self.enrolment.news.extend(new);
         self.enrolment.notices = notices.clone();
         (self.enrolment.due, self.stirred) = (Time::default(), true);
     }
@@ -75,18 +62,6 @@ impl Membership {
     /// Whether we hold a notice about `device`.
     pub(super) fn revoked(&self, device: &DeviceId) -> bool {
         self.enrolment.notices.revokes(device)
-    }
-
-    /// The notice about `device` that we hold, or have been warned with.
-    pub(super) fn warning_of(&self, device: &DeviceId) -> Option<&Notice> {
-        self.enrolment.notices.get(device).or_else(|| self.enrolment.warnings.get(device))
-    }
-
-    /// Heeds the warnings that we have had in a `relative` that gets the same microphone.
-    pub fn inherit_warnings(&mut self, relative: &Self) {
-        for notice in relative.enrolment.warnings.iter() {
-            self.enrolment.warnings.insert(notice.clone());
-        }
     }
 
     pub(super) fn notice_about(&self, device: &DeviceId) -> Option<Notice> {
@@ -104,6 +79,11 @@ impl Membership {
             own.or(shown).filter(|credential| credential.name == seat.name).cloned()
         };
         seats.filter_map(credential).collect()
+    }
+
+    /// The callsign on the credential that `device` has shown here, even if it has gone since.
+    pub fn callsign(&self, device: &DeviceId) -> Option<&crate::Name> {
+        Some(&self.enrolment.acquaintances.verified.get(device)?.callsign)
     }
 
     /// The seats that are known to have no card of our organisation under the names they show.
@@ -129,11 +109,10 @@ impl Membership {
 
     /// Does what a card calls for. Nothing here is urgent, so it looks only now and then.
     pub(super) fn tend_papers(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        self.pass_warnings_on(now, net, view);
+        self.tend_warnings(now, net, view);
         if self.who.card.is_some() && view.seat(&self.me.0).is_some() {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
-                self.tell_news(now, net, view);
                 self.expel_revoked(now, view);
                 self.introduce_ourselves(now, net, view);
                 let is_rested =
@@ -142,11 +121,7 @@ impl Membership {
                     self.exchange_papers(now, net, view);
                 }
             }
-            // A newcomer is heard by a revoked member until it is warned.
             let is_new = now - self.round.began_at < 2 * SHOW_AFTER;
-            if is_new && self.seats_revoked(view) {
-                self.enrolment.due = self.enrolment.due.min(now + SHOW_EVERY);
-            }
             // In a settled call, beats and bulletins wake us often enough.
             if self.enrolment.due < now + SHOW_AFTER / 2 || is_new {
                 self.wake_by(self.enrolment.due);
@@ -177,46 +152,6 @@ impl Membership {
         self.enrolment.introduced = (Some(now), if is_settled { view.number } else { number });
     }
 
-    /// Warns later comers as we were warned, since no card holder may be left to do it.
-    fn pass_warnings_on(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        let Enrolment { warnings, passed_to, .. } = &mut self.enrolment;
-        if warnings.summary().count == 0 {
-            return;
-        }
-        let seated =
-            Vec::from_iter(view.seats.iter().filter_map(|it| warnings.get(&it.device).cloned()));
-        passed_to.retain(|(life, _)| view.seats.iter().any(|seat| seat.incarnation == *life));
-        let due = view.seats.iter().zip(self.presence.seats()).filter(|(seat, reach)| {
-            reach.has_taken_seat
-                && seat.device != self.me.0
-                && !warnings.revokes(&seat.device)
-                && !passed_to.contains(&(seat.incarnation, seat.since))
-        });
-        let due = Vec::from_iter(due.map(|(seat, _)| (seat.incarnation, seat.since)));
-        passed_to.extend(&due);
-        for (to, _) in due {
-            for notice in &seated {
-                self.send(now, net, to, Message::Papers(Papers::Warn(notice.clone().into())));
-            }
-        }
-    }
-
-    fn tell_news(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        for notice in std::mem::take(&mut self.enrolment.news) {
-            for seat in &view.seats {
-                let is_guest = !self.enrolment.acquaintances.verified.contains_key(&seat.device);
-                if is_guest && seat.device != self.me.0 && !self.revoked(&seat.device) {
-                    self.send(
-                        now,
-                        net,
-                        seat.incarnation,
-                        Message::Papers(Papers::Warn(notice.clone().into())),
-                    );
-                }
-            }
-        }
-    }
-
     /// Says yes to expelling any revoked device, and asks if nobody has. One that has gone is
     /// barred too, or it could return through a member who has no notice, or with a ticket it kept.
     fn expel_revoked(&mut self, now: Time, view: &View) {
@@ -234,7 +169,7 @@ impl Membership {
         let gone = view.absent.iter().map(|gone| gone.device);
         for device in view.seats.iter().map(|seat| seat.device).chain(gone) {
             if self.revoked(&device)
-                && self.polls.expelling(&device).is_none()
+                && self.polls.expelling(&device).is_none_or(|id| !self.polls.upholds(id))
                 && self.polls.last_defended(&device).is_none_or(|at| now - at >= MOVE_AGAIN)
             {
                 // A call that is cut off or too small is tried again.
@@ -248,11 +183,12 @@ impl Membership {
     fn papers_can_wait(&self, now: Time, net: &dyn Net, view: &View) -> bool {
         let pressure = net.pressure(now);
         (pressure.shared || pressure.cap.is_some() || pressure.is_laden())
-            && !self.seats_revoked(view)
+            && !self.lists_revoked(view)
     }
 
-    fn seats_revoked(&self, view: &View) -> bool {
+    fn lists_revoked(&self, view: &View) -> bool {
         view.seats.iter().any(|seat| self.revoked(&seat.device))
+            || view.absent.iter().any(|gone| gone.dropped && self.revoked(&gone.device))
     }
 
     fn exchange_papers(&mut self, now: Time, net: &mut dyn Net, view: &View) {
@@ -265,15 +201,15 @@ impl Membership {
         acquaintances.update(now, &others);
         // A member may have shown its credential before we had the view that seats it.
         let linked = BTreeSet::from_iter(self.presence.contacts().map(|(_, link)| link.device));
-        acquaintances.verified.retain(|device, _| linked.contains(device) || view.dropped(device));
+        acquaintances
+            .verified
+            .retain(|device, _| linked.contains(device) || view.absentee(device).is_some());
         let source = acquaintances.next_source(now, notices.summary());
         let want = source.map(|source| (source, Papers::Want(notices.page(Mark::default()))));
-        let seated = Vec::from_iter(view.seats.iter().filter_map(|seat| notices.get(&seat.device)));
-        let warning = acquaintances.next_warning(now, &others, &seated);
         let (showing, next) = acquaintances.next_showing(now, &others, card.credential(), notices);
         *due = next.map_or(*due, |next| next.min(*due));
         let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
-        for (to, papers) in warning.into_iter().chain(want).chain(show) {
+        for (to, papers) in want.into_iter().chain(show) {
             self.send(now, net, to, Message::Papers(papers));
             let can_wait = self.papers_can_wait(now, net, view);
             let until = if can_wait {
@@ -294,10 +230,13 @@ impl Membership {
         (device, from): Holder,
         papers: Papers,
     ) {
-        if let Papers::Out(notice) = papers {
-            return self.handle_own_notice(*notice);
-        } else if let Papers::Warn(notice) = papers {
-            return self.handle_warning(&device, *notice);
+        match papers {
+            Papers::Out(notice) => return self.handle_own_notice(*notice),
+            Papers::Warn(notices) => {
+                return self.handle_warnings(now, net, (device, from), notices);
+            }
+            Papers::Warned(subjects) => return self.handle_warned(from, &subjects),
+            _ => {}
         }
         self.note_guest(now, net, (device, from), &papers);
         let Some(card) = self.who.card.as_ref().filter(|_| !self.revoked(&device)) else { return };
@@ -329,7 +268,11 @@ impl Membership {
                     self.send(now, net, from, Message::Papers(Papers::Want(page)));
                 }
             }
-            Papers::Give(..) | Papers::Out(_) | Papers::Warn(_) | Papers::NoCard => {}
+            Papers::Give(..)
+            | Papers::Out(_)
+            | Papers::Warn(_)
+            | Papers::Warned(_)
+            | Papers::NoCard => {}
         }
     }
 
@@ -356,29 +299,6 @@ impl Membership {
                 known.guests.insert(device);
             }
             _ => {}
-        }
-    }
-
-    /// Takes a member's word that another is revoked. No stranger's notice counts against this device,
-    /// or against one that our own organisation vouches for.
-    fn handle_warning(&mut self, member: &DeviceId, notice: Notice) {
-        let is_seated = |device| self.view().is_some_and(|view| view.seat(device).is_some());
-        let subject = &notice.device;
-        if !is_seated(member)
-            || self.shuts_out(member)
-            || !is_seated(subject)
-            || *subject == self.me.0
-        {
-            return;
-        }
-        self.learn([notice.clone()]);
-        if self.warning_of(subject).is_none()
-            && !self.enrolment.acquaintances.verified.contains_key(subject)
-            && notice.is_from(notice.organisation)
-        {
-            self.enrolment.warnings.insert(notice);
-            let seats = self.view().into_iter().flat_map(|view| &view.seats);
-            self.enrolment.passed_to = seats.map(|seat| (seat.incarnation, seat.since)).collect();
         }
     }
 
@@ -410,6 +330,7 @@ impl Membership {
                 && self.enrolment.notices.insert(notice.clone())
             {
                 self.enrolment.due = Time::default();
+                self.enrolment.warnings.hearsay.insert(notice.device);
                 self.outputs.push_back(Output::Notice(notice));
             }
         }

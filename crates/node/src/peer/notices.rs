@@ -1,4 +1,5 @@
 //! One set of [`Notices`] for all calls: what one call learns, the others and the disk are told.
+//! So it is with the warnings, which are the notices of other organisations.
 
 use super::{Action, Kept, Peer};
 use crate::{CallId, Card, Credential, DeviceId, Notice, Notices};
@@ -48,9 +49,7 @@ impl Peer {
 
     /// Takes back what [`Action::Keep`] saved. Checking each signature again would slow the start.
     pub fn restore_notices(&mut self, saved: impl IntoIterator<Item = Notice>) {
-        let organisation = self.card().map(Card::organisation);
-        let ours = saved.into_iter().filter(|notice| Some(notice.organisation) == organisation);
-        self.notices = ours.collect();
+        saved.into_iter().for_each(|notice| _ = self.file_notice(notice));
         self.share_notices();
     }
 
@@ -65,15 +64,26 @@ impl Peer {
 
     /// Gives those that were new.
     fn add_notices(&mut self, mut checked: Vec<Notice>) -> Vec<Kept> {
-        checked.retain(|notice| self.notices.insert(notice.clone()));
+        checked.retain(|notice| self.file_notice(notice.clone()));
         if !checked.is_empty() {
             self.share_notices();
         }
         checked.into_iter().map(Kept::Notice).collect()
     }
 
+    /// False if it is held already.
+    fn file_notice(&mut self, notice: Notice) -> bool {
+        match self.card().is_some_and(|card| card.organisation() == notice.organisation) {
+            true => self.notices.insert(notice),
+            false => notice.device != self.device() && self.warnings.insert(notice),
+        }
+    }
+
     fn share_notices(&mut self) {
-        self.calls.branches_mut().for_each(|call| call.membership.set_notices(&self.notices));
+        for call in self.calls.branches_mut() {
+            call.membership.set_notices(&self.notices);
+            call.membership.set_warnings(&self.warnings);
+        }
     }
 }
 

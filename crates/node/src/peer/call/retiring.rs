@@ -87,8 +87,6 @@ impl Call {
             self.branches[at].let_go(cx.actions);
             return true;
         };
-        // A guest may be warned only after the move.
-        old.membership.inherit_warnings(&next.membership);
         old.tell_revoked(now);
         // Its notice may have come only after the move.
         if next.membership.view().is_some_and(|view| old.membership.endangers(view)) {

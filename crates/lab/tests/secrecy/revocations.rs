@@ -1,0 +1,85 @@
+//! Persons 0 and 1 hold cards, and person 1's is revoked. Everybody else is a guest.
+
+use muster_lab::sim::Incident;
+use muster_node::{CommandError, Ending, Event, Peer, Refusal};
+
+use crate::{gather, revoke};
+
+const LOST: usize = 1;
+
+fn with_guests(members: usize, peers: usize) -> Incident {
+    let mut call = Incident::by_hand(peers);
+    gather(call.issue_cards("0-1", &[]), members, false);
+    call.advance(3_000);
+    call
+}
+
+/// The last frame of each of these `guests` that the lost device has played.
+fn overheard(call: &mut Incident, guests: std::ops::Range<usize>) -> Vec<Option<u32>> {
+    guests.map(|guest| call.last_played_if_any(LOST, guest)).collect()
+}
+
+/// The card holder takes the notice, and hangs up.
+fn warn_and_go(call: &mut Incident) {
+    revoke(call, 0, LOST);
+    call.advance(1_000).command(0, Peer::leave).unwrap();
+    call.advance(2_000);
+}
+
+#[test]
+fn guests_are_warned_of_a_revoked_device_that_is_out_of_reach() {
+    for members in [5, 12] {
+        let (mut call, last) = (with_guests(members, members), members - 1);
+        let rest = format!("0,2-{last}");
+        call.split(&["1", &rest]).becomes_call_of(&rest, 5_000);
+        warn_and_go(&mut call);
+        let before = overheard(&mut call, 2..members);
+        call.heal().within(5_000, |it| it.members(LOST).len() == members - 1);
+        assert_eq!(overheard(call.advance(3_000), 2..members), before);
+    }
+}
+
+#[test]
+fn a_guest_who_was_away_is_warned_on_its_return() {
+    for away_ms in [500, 1_500, 40_000] {
+        let mut call = with_guests(6, 6);
+        revoke(call.split(&["0-4", "5"]).advance(50), 0, LOST);
+        call.advance(away_ms).heal().within(5_000, |it| it.all_hear("0,2-5"));
+        let before = overheard(call.advance(1_500), 2..6);
+        assert_eq!(overheard(call.advance(3_000), 2..6), before);
+    }
+}
+
+#[test]
+fn a_warning_outlasts_the_restart_and_the_hang_up_of_every_guest() {
+    let mut call = with_guests(4, 4);
+    warn_and_go(&mut call);
+    let before = overheard(&mut call, 2..4);
+    call.make("2,3", "power_loss").restart("2,3", "intact").advance(500);
+    call.within(10_000, |it| it.all_hear("2,3") && it.members(LOST) == [1, 2, 3]);
+    assert_eq!(overheard(call.advance(3_000), 2..4), before);
+
+    let ticket = call.invite(2);
+    for guest in [2, 3] {
+        call.advance(2_000).command(guest, Peer::leave).unwrap();
+    }
+    call.advance(3_000).restart("2", "intact").join("2", &ticket);
+    call.within(3_000, |it| it.members(2) == [1, 2]);
+    assert_eq!(overheard(call.advance(3_000), 2..4), before);
+}
+
+#[test]
+fn a_revoked_devices_ticket_admits_nobody_whoever_leads() {
+    for (holder, lost) in [(0, 1), (1, 0)] {
+        let mut call = with_guests(2, 4);
+        let ticket = call.invite(lost);
+        revoke(&mut call, holder, lost);
+        let another = call.advance(1_000).command(lost, |peer, now, id| peer.invite(now, id));
+        assert_eq!(another, Err(CommandError::Revoked));
+        let events = call.join("2", &ticket).advance(10_000).take_events();
+        let refusal = Ending::Refused(Refusal::Cancelled);
+        assert!(events.iter().any(|it| matches!(it, (2, Event::Ended(how)) if *how == refusal)));
+        let good = call.invite(holder);
+        call.join("3", &good).within(2_000, |it| it.members(holder) == [0, 1, 3]);
+    }
+}

@@ -1,0 +1,131 @@
+//! Random shifts with guests, a revoked card and votes of no, which the fault search's people know
+//! nothing of. Whoever has been told of the revocation is never heard or read by that device again,
+//! and in the end all have been told. `MUSTER_SEEDS=FROM..TO` plays other seeds.
+
+use muster_lab::sim::Incident;
+use muster_node::{Body, Digest, Peer, Random, Ticket};
+
+use crate::seeds::for_seeds;
+use crate::{gather, revoke};
+
+/// What had left by the time that its speaker was told has arrived after so many milliseconds.
+const IN_FLIGHT: u64 = 600;
+const TICK: u64 = 100;
+const SECRET: &str = "Written after the warning";
+
+#[test]
+fn a_revoked_device_hears_nobody_who_has_been_told() {
+    for_seeds(0..24, |seed| {
+        let mut shift = Shift::new(seed);
+        let episodes = 4 + shift.dice.below(12);
+        let revoked_at = shift.dice.below(episodes);
+        for at in 0..episodes {
+            if at == revoked_at {
+                revoke(&mut shift.call, shift.holder, shift.lost);
+                shift.wait(TICK);
+            }
+            shift.episode();
+            let pause = [1, 2, 10, 40][shift.dice.below(4)];
+            shift.wait(TICK * pause);
+        }
+        shift.call.heal();
+        shift.wait(15_000);
+        let with_holder = shift.call.members(shift.holder);
+        for person in with_holder.iter().filter(|_| with_holder.contains(&shift.lost)) {
+            assert!(*person == shift.lost || shift.told[*person].is_some(), "{person} is not told");
+        }
+    });
+}
+
+struct Shift {
+    call: Incident,
+    dice: Random,
+    ticket: Ticket,
+    holder: usize,
+    lost: usize,
+    /// For how long each person has known, and the last frame that may have been sealed before.
+    told: Vec<Option<(u64, u32)>>,
+}
+
+impl Shift {
+    fn new(seed: u64) -> Self {
+        let mut dice = Random::from_seed(Digest::of("shift", &seed).0);
+        let (people, loss) = (4 + dice.below(8), dice.below(3));
+        let network =
+            format!("network = {{ delay_ms = 10, jitter_ms = 5, loss_percent = {loss} }}");
+        let mut call = Incident::by_hand_with(people, &format!("seed = {seed}\n{network}"));
+        let members = people - dice.below(3);
+        let lost = dice.below(members);
+        let holder = (lost + 1 + dice.below(members - 1)) % members;
+        for person in (0..people).filter(|it| [lost, holder].contains(it) || dice.below(5) == 0) {
+            call.issue_cards(&person.to_string(), &[]);
+        }
+        gather(&mut call, members, false);
+        let ticket = call.advance(1_000).invite(holder);
+        Self { call, dice, ticket, holder, lost, told: vec![None; people] }
+    }
+
+    fn episode(&mut self) {
+        let (kind, share) = (self.dice.below(10), 1 + self.dice.below(3));
+        let (some, others): (Vec<_>, Vec<_>) =
+            (0..self.told.len()).partition(|_| self.dice.below(4) < share);
+        println!("episode {kind} of {some:?}, with {} lost", self.lost);
+        let list = |side: &[usize]| Vec::from_iter(side.iter().map(usize::to_string)).join(",");
+        match kind {
+            0 | 1 if !some.is_empty() && !others.is_empty() => {
+                self.call.split(&[&list(&some), &list(&others)]);
+            }
+            0..=2 => _ = self.call.heal(),
+            _ => some.into_iter().for_each(|person| self.befall(person, kind)),
+        }
+    }
+
+    fn befall(&mut self, person: usize, kind: usize) {
+        let who = &person.to_string();
+        match (kind, self.call.calls(person).pop()) {
+            (3, _) => _ = self.call.make(who, "power_loss").restart(who, "intact"),
+            (4, Some(id)) if self.dice.below(2) == 0 => {
+                self.call.operate(person, |peer, now| _ = peer.leave(now, id))
+            }
+            (5, Some(id)) => self.call.operate(person, |peer, now| _ = peer.regroup(now, id)),
+            (6, Some(id)) => self.call.operate(person, |peer, now| {
+                let polls = peer.status(now).into_iter().flat_map(|it| it.polls);
+                polls.for_each(|poll| _ = peer.vote(now, id, poll.id, false));
+            }),
+            (7, Some(id)) if self.told[person].is_some() => {
+                let text = (Body::Text(SECRET.into()), 0);
+                self.call.operate(person, |peer, now| _ = peer.write_note(now, id, text, None))
+            }
+            _ => _ = self.call.join(who, &self.ticket),
+        }
+    }
+
+    fn wait(&mut self, millis: u64) {
+        for _ in 0..millis / TICK {
+            self.call.advance(TICK);
+            (0..self.told.len()).for_each(|person| self.check(person));
+        }
+        let origin = self.ticket.call().origin();
+        let has_read = |peer: &mut Peer, _| {
+            peer.board().notes(origin).any(|it| it.note.body == Body::Text(SECRET.into()))
+        };
+        assert!(!self.call.operate(self.lost, has_read), "the revoked device has read a text");
+    }
+
+    fn check(&mut self, person: usize) {
+        let Self { call, lost, told, .. } = self;
+        if let Some((known_for, last)) = &mut told[person] {
+            *known_for += TICK;
+            let played = call.last_played_if_any(*lost, person).unwrap_or_default();
+            *last = if *known_for <= IN_FLIGHT { played.max(*last) } else { *last };
+            assert!(played <= *last, "the revoked device hears {person}, after {known_for} ms");
+        } else if call
+            .calls(person)
+            .into_iter()
+            .any(|id| call.operate(person, |peer, _| !peer.revoked_listeners(id).is_empty()))
+        {
+            told[person] =
+                Some((0, if call.speaks(person) { call.last_sealed(person) } else { 0 }));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Keeping everybody in a call, guests too, aware of the revoked devices that it lists.
+//!
+//! A guest cannot tell whose word counts in an organisation. So on a member's warning it only keeps its
+//! sound from the device, and leaves the vote to its person.
+//!
+//! A warning is state, not news. Each device saves it, and owes it to every member until that one says
+//! that it has it. That holds while the subject is away too, since it can return on its own signature.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use muster_base::{DeviceId, Incarnation, Time, ms};
+use muster_keys::Holder;
+use muster_net::{Jam, Net};
+use muster_org::{Notice, Notices};
+
+use crate::membership::Membership;
+use crate::message::{Application, Message};
+use crate::papers::Papers;
+use crate::ticket::IssuerMark;
+use crate::tuning::FEW;
+use crate::{Output, Ticket, View, ViewNumber};
+
+/// The most notices in one message.
+const AT_ONCE: usize = 64;
+/// A member repeats a warning to one other in this time.
+const REPEAT: Duration = ms(1_000);
+
+#[derive(Default)]
+pub(super) struct Warnings {
+    /// The notices of other organisations than ours, with which members have warned this device.
+    held: Notices,
+    /// The one about this device. It keeps its seat, since its removal may take its vote.
+    own: Option<Notice>,
+    /// What has come from devices that our view does not seat yet.
+    early: Vec<(Holder, Vec<Notice>)>,
+    /// The subjects of whom we have just heard from a member, who tells the others too.
+    pub hearsay: BTreeSet<DeviceId>,
+    /// What we owe each member, by its subject.
+    debts: BTreeMap<(Incarnation, DeviceId), Debt>,
+    /// The view and the number of notices for which those were drawn up.
+    basis: (ViewNumber, u16),
+    repeated_at: Time,
+    /// Who gave us the ticket for a relative from which we were led here, and the way that we were shown.
+    led_by_ticket_of: Option<(IssuerMark, Ticket)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Debt {
+    Due,
+    /// We sent it then, or somebody else is thought to have.
+    Sent(Time),
+    Known,
+}
+
+impl Membership {
+    /// Says which warnings the device holds.
+    pub fn set_warnings(&mut self, warnings: &Notices) {
+        (self.enrolment.warnings.held, self.stirred) = (warnings.clone(), true);
+    }
+
+    /// The notice about `device` that we hold, or have been warned with. No stranger's notice counts
+    /// against one whom our own organisation vouches for.
+    pub(in crate::membership) fn warning_of(&self, device: &DeviceId) -> Option<&Notice> {
+        let is_verified = || self.enrolment.acquaintances.verified.contains_key(device);
+        let warning = || self.enrolment.warnings.held.get(device).filter(|_| !is_verified());
+        self.enrolment.notices.get(device).or_else(warning)
+    }
+
+    /// Whether a member has shown this device that it is revoked.
+    pub(in crate::membership) fn is_disowned(&self) -> bool {
+        self.enrolment.warnings.own.is_some() || self.revoked(&self.me.0)
+    }
+
+    /// Who gave the person the ticket that we ask with.
+    pub(in crate::membership) fn inviter(&self) -> Option<IssuerMark> {
+        match (self.invitation.ticket()?, &self.enrolment.warnings.led_by_ticket_of) {
+            (ticket, Some((first, way))) if ticket.inviter() == way.inviter() => Some(*first),
+            (ticket, _) => ticket.inviter(),
+        }
+    }
+
+    /// Notes that the person's ticket for `relative` has led here. The `way` names only who has shown it.
+    pub fn keep_inviter_of(&mut self, relative: &Self, way: &Ticket) {
+        self.enrolment.warnings.led_by_ticket_of = relative.inviter().map(|it| (it, way.clone()));
+    }
+
+    /// Whether `application` rests on nothing but a ticket that a revoked device has given out.
+    pub(in crate::membership) fn is_invited_by_the_revoked(
+        &self,
+        view: &View,
+        Application { request, inviter, .. }: &Application,
+    ) -> bool {
+        let device = &request.claim.device;
+        let needs_ticket = view.seat(device).is_none()
+            && !view.dropped(device)
+            && (request.pass.is_none() || view.charter.channel.is_none());
+        let secret = request.voucher.and_then(|it| self.tickets.secret_of(&it.ticket));
+        inviter.zip(secret).filter(|_| needs_ticket).is_some_and(|(inviter, secret)| {
+            self.listed_warnings(view).any(|notice| secret.mark(&notice.device) == inviter)
+        })
+    }
+
+    fn listed_warnings(&self, view: &View) -> impl Iterator<Item = &Notice> {
+        let absent = view.absent.iter().rev().map(|gone| gone.device);
+        view.seats.iter().map(|seat| seat.device).chain(absent).filter_map(|device| {
+            let own = self.enrolment.warnings.own.as_ref().filter(|_| device == self.me.0);
+            self.warning_of(&device).or(own)
+        })
+    }
+
+    pub(super) fn handle_warnings(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        (member, voice): Holder,
+        mut notices: Vec<Notice>,
+    ) {
+        notices.truncate(AT_ONCE);
+        if self.view().is_none_or(|view| view.seat(&member).is_none()) {
+            let early = &mut self.enrolment.warnings.early;
+            early.retain(|(sender, _)| sender.0 != member);
+            early.drain(..early.len().saturating_sub(FEW));
+            return early.push(((member, voice), notices));
+        }
+        let subjects = Vec::from_iter(notices.iter().map(|notice| notice.device));
+        if !self.shuts_out(&member) {
+            notices.into_iter().for_each(|notice| self.take_warning(notice));
+        }
+        self.handle_warned(voice, &subjects);
+        self.send(now, net, voice, Message::Papers(Papers::Warned(subjects)));
+    }
+
+    fn take_warning(&mut self, notice: Notice) {
+        let (subject, card) = (notice.device, self.who.card.as_ref());
+        if subject == self.me.0 {
+            if card.is_some_and(|card| card.heeds(&notice)) {
+                self.enrolment.warnings.hearsay.insert(subject);
+                self.enrolment.warnings.own = Some(notice);
+            }
+        } else if card.is_some_and(|card| card.organisation() == notice.organisation) {
+            self.learn([notice]);
+        } else if self.warning_of(&subject).is_none()
+            && !self.enrolment.acquaintances.verified.contains_key(&subject)
+            && notice.is_from(notice.organisation)
+        {
+            self.enrolment.warnings.hearsay.insert(subject);
+            self.enrolment.warnings.held.insert(notice.clone());
+            self.outputs.push_back(Output::Notice(notice));
+        }
+    }
+
+    /// Notes that a member knows of these `subjects`.
+    pub(super) fn handle_warned(&mut self, voice: Incarnation, subjects: &[DeviceId]) {
+        if self.presence.seats().iter().any(|seat| seat.voice == voice) {
+            for subject in subjects.iter().take(AT_ONCE) {
+                if *subject == self.me.0 || self.warning_of(subject).is_some() {
+                    self.enrolment.warnings.debts.insert((voice, *subject), Debt::Known);
+                }
+            }
+        }
+    }
+
+    /// Takes the warnings whose view has come, and sends those that are owed.
+    pub(super) fn tend_warnings(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        for (sender, notices) in std::mem::take(&mut self.enrolment.warnings.early) {
+            self.handle_warnings(now, net, sender, notices);
+        }
+        if view.seat_of(self.me).is_none() {
+            return;
+        }
+        self.draw_up_debts(view);
+        let Warnings { debts, repeated_at, .. } = &mut self.enrolment.warnings;
+        let repeats = now - *repeated_at >= REPEAT;
+        *repeated_at = if repeats { now } else { *repeated_at };
+        let reach = |voice| self.presence.seats().iter().find(|seat| seat.voice == voice);
+        let is_verified = |device| self.enrolment.acquaintances.verified.contains_key(device);
+        let overdue = debts.iter().filter(|&(&(voice, subject), debt)| {
+            repeats
+                && *debt != Debt::Known
+                && reach(voice).is_some_and(|it| {
+                    it.in_touch && (it.device == subject || !is_verified(&it.device))
+                })
+        });
+        let oldest = overdue.min_by_key(|(_, debt)| **debt).map(|((voice, _), _)| *voice);
+        let oldest = oldest.filter(|_| net.pressure(now).jam == Jam::Clear);
+        let mut due = BTreeMap::<_, Vec<_>>::new();
+        for (&(voice, subject), debt) in debts.iter_mut().filter(|it| *it.1 != Debt::Known) {
+            let is_new = *debt == Debt::Due && reach(voice).is_some_and(|it| it.has_taken_seat);
+            if is_new || Some(voice) == oldest {
+                *debt = Debt::Sent(now);
+                due.entry(voice).or_default().push(subject);
+            }
+        }
+        for (voice, subjects) in due {
+            let notices = self.listed_warnings(view).filter(|it| subjects.contains(&it.device));
+            for notices in Vec::from_iter(notices.cloned()).chunks(AT_ONCE) {
+                self.send(now, net, voice, Message::Papers(Papers::Warn(notices.to_vec())));
+            }
+        }
+    }
+
+    /// Our own organisation's people get all its notices with their papers, and are owed no warning.
+    fn draw_up_debts(&mut self, view: &View) {
+        let Warnings { held, own, basis, .. } = &mut self.enrolment.warnings;
+        let count = self.enrolment.notices.summary().count
+            + held.summary().count
+            + u16::from(own.is_some());
+        let before = std::mem::replace(basis, (view.number, count));
+        if count == 0 || before == *basis {
+            return;
+        }
+        let subjects = Vec::from_iter(self.listed_warnings(view).map(|notice| notice.device));
+        let Warnings { debts, hearsay, .. } = &mut self.enrolment.warnings;
+        let (old, hearsay) = (std::mem::take(debts), std::mem::take(hearsay));
+        let has_entered = view.seat(&self.me.0).is_some_and(|seat| seat.since > before.0);
+        for subject in subjects {
+            // All telling all at once would fill a large call's radio.
+            let can_wait = view.seats.len() > FEW && (has_entered || hearsay.contains(&subject));
+            for seat in view.seats.iter().filter(|seat| seat.device != self.me.0) {
+                let is_verified = self.enrolment.acquaintances.verified.contains_key(&seat.device);
+                if seat.device == subject || !is_verified {
+                    let key = (seat.incarnation, subject);
+                    // Each member has an order of its own, so that a warning fans out.
+                    let mut turn =
+                        || Debt::Sent(Time::from_micros(self.random.below(1_000) as u64));
+                    let new = || if can_wait { turn() } else { Debt::Due };
+                    debts.insert(key, old.get(&key).copied().unwrap_or_else(new));
+                }
+            }
+        }
+    }
+}
