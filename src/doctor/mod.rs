@@ -46,9 +46,13 @@ impl Doctor {
             }
             Ok(())
         });
-        asked.or_else(
-            |failure| if failure.reason == Reason::NoPeer { Ok(()) } else { Err(failure) },
-        )?;
+        asked.or_else(|failure| {
+            if failure.reason == Reason::NoPeer && !failure.message.ends_with(control::SILENT) {
+                Ok(())
+            } else {
+                Err(failure)
+            }
+        })?;
 
         let mut failure = None;
         let mut tell = |report: Report| {

@@ -90,6 +90,10 @@ impl Examination<'_> {
                 you. `muster via` takes the address of one who has moved.";
             let whole = reached == paths.len();
             check(if whole { members } else { members.fail(Reason::Unreachable, advice) });
+        } else if self.peer.is_some_and(|peer| !peer.returning.is_empty()) {
+            let members = Check::ok("members", "The running peer has not got back into its call.");
+            let advice = "Its members have stopped, or a firewall keeps them from its port.";
+            check(members.fail(Reason::Unreachable, advice));
         }
         paths.iter().for_each(|path| tell(Report::Path(path.clone())));
     }

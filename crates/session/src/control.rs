@@ -34,6 +34,9 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(15);
 /// How soon the peer notices that a waiting client has gone.
 const WATCH: Duration = Duration::from_millis(100);
 
+/// Ends the failure of a peer that runs, and hangs.
+pub const SILENT: &str = "does not answer";
+
 /// Has the peer that runs on `home` carry out `request`, and gives each report to `take`.
 pub fn converse(
     home: &Path,
@@ -46,7 +49,7 @@ pub fn converse(
             ErrorKind::NotFound | ErrorKind::ConnectionRefused => {
                 format!("no peer is running on {home}: `muster up`, `call` or `join` starts one")
             }
-            _ if is_timeout(&error) => format!("the peer on {home} does not answer"),
+            _ if is_timeout(&error) => format!("the peer on {home} {SILENT}"),
             _ => format!("cannot reach the peer on {home}: {error}"),
         })
     };

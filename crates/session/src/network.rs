@@ -60,6 +60,9 @@ pub struct NetworkState {
     pub carriers: Vec<SocketAddr>,
     /// The channels that have people out of its reach.
     pub apart: Vec<String>,
+    /// The saved calls that it has not got back into.
+    #[serde(default)]
+    pub returning: Vec<String>,
     pub paths: Vec<MemberPath>,
     pub sound: Vec<SoundState>,
     pub refusals: Vec<Refusals>,

@@ -51,7 +51,13 @@ impl Session {
             address,
             seconds_ago: (cx.now - at).as_secs(),
         };
+        let is_shown = |id| self.calls.get(&id).is_some_and(|it| it.is_shown());
+        let unseated = cx.peer.status(cx.now).into_iter().filter(|it| {
+            matches!(it.phase, muster_node::Phase::Returning | muster_node::Phase::CutOff)
+                && is_shown(it.call)
+        });
         Report::Network(NetworkState {
+            returning: unseated.map(|it| self.calls[&it.call].title().to_string()).collect(),
             refusals: cx.faults.list().into_iter().map(refusals).collect(),
             listen: self.listen.parse().expect("the address that the peer is bound to"),
             discovery: self.whereabouts.discovery,
