@@ -11,3 +11,5 @@
 **Test.** `a_speaker_who_restarts_at_once_begins_a_new_transmission`, `a_recorder_whose_syncs_hang_says_so`.
 
 **Cost.** None.
+
+`--speaker FILE` was as silent, and now reports a sync that has hung for a minute (`a_sync_that_hangs_is_reported`).

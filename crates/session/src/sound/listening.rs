@@ -81,10 +81,13 @@ fn record(sound: &Arc<Sound>, path: &Path) -> io::Result<()> {
             return Ok(());
         };
         let report = |condition, message| sound.report(SoundPart::Speaker, condition, message);
+        sound.has_dropped.fetch_or(taken == Taken::Dropped, Ordering::Relaxed);
         match taken {
             Taken::Refused => return sound.finish_wav(),
+            Taken::Unsynced if dropped.replace(place).is_none() => {
+                report(Condition::Failed, "The recording's disk has stalled.".into());
+            }
             Taken::Dropped if dropped.replace(place).is_none() => {
-                sound.has_dropped.store(true, Ordering::Relaxed);
                 report(Condition::Failed, format!("{STALLED}{GOES_ON}"));
             }
             Taken::Queued if dropped.take_if(|last| place > *last + RECOVERED).is_some() => {

@@ -5,13 +5,18 @@ use std::io::{self, ErrorKind};
 use std::ops::RangeFrom;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender, TrySendError};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use muster_node::files::{has_left, make_private, open_or_create, open_to_sync};
 use muster_voice::file::Writer;
 use muster_voice::{BLOCK, Block};
 
+use super::lock;
+
+/// A sync that has taken this long has stalled.
+const STALLED: Duration = Duration::from_secs(60);
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 /// The length of a WAV with no sound.
 const HEADER: u64 = 44;
@@ -25,12 +30,15 @@ pub struct Recording {
     /// Dropping it has the threads write the rest, sync once more, and end.
     blocks: SyncSender<(u64, Block)>,
     writer: JoinHandle<io::Result<()>>,
+    syncing_since: Arc<Mutex<Option<Instant>>>,
 }
 
 /// What has become of a block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Taken {
     Queued,
+    /// It is queued, but a sync has hung for so long that a power cut would take much.
+    Unsynced,
     /// The disk has stalled for too long.
     Dropped,
     /// Nothing more can be written, and [`Recording::finish`] says why.
@@ -83,9 +91,13 @@ impl Recording {
         mut sync: impl FnMut() -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let (going_on, stop) = mpsc::channel::<()>();
+        let syncing_since = Arc::<Mutex<_>>::default();
+        let since = syncing_since.clone();
         let syncer = thread::Builder::new().name("muster-sync".into()).spawn(move || {
             while stop.recv_timeout(SYNC_EVERY) == Err(RecvTimeoutError::Timeout) {
+                *lock(&since) = Some(Instant::now());
                 sync()?;
+                *lock(&since) = None;
             }
             sync()
         })?;
@@ -100,12 +112,15 @@ impl Recording {
             drop((wanted, going_on));
             written.and(syncer.join().expect("it does not panic"))
         })?;
-        Ok(Self { blocks, writer })
+        Ok(Self { blocks, writer, syncing_since })
     }
 
     /// Takes the block for `place`, which counts blocks from the start.
     pub fn write(&self, place: u64, block: &Block) -> Taken {
         match self.blocks.try_send((place, *block)) {
+            Ok(()) if lock(&self.syncing_since).is_some_and(|it| it.elapsed() > STALLED) => {
+                Taken::Unsynced
+            }
             Ok(()) => Taken::Queued,
             Err(TrySendError::Full(_)) => Taken::Dropped,
             Err(TrySendError::Disconnected(_)) => Taken::Refused,
@@ -205,6 +220,17 @@ mod tests {
         (0..100).for_each(|at| _ = recording.write(at, &[0.5; BLOCK]));
         recording.finish().unwrap();
         assert!(hound::WavReader::open(path("call-2.wav")).unwrap().len() > 47_900);
+    }
+
+    #[test]
+    fn a_sync_that_hangs_is_reported() {
+        let (began, begins) = mpsc::sync_channel(0);
+        let hanging = move || Ok(_ = began.send(()).and_then(|()| began.send(())));
+        let recording = Recording::new(|_| Ok(()), hanging).unwrap();
+        begins.recv().unwrap();
+        assert_eq!(recording.write(0, &SILENCE), Taken::Queued);
+        *lock(&recording.syncing_since).as_mut().unwrap() -= STALLED;
+        assert_eq!(recording.write(1, &SILENCE), Taken::Unsynced);
     }
 
     #[test]
