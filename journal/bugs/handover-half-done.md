@@ -15,3 +15,5 @@ and whoever next opens the home does that first. Settings are deleted, where the
 **Cost.** Format 6 has these files. A home whose old calls cannot be deleted does not open until they can.
 
 Writing the card first would have left the old holder's texts to the new one after a crash.
+
+`init` also took a card of another name for a laptop that had handsets, which only the page refused (`a_laptop_that_has_a_handset_takes_no_card_of_another_name`).

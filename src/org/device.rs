@@ -15,6 +15,7 @@ use muster_session::session::ControlRequest;
 use super::files;
 use crate::output::Printer;
 use crate::process::NAME;
+use crate::settings::Handsets;
 
 /// How many notices one request takes to a running peer, whose audio waits while it checks them.
 const AT_ONCE: usize = 32;
@@ -25,6 +26,14 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, F
     let text = files::read_words(words, Reason::BadCard)?;
     crate::destination::conceal(words);
     let card = check_card(path, &text)?;
+    let held = Home::peek_card(path).map(|held| held.map(|it| it.credential().name.clone()));
+    if held.is_ok_and(|name| name.as_ref() != Some(&card.credential().name))
+        && Handsets::are_in(path)
+    {
+        return Err(Reason::NotPossible.because(
+            "this laptop has handsets, which bear its present name: remove them on the page first",
+        ));
+    }
     take_card(path, &card, replace).map(|()| OrgReport::Initialised(Cardholder::of(&card)))
 }
 

@@ -65,6 +65,12 @@ struct Tether {
 }
 
 impl Handsets {
+    /// Whether `home` has any.
+    pub fn are_in(home: &Path) -> bool {
+        let mut found = fs::read_dir(home.join(FOLDER)).into_iter().flatten().flatten();
+        found.any(|it| matches!(read_setting(it.path(), LABEL), Ok(Some(_))))
+    }
+
     /// Starts those that `home` has.
     pub fn start(home: &Path, laptop: Carrying) -> Self {
         let (folder, (running, announcement)) = (home.join(FOLDER), Default::default());

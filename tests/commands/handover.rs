@@ -140,3 +140,10 @@ fn two_offices_that_write_one_backup_at_once_lose_nothing() {
     spare.ask(&["org", "restore", &file]);
     assert_eq!(spare.ask(&["org", "channels"])["channels"][0], "AIR");
 }
+
+#[test]
+fn a_laptop_that_has_a_handset_takes_no_card_of_another_name() {
+    let (ann, card) = crashed_with_an_alert();
+    muster_node::save_setting(ann.home.join("handsets/1"), "handset", "Hal").unwrap();
+    assert!(ann.run(&["init", &card, "--replace"]).fails(3, "not_possible").contains("handsets"));
+}
