@@ -16,3 +16,5 @@ Talk that runs into the period is listed, and a row links to the recorder that h
 **Cost.** The log is of version 4, and a row is about 60 bytes longer. An older log's drift is no longer followed between two views, so its talk can stand twice, with a remark.
 
 A hash of each frame was considered as the identity. A gateway that restarts and says the same file makes the same frames under the same numbers.
+
+`--from 06:00 --to 18:00`, typed after midnight, gave an empty form for the day to come (`a_shift_that_has_yet_to_begin_today_is_yesterday_s`).

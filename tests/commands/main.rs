@@ -19,6 +19,7 @@ mod notes;
 mod organisation;
 mod page;
 mod recorder;
+mod records;
 mod replay;
 mod restarts;
 mod rings;

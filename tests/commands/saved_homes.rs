@@ -33,6 +33,10 @@ const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred"
 /// On the channel MED, Max lost power while his vote to expel Pam was unfinished.
 const TEAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4-team");
 
+/// Of format 5. On the channel MED, Dan was expelled and Lou revoked. Ann's alert and roll call stand,
+/// and Bob has answered both. Of three texts, Cat lost power before the last.
+const NOTES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/5-notes");
+
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
@@ -183,6 +187,28 @@ fn a_bar_and_a_backup_of_format_2_still_hold() {
     assert_eq!(json!([channels[0]["place"], channels[1]["place"]]), json!(["waiting", "out"]));
     bob.ask(&["join", "MED", "--open", "--add"]);
     dan.start(&["join", "MED", "--via", &address]).fails(15, "barred");
+}
+
+#[test]
+fn the_notes_bars_and_notices_of_format_5_still_hold() {
+    let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(|name| saved_in(NOTES, name));
+    assert_eq!(bob.ask(&["notice"])["notices"][0]["callsign"], "L1");
+    let (mut anns, address) = ann.up(&[]);
+    let _others = [&bob, &cat].map(|it| it.up(&["--via", &address]));
+    anns.until("refused", |event| event["reason"] == "cut_off");
+    ann.ask(&["regroup"]);
+    for device in [&bob, &cat] {
+        let call = || device.ask(&["status"])["calls"][0].clone();
+        eventually(|| (!call()["regroup_offer"].is_null()).then_some(()));
+        device.ask(&["regroup"]);
+        let counts =
+            || ["texts", "alerts", "roll_calls"].map(|it| call()[it].as_array().map(Vec::len));
+        eventually(|| (counts() == [3, 1, 1].map(Some)).then_some(()));
+    }
+    let dan = from_backup(NOTES, "Dan", "D1,MED", [5, 1]);
+    dan.start(&["join", "MED", "--via", &address]).fails(15, "barred");
+    let form = bob.words(&["ics309", "--csv", text(&ann.home), text(&bob.home)]);
+    assert_eq!(form.matches("Gave 10 mg").count(), 2, "{form}");
 }
 
 #[test]

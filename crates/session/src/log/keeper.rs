@@ -151,7 +151,6 @@ impl LogKeeper {
 
     /// Writes what is newly known of the people of `view`. Call it about once a second.
     pub fn vet(&mut self, peer: &Peer, call: CallId, view: &View) {
-        self.recover_notes(peer);
         for device in peer.guests(view.call()) {
             self.show(call, device, Paper::Guest, LogEntry::Guest { device: device.to_string() });
         }
@@ -294,12 +293,17 @@ impl LogKeeper {
     pub fn recover_notes(&mut self, peer: &Peer) {
         if self.recount_in == 0 {
             let calls = BTreeMap::from_iter(peer.newest_views().map(|it| (it.call().origin(), it)));
-            let held = calls.iter().flat_map(|(origin, view)| {
-                peer.board().notes(*origin).filter_map(|held| {
-                    Some((view.call(), recovered(&held.note, view.charter.name.clone())?))
-                })
+            let held = peer.board().all().filter_map(|held| {
+                let own =
+                    calls.get(&held.note.origin).map(|it| (it.call(), it.charter.name.clone()));
+                let (call, title) = own.or_else(|| {
+                    let (call, title) = peer.board().title(held.note.origin)?;
+                    Some((*call, title.parse().ok()?))
+                })?;
+                Some((call, recovered(&held.note, title)?))
             });
-            if self.send(ToWriter::Held(held.collect())) {
+            let ids = peer.board().all().map(|held| held.note.id().to_string());
+            if self.send(ToWriter::Held(ids.collect(), held.collect())) {
                 self.recount_in = RECOUNT;
             }
         }

@@ -1,6 +1,6 @@
 //! The thread that turns the keeper's notes into lines, and gets those onto the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -52,8 +52,8 @@ pub enum ToWriter {
     Talking(Vec<(Moment, CallId, LogEntry)>),
     /// A recording has begun, and its row is among that talk.
     Hurry,
-    /// Every text and alert that the peer holds, to be written if the log lacks it.
-    Held(Vec<(CallId, LogEntry)>),
+    /// The id of every note that the peer holds, and their rows, to be written if the log lacks them.
+    Held(BTreeSet<String>, Vec<(CallId, LogEntry)>),
     /// Some notes found the queue full.
     Overflowed,
     /// The view that a call was saved with, in an earlier life.
@@ -153,9 +153,8 @@ impl LogWriter {
             ToWriter::Saved(view) => _ = self.saved.insert(view.call(), view),
             ToWriter::Note(note) => self.add(*note),
             ToWriter::Hurry => {}
-            ToWriter::Held(notes) => {
-                let ids = notes.iter().filter_map(|(_, it)| it.note_key());
-                let lacking = self.noted.lacking(ids.collect());
+            ToWriter::Held(ids, notes) => {
+                let lacking = self.noted.lacking(ids);
                 for (call, entry) in notes {
                     if entry.note_key().is_some_and(|id| lacking.contains(&id)) {
                         self.add(LogNote(Moment::now(), call, LogNews::Entry(entry)));

@@ -235,7 +235,10 @@ fn a_speaker_who_restarts_at_once_begins_a_new_transmission() {
 fn a_saved_text_that_a_crash_kept_from_the_log_gets_its_row_unless_the_past_was_deleted() {
     let mut desk = Desk::new();
     let held = |desk: &mut Desk, count| {
-        desk.log.send(ToWriter::Held((0..count).map(|id| (desk.call, text(id))).collect()));
+        desk.log.send(ToWriter::Held(
+            (0..count).filter_map(|id| text(id).note_key()).collect(),
+            (0..count).map(|id| (desk.call, text(id))).collect(),
+        ));
     };
     held(&mut desk, 0);
     desk.log.note(Moment::now(), desk.call, LogNews::Entry(text(0)));
@@ -246,7 +249,6 @@ fn a_saved_text_that_a_crash_kept_from_the_log_gets_its_row_unless_the_past_was_
             fs::remove_dir_all(desk.home.path().join("log")).unwrap();
         }
         desk.log = LogKeeper::start(desk.home.path()).unwrap();
-        desk.log.recount_in = RECOUNT;
         desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
         held(&mut desk, 2);
         desk.log = LogKeeper::start(elsewhere.path()).unwrap();
