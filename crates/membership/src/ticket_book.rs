@@ -6,7 +6,7 @@ use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time};
 use muster_consensus::MAX_TICKETS;
 
 use crate::View;
-use crate::ticket::TicketSecret;
+use crate::ticket::{IssuerMark, TicketSecret};
 use crate::tuning::PROBE_EVERY;
 
 /// The most cancelled tickets that are remembered.
@@ -16,6 +16,8 @@ const MAX_CANCELLED: usize = 8 * MAX_TICKETS;
 pub(crate) struct TicketBook {
     /// In the order in which they were learned.
     held: Vec<(TicketSecret, Identity)>,
+    /// Who gave the person their last ticket, in this call or a relative.
+    pub inviter: Option<IssuerMark>,
     /// Those of our proposals for the next view.
     proposed: Vec<TicketSecret>,
     /// The public halves of those that the newest view has open.
@@ -104,8 +106,9 @@ impl TicketBook {
         }
     }
 
-    pub fn secret_of(&self, public: &DeviceId) -> Option<&TicketSecret> {
-        self.held.iter().find(|(_, key)| key.device() == *public).map(|(secret, _)| secret)
+    /// Whether `mark` names `device` as the giver of a ticket that we hold.
+    pub fn is_given_by(&self, mark: IssuerMark, device: &DeviceId) -> bool {
+        self.held.iter().any(|(secret, _)| secret.mark(device) == mark)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Identity> {
@@ -115,6 +118,7 @@ impl TicketBook {
     /// Takes the secrets of an earlier call, as older than our own.
     pub fn inherit(&mut self, earlier: &Self) {
         self.note_cancelled(&earlier.cancelled);
+        self.inviter = self.inviter.or(earlier.inviter);
         let own = std::mem::replace(&mut self.held, earlier.held.clone());
         own.into_iter().for_each(|(secret, _)| self.learn(secret));
     }

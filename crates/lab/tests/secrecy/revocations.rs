@@ -83,3 +83,36 @@ fn a_revoked_devices_ticket_admits_nobody_whoever_leads() {
         call.join("3", &good).within(2_000, |it| it.members(holder) == [0, 1, 3]);
     }
 }
+
+#[test]
+fn nor_does_one_that_it_gave_out_before_a_closing() {
+    let mut call = with_guests(2, 3);
+    let ticket = call.invite(LOST);
+    call.restart("1", "intact").advance(500).becomes_call_of("0,1", 5_000).advance(20_000);
+    revoke(&mut call, 0, LOST);
+    call.advance(1_000).split(&["1", "2"]).join("2", &ticket);
+    assert_eq!(call.advance(10_000).members(0), [0, 1]);
+}
+
+#[test]
+fn nor_does_one_for_its_own_regroup_lead_into_the_call() {
+    let mut call = with_guests(4, 5);
+    revoke(call.split(&["0,2,3", "1,4"]), 0, LOST);
+    call.advance(4_000).command(LOST, Peer::regroup).unwrap();
+    let ticket = call.advance(500).invite(LOST);
+    call.join("4", &ticket).becomes_call_of("1,4", 2_000).heal();
+    assert_eq!(call.advance(15_000).members(0).last(), Some(&3));
+    assert_eq!(call.last_played_if_any(4, 0), None);
+}
+
+/// A guest leads, and the card holder is not asked.
+#[test]
+fn guests_are_warned_of_a_revoked_newcomer_while_they_vote() {
+    let mut call = Incident::by_hand(6);
+    gather(call.issue_cards("4-5", &[]), 5, false);
+    revoke(call.advance(3_000), 4, 5);
+    let ticket = call.step("do = 'disk', who = '0-4', sync_ms = 5").invite(0);
+    call.split(&["4", "5"]).join("5", &ticket).within(1_000, |it| it.members(5).len() == 6);
+    call.advance(2_000);
+    assert!((0..5).all(|member| call.last_played_if_any(5, member).is_none()));
+}

@@ -98,7 +98,12 @@ impl Membership {
                 net.note(now, Fact::Site(passenger.1, site));
                 net.note(now, Fact::InCamp(passenger.1, true));
                 let key = net.convene(now);
-                self.send(now, net, passenger.1, Message::Board(key));
+                match self.briefing(view) {
+                    None => self.send(now, net, passenger.1, Message::Board(key)),
+                    Some(first) => {
+                        self.send_parcel(now, net, passenger.1, &[first, Message::Board(key)])
+                    }
+                }
             }
         }
     }

@@ -5,6 +5,7 @@
 //!
 //! A warning is state, not news. Each device saves it, and owes it to every member until that one says
 //! that it has it. That holds while the subject is away too, since it can return on its own signature.
+//! An entrant is given the warnings with its first view, so it has them before it has a key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,9 +18,8 @@ use muster_org::{Notice, Notices};
 use crate::membership::Membership;
 use crate::message::{Application, Message};
 use crate::papers::Papers;
-use crate::ticket::IssuerMark;
 use crate::tuning::FEW;
-use crate::{Output, Ticket, View, ViewNumber};
+use crate::{Output, View, ViewNumber};
 
 /// The most notices in one message.
 const AT_ONCE: usize = 64;
@@ -38,11 +38,9 @@ pub(super) struct Warnings {
     pub hearsay: BTreeSet<DeviceId>,
     /// What we owe each member, by its subject.
     debts: BTreeMap<(Incarnation, DeviceId), Debt>,
-    /// The view and the number of notices for which those were drawn up.
-    basis: (ViewNumber, u16),
+    /// The view, and the numbers of notices and proposals, for which those were drawn up.
+    basis: (ViewNumber, u16, usize),
     repeated_at: Time,
-    /// Who gave us the ticket for a relative from which we were led here, and the way that we were shown.
-    led_by_ticket_of: Option<(IssuerMark, Ticket)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,19 +70,6 @@ impl Membership {
         self.enrolment.warnings.own.is_some() || self.revoked(&self.me.0)
     }
 
-    /// Who gave the person the ticket that we ask with.
-    pub(in crate::membership) fn inviter(&self) -> Option<IssuerMark> {
-        match (self.invitation.ticket()?, &self.enrolment.warnings.led_by_ticket_of) {
-            (ticket, Some((first, way))) if ticket.inviter() == way.inviter() => Some(*first),
-            (ticket, _) => ticket.inviter(),
-        }
-    }
-
-    /// Notes that the person's ticket for `relative` has led here. The `way` names only who has shown it.
-    pub fn keep_inviter_of(&mut self, relative: &Self, way: &Ticket) {
-        self.enrolment.warnings.led_by_ticket_of = relative.inviter().map(|it| (it, way.clone()));
-    }
-
     /// Whether `application` rests on nothing but a ticket that a revoked device has given out.
     pub(in crate::membership) fn is_invited_by_the_revoked(
         &self,
@@ -95,18 +80,29 @@ impl Membership {
         let needs_ticket = view.seat(device).is_none()
             && !view.dropped(device)
             && (request.pass.is_none() || view.charter.channel.is_none());
-        let secret = request.voucher.and_then(|it| self.tickets.secret_of(&it.ticket));
-        inviter.zip(secret).filter(|_| needs_ticket).is_some_and(|(inviter, secret)| {
-            self.listed_warnings(view).any(|notice| secret.mark(&notice.device) == inviter)
+        inviter.filter(|_| needs_ticket).is_some_and(|inviter| {
+            self.listed_warnings(view).any(|it| self.tickets.is_given_by(inviter, &it.device))
         })
     }
 
+    /// The warnings that somebody must have before it talks in `view`, if there are any.
+    pub(in crate::membership) fn briefing(&self, view: &View) -> Option<Message> {
+        let notices = Vec::from_iter(self.listed_warnings(view).take(AT_ONCE).cloned());
+        (!notices.is_empty()).then_some(Message::Papers(Papers::Warn(notices)))
+    }
+
+    /// Those who are only proposed count too, so that the warning is there before their seat.
     fn listed_warnings(&self, view: &View) -> impl Iterator<Item = &Notice> {
         let absent = view.absent.iter().rev().map(|gone| gone.device);
-        view.seats.iter().map(|seat| seat.device).chain(absent).filter_map(|device| {
-            let own = self.enrolment.warnings.own.as_ref().filter(|_| device == self.me.0);
-            self.warning_of(&device).or(own)
-        })
+        let asking = self.round.proposals.iter().flat_map(|(_, step)| step.requests());
+        let is_new = |it: &DeviceId| view.seat(it).is_none() && view.absentee(it).is_none();
+        let proposed = asking.map(|request| request.claim.device).filter(is_new);
+        view.seats.iter().map(|seat| seat.device).chain(proposed).chain(absent).filter_map(
+            |device| {
+                let own = self.enrolment.warnings.own.as_ref().filter(|_| device == self.me.0);
+                self.warning_of(&device).or(own)
+            },
+        )
     }
 
     pub(super) fn handle_warnings(
@@ -206,7 +202,7 @@ impl Membership {
         let count = self.enrolment.notices.summary().count
             + held.summary().count
             + u16::from(own.is_some());
-        let before = std::mem::replace(basis, (view.number, count));
+        let before = std::mem::replace(basis, (view.number, count, self.round.proposals.len()));
         if count == 0 || before == *basis {
             return;
         }
