@@ -6,8 +6,9 @@
 
 **Cause.** The queue left out the pauses, so the key never came up. A time-out then cleared all that waited.
 
-**Fix.** A transmission ends wherever the call paused for so long that the key would have come up. A time-out drops only the rest of that one.
+**Fix.** A transmission that has run on over a pause is broken at the limit, and goes on with nothing lost. A time-out drops only the rest of its own talk.
+The first fix let the key up at every such pause. A tester showed that with a repeater's lead, each pause then added to the backlog: `pauses_in_talk_that_has_waited_cost_no_second_lead`.
 
 **Test.** `short_talks_that_have_waited_together_do_not_time_out_as_one` and `a_time_out_spares_the_talk_that_waits_behind_the_long_one`.
 
-**Cost.** A backlog takes a tail and a lead longer for each talk in it.
+**Cost.** That break can fall inside a word.

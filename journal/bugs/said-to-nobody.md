@@ -7,6 +7,8 @@
 **Cause.** It went on for any member who was not following, which was meant for those who lose frames. And it never went back over the time that it takes to miss a listener.
 
 **Fix.** It goes on only for somebody who listens. When listeners return it goes back 1.5 s, unless a newcomer has been seated, and never twice to one place.
+The first fix judged who is new by the list at the message's start. A tester showed that somebody who left and came back then got 1.5 s from while he was out, against the second promise.
+It now goes by the list of the last frame: `a_message_does_not_go_back_for_somebody_who_had_left_before_that_part`.
 
 **Test.** `a_message_pauses_beside_a_member_who_cannot_hear_and_goes_back_over_what_was_lost`.
 

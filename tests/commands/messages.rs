@@ -30,7 +30,9 @@ fn until_it_is(message: &mut Process, state: &str) {
 }
 
 fn frames_heard(device: &Device) -> u64 {
-    device.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64().unwrap_or(0)
+    let status = device.ask(&["status"]);
+    let mut speakers = status["calls"][0]["speakers"].as_array().into_iter().flatten();
+    speakers.find(|it| it["name"] == "Ann").map_or(0, |it| it["frames"].as_u64().unwrap())
 }
 
 #[test]
@@ -156,4 +158,24 @@ fn a_message_pauses_beside_a_member_who_cannot_hear_and_goes_back_over_what_was_
     assert_eq!(message.exit(), 0);
     // Those that came between the count and the kill are in neither figure.
     eventually(|| (before + frames_heard(&bob) + 25 >= 200 + FRAMES).then_some(()));
+}
+
+#[test]
+fn a_message_does_not_go_back_for_somebody_who_had_left_before_that_part() {
+    let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let ticket = anns.ticket();
+    let [mut bobs, mut cats] = [&bob, &cat].map(|it| it.join(&ticket));
+    let mut message = begin_to_say(&ann, &[]);
+    message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(6)).unwrap();
+    until_it_is(&mut message, "playing");
+    bob.ask(&["leave"]);
+    let left_at = frames_heard(&cat);
+    eventually(|| (frames_heard(&cat) > left_at + 100).then_some(()));
+    cat.ask(&["leave"]);
+    until_it_is(&mut message, "waiting");
+    assert_eq!([bobs.exit(), cats.exit()], [0, 0]);
+    let _bobs = bob.join(&ticket);
+    assert_eq!(message.exit(), 0);
+    assert!(frames_heard(&bob) < 500 + FRAMES - (left_at + 100));
 }

@@ -59,16 +59,19 @@ struct Key {
     sounded_at: Time,
     /// When the call played the last block that was taken for it.
     reached: Option<Time>,
+    /// It has run on over a pause of the call, which waiting talk leaves out.
+    spans_a_pause: bool,
 }
 
 impl Key {
-    /// The next block, unless the call paused before it for so long that the key would have come up.
     fn take(&mut self, waiting: &mut VecDeque<(Time, Block)>) -> Option<Block> {
-        let (at, block) = waiting.pop_front_if(|it| self.goes_on_with(it))?;
+        self.spans_a_pause |= !self.goes_on_with(waiting.front()?);
+        let (at, block) = waiting.pop_front()?;
         self.reached = Some(at);
         Some(block)
     }
 
+    /// False if the call paused before that block for so long that the key could have come up.
     fn goes_on_with(&self, (at, _): &(Time, Block)) -> bool {
         self.reached.is_none_or(|last| *at - last <= TAIL)
     }
@@ -125,6 +128,7 @@ impl Duplex {
                 up: None,
                 sounded_at: now,
                 reached: None,
+                spans_a_pause: false,
             });
             self.deaf_until = now + RECOVERY;
         }
@@ -135,9 +139,14 @@ impl Duplex {
         if let Some(key) = &mut self.key {
             key.up = is_keyed.then(|| key.up.unwrap_or(now));
             key.first_up = key.first_up.or(key.up);
-            let has_more = self.waiting.front().is_some_and(|next| key.goes_on_with(next));
-            if key.first_up.is_some_and(|at| now - at >= self.limit) {
-                while key.take(&mut self.waiting).is_some() {}
+            let held = key.first_up.map_or(Duration::ZERO, |at| now - at);
+            // Several talks that only together outlast the limit go on in another transmission.
+            let must_rest = key.spans_a_pause && held + TAIL >= self.limit;
+            let has_more = !self.waiting.is_empty() && !must_rest;
+            if held >= self.limit && !must_rest {
+                while self.waiting.front().is_some_and(|next| key.goes_on_with(next)) {
+                    key.take(&mut self.waiting);
+                }
                 (self.key, self.is_locked_out) = (None, self.waiting.is_empty());
                 self.events.push_back(RadioEvent::TimedOut);
             } else if key.up.is_some_and(|at| now - at >= self.lead) && has_more {

@@ -47,6 +47,7 @@ struct Queued {
 struct Stretch {
     /// Its first frame that all who are seated in `view` could have heard.
     from: usize,
+    /// That of its last frame.
     view: Arc<View>,
     has_lost_listeners: bool,
 }
@@ -190,7 +191,8 @@ impl Queued {
                 self.said = back;
             }
         }
-        self.stretch.get_or_insert(Stretch { from: self.said, view, has_lost_listeners: false });
+        let from = self.stretch.as_ref().map_or(self.said, |it| it.from);
+        self.stretch = Some(Stretch { from, view, has_lost_listeners: false });
     }
 
     fn report(&self, call: CallId) -> Report {

@@ -117,6 +117,7 @@ fn short_talks_that_have_waited_together_do_not_time_out_as_one() {
     let talks = [200..600, 800..1_200, 1_400..1_800, 2_000..2_400];
     let outcome = run(&talks, &[100..1_000, 0..0], 0..6_000, false);
     assert!(!outcome.events.contains(&TimedOut), "{:?}", outcome.events);
+    assert!(outcome.keyed.chunk_by(|a, b| a + 1 == *b).all(|it| it.len() < 1_020));
     assert_eq!(outcome.words(), Vec::from_iter(talks.into_iter().flatten()));
 }
 
@@ -125,4 +126,12 @@ fn a_time_out_spares_the_talk_that_waits_behind_the_long_one() {
     let outcome = run(&[200..1_400, 1_600..1_700], &[100..1_000, 0..0], 0..6_000, false);
     assert!(outcome.events.contains(&TimedOut));
     assert!(outcome.words().ends_with(&Vec::from_iter(1_600..1_700)));
+}
+
+#[test]
+fn pauses_in_talk_that_has_waited_cost_no_second_lead() {
+    let talks = [200..300, 400..500, 600..700, 800..900];
+    let outcome = run(&talks, &[100..800, 0..0], 0..6_000, false);
+    assert_eq!(outcome.events, [Receiving, Idle, Transmitting, Idle]);
+    assert_eq!(outcome.words(), Vec::from_iter(talks.into_iter().flatten()));
 }
