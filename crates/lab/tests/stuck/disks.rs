@@ -5,10 +5,10 @@ use muster_node::{CommandError, Peer, Phase, Ticket};
 
 use crate::seeds::for_seeds;
 
-const HANGS: &str = "sync_ms = 600000";
+pub const HANGS: &str = "sync_ms = 600000";
 
 /// A call of peers `0..members` that is run by hand, with four more outside it.
-fn call_of(members: usize, seed: u64) -> (Incident, Ticket) {
+pub fn call_of(members: usize, seed: u64) -> (Incident, Ticket) {
     let settings = format!("seed = {seed}\nnetwork.delay_ms = 10");
     let mut call = Incident::by_hand_with(members + 4, &settings);
     let (ticket, last) = (call.start(0, false), members - 1);
@@ -17,7 +17,7 @@ fn call_of(members: usize, seed: u64) -> (Incident, Ticket) {
     (call, ticket)
 }
 
-fn set_disk<'a>(call: &'a mut Incident, who: &str, setting: &str) -> &'a mut Incident {
+pub fn set_disk<'a>(call: &'a mut Incident, who: &str, setting: &str) -> &'a mut Incident {
     call.step(&format!("do = 'disk', who = '{who}', {setting}"))
 }
 

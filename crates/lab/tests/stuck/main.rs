@@ -4,5 +4,6 @@
 
 mod disks;
 mod layouts;
+mod merges;
 #[path = "../seeds/mod.rs"]
 mod seeds;

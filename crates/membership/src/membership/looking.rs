@@ -38,8 +38,14 @@ impl Membership {
     }
 
     /// Says whether this is the person's own branch. One that is only tried leaves the looking to that.
+    /// It is saved as if they had hung up there, so that no restart takes them into it.
     pub fn set_own(&mut self, is_own: bool) {
         self.finder.is_idle = !is_own;
+        let is_out = !self.intent.wants_in() || !(is_own || self.retired);
+        if std::mem::replace(&mut self.notes.leaving, is_out) != is_out {
+            self.save_notes();
+            self.stirred = true;
+        }
     }
 
     /// Knocks once at `address`, where a relative is said to be.

@@ -25,21 +25,25 @@ impl Call {
         id
     }
 
-    /// A restart in the middle of a move finds the records of both branches. The peer forgets one from
+    /// A restart in the middle of a move finds the records of both branches. It does not go on in one that was
+    /// hung up or only tried. It forgets one from
     /// which it had retired, or that it had closed. Or else it goes on in the one with more regroups behind it, and leaves
     /// the other, whose vote it keeps until then.
     pub fn restore(&mut self, cx: &mut Context, newborn: Newborn) {
-        let old = self.own().filter(|it| it.is_shown() && it.membership.is_off_hook());
+        let old = self.own().filter(|it| it.is_shown());
         let (old, new) = (old.map(Branch::id), self.add(cx, newborn));
         let Some([old, new]) = old.and_then(|old| self.pair(old, new)) else {
             return self.settle_in(new);
         };
-        if !new.membership.is_off_hook() {
-            return new.role = Role::Own;
+        let are_in = [&*old, &*new].map(|it| it.membership.is_off_hook());
+        if are_in == [false; 2] {
+            let new = new.id();
+            return self.settle_in(new);
         }
         let depth = |it: &Branch| it.membership.view().map(|view| view.charter.ancestors.len());
         let deeper = depth(old) > depth(new) && !new.membership.descends_from(old.id());
         let keeps_old = match [&*old, &*new].map(|it| it.membership.was_retired()) {
+            _ if are_in != [true; 2] => are_in[0],
             [old, new] if old != new => new,
             _ => deeper || old.membership.descends_from(new.id()),
         };

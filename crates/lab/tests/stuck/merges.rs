@@ -1,0 +1,63 @@
+//! A merge takes everybody along, and nobody before their call has voted.
+
+use muster_lab::sim::Incident;
+use muster_node::Peer;
+
+use crate::disks::{HANGS, call_of, set_disk};
+use crate::seeds::for_seeds;
+
+/// A call of seven that has split. Peers 0 to 2 have regrouped, and peer 7 is on their side.
+fn three_beside_four(seed: u64) -> Incident {
+    let (mut call, _) = call_of(7, seed);
+    call.split(&["0-2,7", "3-6,8"]).advance(3_000);
+    for person in 0..3 {
+        call.advance(500).command(person, Peer::regroup).unwrap();
+    }
+    call.becomes_call_of("0-2", 3_000).advance(16_000);
+    call
+}
+
+fn expel(call: &mut Incident, voters: impl IntoIterator<Item = usize>, subject: usize) {
+    let subject = call.device(subject);
+    for voter in voters {
+        call.command(voter, |peer, now, id| peer.expel(now, id, subject)).unwrap();
+    }
+}
+
+/// The merge waits for people to answer about a bar. The other call has more closings behind it.
+#[test]
+fn a_scout_that_restarts_is_back_in_its_own_call() {
+    for_seeds(0..4, |seed| {
+        let mut call = three_beside_four(seed);
+        let ticket = call.invite(0);
+        expel(call.join("7", &ticket).becomes_call_of("0-2,7", 3_000), 0..3, 7);
+        for _ in 0..2 {
+            call.restart("3-6", "intact").advance(500).becomes_call_of("3-6", 5_000);
+        }
+        let scout = |call: &mut Incident| call.members(3).into_iter().find(|it| *it < 3);
+        call.heal().within(20_000, |call| scout(call).is_some());
+        let scout = scout(call.advance(2_000)).unwrap().to_string();
+        call.restart(&scout, "intact").advance(10_000);
+        assert!(call.is_call_of("0-2") && call.are_apart("0-2", "3-6"));
+    });
+}
+
+#[test]
+fn a_member_whose_disk_hangs_moves_with_its_call() {
+    for_seeds(0..3, |seed| {
+        let mut call = three_beside_four(seed);
+        set_disk(&mut call, &seed.to_string(), HANGS).heal().advance(25_000);
+        let view = call.view_number(3);
+        assert!(call.advance(20_000).is_call_of("0-6") && call.view_number(3) == view);
+    });
+}
+
+#[test]
+fn one_whose_guide_is_expelled_on_arrival_is_offered_the_winner() {
+    for_seeds(0..4, |seed| {
+        let mut call = three_beside_four(seed);
+        call.split(&["1,2", "3-6"]).within(10_000, |call| call.calls(0) == call.calls(3));
+        expel(&mut call, 3..7, 0);
+        call.advance(200).heal().talk_by_regrouping("1-6", 10_000);
+    });
+}
