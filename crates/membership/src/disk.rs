@@ -7,7 +7,7 @@ use muster_base::Time;
 use crate::View;
 use crate::message::Message;
 use crate::record::Record;
-use crate::tuning::WRITE_RETRY;
+use crate::tuning::{BEAT, WRITE_RETRY};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -16,7 +16,7 @@ pub(crate) struct Disk {
     saved: Option<Arc<View>>,
     /// A relative has found so, or a trial write.
     has_failed: bool,
-    /// When the last of those was asked for.
+    /// When the last of those was last under way.
     tried_at: Option<Time>,
     /// That one has not ended.
     is_trying: bool,
@@ -79,6 +79,11 @@ impl Disk {
         self.is_doubted
     }
 
+    /// Whether the disk has had time to fill since the last trial ended.
+    pub fn is_trial_stale(&self, now: Time) -> bool {
+        self.tried_at.is_none_or(|at| now - at > 2 * BEAT)
+    }
+
     /// Has a write tried afresh.
     pub fn doubt(&mut self) {
         (self.is_doubted, self.tried_at) = (true, None);
@@ -94,7 +99,7 @@ impl Disk {
             None => self.is_untried || self.is_doubted || freezes || retries,
             Some(at) => !self.is_trying && (freezes || retries && now - at >= WRITE_RETRY),
         };
-        if is_due {
+        if is_due || self.is_trying {
             (self.tried_at, self.is_trying) = (Some(now), true);
         }
         is_due
@@ -102,7 +107,7 @@ impl Disk {
 
     /// Returns whether the result is news.
     pub fn handle_trial(&mut self, written: bool) -> bool {
-        let is_news = self.is_untried || self.has_failed == written;
+        let is_news = self.is_untried || self.is_doubted || self.has_failed == written;
         self.has_failed = !written;
         (self.is_untried, self.is_doubted, self.is_trying) = Default::default();
         is_news

@@ -57,3 +57,53 @@ fn nor_does_a_disk_that_is_full_or_hangs_whoever_has_it() {
         }
     });
 }
+
+#[test]
+fn nor_does_one_that_fills_while_its_person_waits_alone() {
+    for_seeds(0..5, |seed| {
+        let (mut site, bad) = (site(5, 1), seed as usize);
+        site.join_channel(&bad.to_string(), MED, WithCompany).advance(4_000);
+        site.step(&format!("do = 'disk', who = {bad}, full = true")).advance(100);
+        site.join_channel("0-4", MED, WithCompany).advance(5_000);
+        for sound in (0..5).filter(|it| *it != bad) {
+            assert_eq!((site.phase(sound), site.members(sound).len()), (Some(Phase::Live), 5));
+        }
+    });
+}
+
+/// Five have split, and the two have hung up and asked again. Peer 5 has come up beside those.
+fn minority_that_has_hung_up(seed: u64) -> Incident {
+    let mut site = site(6, seed);
+    gather(&mut site, "0-4");
+    site.split(&["0,1,5", "2-4"]).advance(5_000);
+    for person in 0..2 {
+        site.command(person, Peer::leave).unwrap();
+    }
+    match seed.is_multiple_of(2) {
+        true => site.advance(3_000).restart("0,1", "intact").show_lan("0,1", 0),
+        false => site.advance(60_000),
+    };
+    site.join_channel("0,1,5", MED, WithCompany).advance(20_000);
+    site
+}
+
+#[test]
+fn a_minority_that_hangs_up_and_asks_again_opens_no_call() {
+    for_seeds(0..4, |seed| {
+        let mut site = minority_that_has_hung_up(seed);
+        assert!([0, 1, 5].into_iter().all(|person| !site.speaks(person)) && site.is_told(5));
+        site.heal().within(10_000, |it| are_together(it, 6));
+    });
+}
+
+#[test]
+fn it_does_once_the_others_come_and_are_in_no_call() {
+    for_seeds(0..4, |seed| {
+        let mut site = minority_that_has_hung_up(seed);
+        for person in 2..5 {
+            site.advance(1_000).command(person, Peer::leave).unwrap();
+        }
+        site.advance(1_000).heal().join_channel("2-4", MED, WithCompany);
+        site.within(10_000, |it| are_together(it, 6));
+    });
+}

@@ -66,6 +66,10 @@ impl Membership {
         self.left_out.met_at = Some(now);
     }
 
+    pub(super) fn has_met_outsider(&self, now: Time) -> bool {
+        self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
+    }
+
     /// Notes an answer from somebody whom we trust. One with a quorum is a way in, or an offer.
     pub(super) fn meet_answerer(&mut self, now: Time, answer: &Answer) {
         let seat = self.view().and_then(|view| view.seat_of((answer.device, answer.incarnation)));
@@ -82,8 +86,7 @@ impl Membership {
             let passes_on =
                 self.presence.is_large() && self.has_voice() && !net.pressure(now).filled;
             let says_so = |it: &Reach| it.status.is(Flag::KeepsOut) && !self.is_voiced(it);
-            return self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
-                || passes_on && self.others_in_touch().any(says_so);
+            return self.has_met_outsider(now) || passes_on && self.others_in_touch().any(says_so);
         }
         let Some(view) = self.view().filter(|_| now - self.round.began_at >= TELL_BY) else {
             return false;
@@ -122,7 +125,8 @@ impl Membership {
     pub(super) fn is_kept_apart(&self, now: Time) -> bool {
         // One who is at a later view has news for us, and may have found the quorum.
         let is_cut_off = |seat: &Reach| !self.is_voiced(seat) && seat.status.view <= self.number();
-        self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
+        self.has_met_outsider(now)
+            || self.awaits_former_members(now)
             || self.is_said_to_keep_out()
             || self.offers.any() && !self.has_voice()
             || self.others_in_touch().any(|seat| !self.has_voice() || is_cut_off(seat))

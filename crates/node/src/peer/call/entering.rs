@@ -93,6 +93,8 @@ impl Call {
             }
             let mut stand_in =
                 Membership::stand_in(cx.now, cx.who.clone(), cx.random.fork(), post.clone());
+            let held = self.branches.iter().filter(|it| !it.is_over());
+            held.for_each(|left| stand_in.0.note_hang_up(&left.membership));
             cx.keepsakes.remind(&mut stand_in.0);
             self.add(cx, stand_in)
         });
