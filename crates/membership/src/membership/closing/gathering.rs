@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_base::{DeviceId, Digest, Incarnation, Signature, Time};
-use muster_consensus::{Change, Closing, RollEntry, SignerSeat, Step};
+use muster_consensus::{Change, Closing, Memory, RollEntry, SignerSeat, Step};
 use muster_keys::{Epoch, Holder};
 use muster_net::{Delivery, Net, Work};
 
@@ -25,6 +25,8 @@ pub(super) struct Gathering {
     rests_until: Time,
     /// Whom we have asked, and when.
     asked: BTreeMap<DeviceId, (Incarnation, Time)>,
+    /// Whom we have no link to, and since when or when we last asked the hub for one.
+    sought: BTreeMap<DeviceId, Time>,
     /// The signers, in the order of their places.
     placed: Vec<DeviceId>,
     offers: BTreeMap<DeviceId, (Incarnation, Arc<SigningOffer>)>,
@@ -43,12 +45,13 @@ struct SignatureCount {
 
 impl Gathering {
     fn new(now: Time, view: &View) -> Self {
-        let (asked, placed, offers) = Default::default();
+        let (asked, sought, placed, offers) = Default::default();
         Self {
             view: view.hash(),
             passed_over_at: now,
             rests_until: now,
             asked,
+            sought,
             placed,
             offers,
             count: None,
@@ -151,13 +154,29 @@ impl Membership {
 
     fn work_on(&mut self, now: Time, net: &mut dyn Net, view: &View, ours: &mut Gathering) {
         let (offered, voices) = (ours.offers.len(), self.voices(net));
-        ours.offers.retain(|device, (from, _)| voices.get(device).is_none_or(|it| it == from));
+        // An owner who has been heard since we met another life of its device has not restarted as that.
+        let runs_beside = |life: &Incarnation, other: &Incarnation| {
+            let heard_at = net.health(life).and_then(|it| it.heard_at);
+            let heard_at = heard_at.filter(|at| now - *at < self.presence.patience());
+            heard_at > net.health(other).map(|it| it.opened_at + REPEAT_EVERY)
+        };
+        ours.offers.retain(|device, (from, offer)| {
+            let is_owner = offer.entry.memory != Memory::Stranger;
+            voices.get(device).is_none_or(|it| it == from || is_owner && runs_beside(from, it))
+        });
         ours.count.take_if(|_| ours.offers.len() < offered);
         let again = REPEAT_EVERY + 2 * self.presence.round_trip();
         let signers = Closing::signers(view, &ours.steps());
         let missing: Vec<_> = signers.iter().filter(|it| !ours.offers.contains_key(it)).collect();
         for device in &missing {
-            let Some(&voice) = voices.get(device) else { continue };
+            let Some(&voice) = voices.get(device) else {
+                if now - *ours.sought.entry(**device).or_insert(now) > 2 * again
+                    && self.ask_for_introduction(now, net, view, **device)
+                {
+                    ours.sought.insert(**device, now);
+                }
+                continue;
+            };
             if ours.asked.get(device).is_none_or(|(to, at)| *to != voice || now - *at > again) {
                 ours.asked.insert(**device, (voice, now));
                 let place = self.place(now, net, view, &mut ours.placed, **device);

@@ -14,10 +14,14 @@ use super::{Close, Membership};
 use crate::View;
 
 const PURPOSE: &str = "muster life";
+/// What asking for one takes of the device's budget.
+const INTRODUCTION_TRIES: u8 = 4;
 
 /// What passes between the bridge and each of the two.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Introduction {
+    /// To the hub: the sender needs a way to this member.
+    Wants(DeviceId),
     /// The sender is a way to this member.
     Reaches(DeviceId),
     /// For the member `to`: this life runs, by its device's signature.
@@ -29,10 +33,30 @@ impl Membership {
     /// introduced to that, who does the same in its turn.
     pub(super) fn introduce(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let has_room = net.pace(now, Work::Idle).is_zero();
-        if let Some([one, other]) = self.presence.poll_introduction(now, net, view, has_room) {
-            for (to, reached) in [(one, other), (other, one)] {
-                self.send_close(now, net, &to, Close::Introduction(Introduction::Reaches(reached)));
-            }
+        if let Some(pair) = self.presence.poll_introduction(now, net, view, has_room) {
+            self.introduce_pair(now, net, pair);
+        }
+    }
+
+    /// Asks the hub for a way to `signer`, who may have met nobody else. False if that must wait.
+    pub(super) fn ask_for_introduction(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        signer: DeviceId,
+    ) -> bool {
+        let is_there = view.index(&signer).is_some_and(|it| self.presence.reach(it).in_touch);
+        let may_ask = is_there && !self.presence.is_hub() && net.pace(now, Work::Idle).is_zero();
+        let Some(hub) = self.presence.hub().filter(|_| may_ask) else { return false };
+        net.note(now, Fact::Tried(INTRODUCTION_TRIES));
+        self.send_close(now, net, &hub, Close::Introduction(Introduction::Wants(signer)));
+        true
+    }
+
+    fn introduce_pair(&mut self, now: Time, net: &mut dyn Net, [one, other]: [DeviceId; 2]) {
+        for (to, reached) in [(one, other), (other, one)] {
+            self.send_close(now, net, &to, Close::Introduction(Introduction::Reaches(reached)));
         }
     }
 
@@ -45,6 +69,9 @@ impl Membership {
         introduction: Introduction,
     ) {
         match introduction {
+            Introduction::Wants(other) if view.seat(&other).is_some() => {
+                self.introduce_pair(now, net, [from.0, other])
+            }
             Introduction::Reaches(to) => {
                 let signature = self.who.identity.sign(PURPOSE, &(self.call, self.me.1));
                 let greeting = Introduction::Greeting { to, life: self.me, signature };
@@ -59,7 +86,7 @@ impl Membership {
             Introduction::Greeting { to, life, .. } if life == from => {
                 self.send_close(now, net, &to, Close::Introduction(introduction))
             }
-            Introduction::Greeting { .. } => {}
+            Introduction::Wants(_) | Introduction::Greeting { .. } => {}
         }
     }
 
