@@ -11,6 +11,7 @@ use muster_consensus::{Act, Heading, MAX_BARRED, Voucher};
 use muster_keys::Holder;
 use muster_net::{Delivery, Net};
 
+use super::leaving::Intent;
 use crate::campaign::Campaign;
 use crate::membership::Membership;
 use crate::message::Message;
@@ -88,6 +89,14 @@ impl Membership {
         }
         self.acts.withdraw(|act| matches!(act, Act::Head(_, Some(_))));
         self.offers.clear();
+    }
+
+    /// Gives up a branch that is tried, but not yet its seat. An expulsion has cancelled every ticket, so
+    /// after a leave there would be no way back under another guide.
+    pub fn hold_back(&mut self, now: Time) {
+        if self.intent.is_in() {
+            self.set_intent(Intent::Withdrawing { since: now });
+        }
     }
 
     /// The peer has come back from where the heading leads, and must not go to and fro.

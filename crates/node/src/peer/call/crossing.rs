@@ -339,7 +339,12 @@ impl Crossing {
             }
             _ if trial.is_over() || now >= self.until => Some(true),
             // It may have been expelled since.
-            (_, Cause::Merge(guide)) if own.shuts_out(&guide) => Some(true),
+            (_, Cause::Merge(guide)) if own.shuts_out(&guide) => {
+                if matches!(trial.role, Role::Tried(_)) {
+                    trial.membership.hold_back(now);
+                }
+                Some(true)
+            }
             // Its own vote leads on from there.
             _ if trial.membership.heading().is_some() && trial.membership.has_voice() => {
                 Some(false)
