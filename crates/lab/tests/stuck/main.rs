@@ -2,6 +2,7 @@
 //!
 //! `MUSTER_SEEDS=FROM..TO` plays other seeds, and `MUSTER_TIMELINE=views` shows what happens.
 
+mod closings;
 mod disks;
 mod layouts;
 mod merges;

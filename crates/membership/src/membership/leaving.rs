@@ -138,7 +138,11 @@ impl Membership {
         // Members show a leaver only the views up to its leave, and may no longer have those.
         let unshown = self.seeker.outrun_for(now, self.number())
             > UNSHOWN_AFTER + 4 * self.presence.round_trip();
-        match (self.intent, seat.filter(|_| !(unshown && self.intent == Intent::Rejoining))) {
+        // The seat of another home's life is not ours to give up. But a closing may need our signature.
+        let is_anothers = self.is_stranger()
+            && (self.intent == Intent::Rejoining || self.has_quorum() || self.is_said_to_be_live());
+        let is_gone = is_anothers || unshown && self.intent == Intent::Rejoining;
+        match (self.intent, seat.filter(|_| !is_gone)) {
             (Intent::In, _) => {
                 // The disk did not know that we had left. We may hold the only proof of it.
                 let gone = view.is_some_and(|view| {
@@ -183,6 +187,7 @@ impl Membership {
                     self.take_back_leave()
                 }
             }
+            (_, Some(_)) if self.is_stranger() => {}
             (_, Some(seat)) => {
                 self.acts.sign(self.call, Act::Leave(seat.since), &self.who.identity)
             }

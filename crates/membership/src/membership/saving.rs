@@ -67,7 +67,7 @@ impl Membership {
         }
         self.save_expulsions();
         let is_frozen = self.is_stranded(now);
-        if self.tried_from.is_none() && !self.retired && self.disk.poll_trial(now, is_frozen) {
+        if !self.retired && self.disk.poll_trial(now, is_frozen) {
             self.outputs.push_back(Output::TryDisk);
         }
         if self.disk.record().is_some_and(|record| record.watch(now)) {
