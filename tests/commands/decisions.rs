@@ -6,7 +6,7 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 
 use crate::bad_disk::{BadDisk, Fault};
-use crate::support::{Device, Process, call_of};
+use crate::support::{Device, Process, call_of, enrolled, eventually};
 
 /// Starts `device` on a disk that can be made bad, and waits until it is with `members`, in the call of `host`.
 fn join_on_a_bad_disk(device: &Device, host: &Device, members: &[&str]) -> (Process, BadDisk) {
@@ -62,4 +62,16 @@ fn a_signal_s_hang_up_fails_if_the_record_cannot_be_deleted() {
     fs::create_dir(ann.home.join(format!("calls/{id}.damaged"))).unwrap();
     call.signal(Signal::SIGTERM);
     assert!(call.fails(23, "bad_home").contains("a restart would undo"));
+}
+
+#[test]
+fn a_callsign_names_its_holder_after_a_drop_or_a_hang_up() {
+    for signal in [Signal::SIGKILL, Signal::SIGTERM] {
+        let devices = enrolled([("Ann", "A1", ""), ("Bob", "B1", ""), ("Cat", "C1", "")]);
+        let ([mut anns, _bobs, cats], ann) = (call_of(&devices), &devices[0]);
+        eventually(|| ann.ask(&["status"]).to_string().contains("\"C1\"").then_some(()));
+        cats.signal(signal);
+        anns.view_of(&["Ann", "Bob"]);
+        assert_eq!(ann.ask(&["expel", "C1"])["name"], "Cat");
+    }
 }

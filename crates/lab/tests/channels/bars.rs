@@ -84,13 +84,13 @@ fn an_outvoted_no_is_not_given_again_when_a_restart_asks_about_the_bar() {
 }
 
 #[test]
-fn a_lost_vote_does_not_hold_up_a_revocation() {
-    for noes in ["2", "1,2"] {
+fn an_earlier_vote_does_not_hold_up_a_revocation() {
+    for second_says_yes in [true, false] {
         let mut site = Incident::by_hand(5);
         let ticket = site.issue_cards("0-3", &[]).start(0, false);
         let subject = site.join("1-4", &ticket).becomes_call_of("0-4", 3_000).device(3);
         site.advance(5_000).command(0, |peer, now, call| peer.expel(now, call, subject)).unwrap();
-        site.advance(200).vote(noes, false).advance(3_000);
+        site.advance(200).vote("1", second_says_yes).vote("2", false).advance(3_000);
         let lost = site.operate(3, |peer, _| peer.card().unwrap().credential().clone());
         let notice = site.authority().revoke(&lost);
         site.operate(0, |peer, _| peer.take_notices([notice]));
@@ -145,6 +145,14 @@ fn devices_that_were_only_shown_a_bar_expel_nobody_until_the_people_have_said_ye
     let mut site = newcomers_with_one_persons_bar();
     assert!(!bars(&mut site, 1, 0) && site.all_hear("0-2"));
     site.vote("1,2", true).becomes_call_of("1-7", 10_000);
+}
+
+#[test]
+fn newcomers_are_rid_of_one_persons_bar_by_joining_again_and_saying_no() {
+    let mut site = newcomers_with_one_persons_bar();
+    hang_up(&mut site, &[4, 5, 6, 7, 3]);
+    site.join_channel("4-7", MED, WithCompany).advance(10_000);
+    site.vote("1,2,4", false).becomes_call_of("0-2,4-7", 10_000);
 }
 
 /// Only person 0 knows of the bar, and is asking about it as the call closes.

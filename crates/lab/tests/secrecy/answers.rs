@@ -71,6 +71,15 @@ fn a_restart_does_not_prolong_a_question() {
 }
 
 #[test]
+fn whoever_has_slept_through_a_lapse_ends_no_later_question() {
+    let mut call = call_of(5, 5);
+    move_to_expel(call.fall_silent(), 2, 4);
+    call.make("1", "pause").advance(620_000);
+    move_to_expel(&mut call, 2, 4);
+    assert_eq!(polls(call.make("1", "resume").advance(15_000), 2).len(), 1);
+}
+
+#[test]
 fn a_minority_s_yeses_expel_nobody_by_a_regroup() {
     let mut call = call_of(7, 7);
     move_to_expel(&mut call, 1, 6);

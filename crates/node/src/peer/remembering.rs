@@ -57,6 +57,12 @@ impl Peer {
         named.filter(|(device, _)| own.view().is_some_and(|view| !knows(view, device))).collect()
     }
 
+    /// The callsign on the card that a member of `call` has shown, even if it has lately gone.
+    pub fn callsign(&self, call: CallId, device: &DeviceId) -> Option<&Name> {
+        let own = self.card().map(|card| card.credential()).filter(|it| it.device == *device);
+        own.map(|it| &it.callsign).or(self.calls.branch(call)?.membership.callsign(device))
+    }
+
     /// Erases the branches that are over, and keeps what would go with their records. True if there was one.
     pub(super) fn sweep(&mut self, now: Time) -> bool {
         let ended = self.calls.branches().filter(|it| it.is_over() && it.membership.is_member());

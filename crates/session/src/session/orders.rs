@@ -212,10 +212,8 @@ fn pick_member(cx: &Context, status: &CallStatus, word: &str) -> Result<DeviceId
     let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
     let seated = view.seats.iter().map(|seat| (&seat.name, seat.device));
     let listed = seated.chain(view.absent.iter().map(|gone| (&gone.name, gone.device)));
-    let cards = cx.peer.verified(status.call);
     let mut named = Vec::from_iter(listed.flat_map(|(name, device)| {
-        let names =
-            [Some(name), cards.iter().find(|it| it.device == device).map(|it| &it.callsign)];
+        let names = [Some(name), cx.peer.callsign(status.call, &device)];
         names.into_iter().flatten().map(move |name| (name.as_str(), device))
     }));
     let unlisted = cx.peer.unlisted(cx.now, status.call);
