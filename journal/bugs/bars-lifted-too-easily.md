@@ -23,3 +23,7 @@ A first try demanded half even when all had answered. An older test showed that 
 
 **Cost.** A mistaken bar is lifted only once its device is there, and in a call of even size that can take one more answer. A person who has said no may be asked a second time.
 A member who does not know that two devices are barred still counts their noes, and may close the question. That lifts nobody's bar, and it is asked again in a minute.
+
+**Against its parent,** with the other fixes of votes, on 1,000 seeds of up to 12 peers from 3725213623: no alarm of safety, and 22 failed where 21 had.
+Two no longer fail. Three are new: 3725214157 and 3725214224 (gaps of under 800 ms), and 3725214630 (10.8 s for a seat).
+Each first parts from its parent's run by a shift of under 2 ms, seconds before it fails, which an extra write to `calls/bars` would explain. They were traced no further.

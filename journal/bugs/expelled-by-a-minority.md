@@ -23,3 +23,4 @@ But against a device that the call lists, it says yes only after most of the oth
 
 **Still open.** In the second story Ann keeps her seat, but the two calls stay apart, and the four shut her out. No move leads past a bar, and a list does not say on whose word its bars rest,
 so even a revoked founder's bar holds. `one_persons_bar_keeps_no_newcomers_from_the_channel` shows it.
+And against a device that the call does not list, a device that was only shown the bar still says yes by itself, or every newcomer would be asked about each old bar.
