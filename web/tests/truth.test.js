@@ -5,7 +5,19 @@ import { spawn } from "node:child_process";
 import { copyFileSync, existsSync, readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { button, confirm, ENV, enrol, eventually, folder, MUSTER, Peer, sees } from "./rig.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  button,
+  confirm,
+  ENV,
+  enrol,
+  eventually,
+  folder,
+  MUSTER,
+  Peer,
+  sees,
+  vote,
+} from "./rig.js";
 
 /** @param {import("node:test").TestContext} t */
 async function callOfFive(t) {
@@ -75,4 +87,45 @@ test("a shift begins and ends though the program's file has gone", async (t) => 
   await button(page, "End shift").tap();
   await confirm(page, "End shift");
   await eventually("it is nobody's", async () => (await page.innerText("#me")) === "Tablet");
+});
+
+test("a vote that nobody answered has lapsed, and has not failed", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  const [page, xi] = [await ana.page(), await ana.invite("Xi")];
+  await sees(page, /Let Xi/);
+  await xi.stop("SIGKILL");
+  await sees(page, /has lapsed: too few answered/);
+});
+
+test("whoever is voted out of a frozen call reads so", async (t) => {
+  const { ana, ben, cy, di, eve } = await callOfFive(t);
+  const page = await eve.page();
+  ben.ask("expel", "Eve");
+  await eventually("Cy is asked", () => cy.ask("vote").polls.length);
+  cy.ask("vote", "yes");
+  await sees(page, "2 yes");
+  await eventually("Ana has both", () => ana.ask("vote").polls[0]?.yes === 2);
+  await Promise.all([ben, cy, di].map((it) => it.stop("SIGKILL")));
+  await sees(page, "Cut off");
+  ana.ask("vote", "yes");
+  await sees(page, "Voted out");
+  ana.ask("regroup");
+  await sleep(2000);
+  await sees(page, "The members have voted to expel this device");
+  assert.doesNotMatch(await page.innerText("main"), /You can talk|Regroup/);
+});
+
+test("a person's yes is still theirs after a restart", async (t) => {
+  const { ana, ben } = await callOfFive(t);
+  const page = await ben.page();
+  ana.ask("expel", "Eve");
+  await sees(page, /Expel Eve/);
+  await vote(page, "Yes");
+  await sees(page, "You said yes");
+  await eventually("it is counted", () => ana.ask("vote").polls[0]?.yes === 2);
+  await ben.stop("SIGKILL");
+  await sees(page, "Muster is not answering");
+  await ben.start("join");
+  await sees(page, /said yes/);
+  assert.match(await page.innerText("#questions"), /You said yes/);
 });

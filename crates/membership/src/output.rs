@@ -226,6 +226,11 @@ pub enum Refusal {
         "getting in takes longer than it should: the members may be voting, or the network or a disk is slow"
     )]
     Stalled,
+    /// The question lapsed before enough of the people had answered.
+    #[error(
+        "too few members answered in time whether to let this device in: tell one of them, and join again"
+    )]
+    Unanswered,
 }
 
 /// Why a call ended for this peer.

@@ -82,6 +82,7 @@ impl From<Refusal> for Failure {
             Refusal::Barred => Reason::Barred,
             Refusal::Revoked => Reason::Revoked,
             Refusal::Denied => Reason::Denied,
+            Refusal::Unanswered => Reason::NoAnswer,
             Refusal::Twin => Reason::Twin,
             Refusal::FullDisk => Reason::NotPossible,
         };

@@ -599,6 +599,13 @@ impl CallState {
         members.filter(|(name, device)| self.reaches(name, device)).count()
     }
 
+    /// Whether a majority has said yes to expelling this device. A frozen call cannot carry that out.
+    pub fn is_voted_out(&self) -> bool {
+        let mut own =
+            self.polls.iter().filter(|it| it.about_me && it.motion == MotionReport::Expel);
+        own.any(|it| it.yes >= it.needed)
+    }
+
     /// None unless frames are going out.
     pub fn heard(&self) -> Option<Heard> {
         let of = self.view.members.len().saturating_sub(1) + self.unlisted.len();

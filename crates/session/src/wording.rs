@@ -18,6 +18,7 @@ use crate::ring_news::{MissedRing, RingNews};
 /// A longer list of names is cut short.
 const MAX_NAMES: usize = 8;
 pub const UNPROVEN_OFFER: &str = "Somebody with a ticket says that this call has gone on, but cannot prove it. Your next press takes their word.";
+pub const VOTED_OUT: &str = "The members have voted to expel this device from the call.";
 const OFFER: &str = "Others have gone on in a new call. `muster regroup` follows them.";
 const UNVERIFIED: &str = "Nobody has vouched for who is in this call, so your \
     microphone is closed. Check who is in it before you talk.";
@@ -338,8 +339,7 @@ fn question(poll: &PollReport) -> String {
     let verb = poll.motion.verb();
     let tally = format!("Vote to {verb} {subject}: {}", tally(poll));
     match poll.carried {
-        Some(true) => format!("The vote to {verb} {subject} is carried."),
-        Some(false) => format!("The vote to {verb} {subject} has failed."),
+        Some(_) => format!("The vote to {verb} {subject} {}.", outcome(poll)),
         None if poll.about_me || poll.mine.is_some() => tally,
         // The id, unlike the name, is safe to paste into a shell.
         None => format!(
@@ -360,6 +360,18 @@ pub fn tally(poll: &PollReport) -> String {
     format!("{reason}{yes} yes, {no} no, {needed} needed.{mine}")
 }
 
+/// How a vote has ended. One that nobody opposed has not been lost.
+pub fn outcome(poll: &PollReport) -> &'static str {
+    let is_admission = poll.motion == crate::report::MotionReport::Admit;
+    match poll.carried {
+        Some(true) => "is carried",
+        _ if is_admission && poll.yes >= poll.needed => "has lapsed: the newcomer has gone",
+        _ if poll.no > 0 || poll.yes >= poll.needed => "has failed",
+        _ if is_admission => "has lapsed: too few answered while the newcomer waited",
+        _ => "has lapsed: too few answered",
+    }
+}
+
 /// A failure's message, to stand by itself.
 pub fn sentence(message: &str) -> String {
     let mut letters = message.chars();
@@ -377,6 +389,7 @@ pub fn without_commands(text: &str) -> String {
 fn state(call: &CallState) -> String {
     let view = &call.view;
     let standing = match (call.phase, view.members.len(), call.reached()) {
+        _ if call.is_voted_out() => VOTED_OUT,
         (PhaseReport::Live, 1, _) => "Alone in the call.",
         (PhaseReport::Live, _, 0 | 1) => "Out of touch.",
         (phase, ..) => standing(phase),

@@ -86,6 +86,15 @@ fn a_call_that_asks_tells_a_newcomer_whom_it_denies() {
 }
 
 #[test]
+fn a_newcomer_whom_too_few_answer_is_told_that_and_can_ask_again() {
+    let mut call = call_that_asks();
+    call.talk("0-2", false).vote("0", false).advance(305_000);
+    assert_eq!(endings(&mut call, 3), [Ending::Refused(Refusal::Unanswered)]);
+    let ticket = call.invite(0);
+    call.join("3", &ticket).advance(500).vote("0,1", true).becomes_call_of("0-3", 1_000);
+}
+
+#[test]
 fn a_newcomer_that_loses_its_link_while_the_people_think_is_asked_about_again() {
     let mut call = call_that_asks();
     call.split(&["0-2", "3"]).advance(15_000).heal().advance(2_000);

@@ -154,6 +154,7 @@ fn standing(call: &CallState, voice: Audibility) -> Banner {
             (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
         }
         PhaseReport::Leaving => (Mood::Calm, "Hanging up".into(), String::new()),
+        _ if call.is_voted_out() => (Mood::Bad, "Voted out".into(), wording::VOTED_OUT.into()),
         _ if call.phase == PhaseReport::Returning || count == 0 => {
             (Mood::Bad, "Off the air".into(), why.unwrap_or("Going back into the call.".into()))
         }
@@ -288,6 +289,8 @@ fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {
         "The call lets nobody in at present. If that lasts, regroup to talk in a new one.";
     let is_stalled = call.refusal.as_ref().is_some_and(|why| why.reason == Reason::Stalled);
     match (&call.regroup_offer, call.phase) {
+        // Any call that the others found bars this device.
+        _ if call.is_voted_out() => None,
         (Some(to), _) if *to == call.view.call => Some(wording::UNPROVEN_OFFER),
         (Some(_), _) => Some(follow),
         (None, PhaseReport::CutOff | PhaseReport::Returning) if is_left_out => Some(left_out),

@@ -165,8 +165,7 @@ fn news(report: &Report, glance: &Glance) -> Option<String> {
                 MotionReport::Admit => format!("let {who} into {call}"),
                 MotionReport::Expel => format!("expel {who} from {call}"),
             };
-            let outcome = if poll.carried? { "is carried" } else { "has failed" };
-            Some(format!("The vote to {motion} {outcome}."))
+            poll.carried.map(|_| format!("The vote to {motion} {}.", wording::outcome(poll)))
         }
         _ => wording::Narrator::default().tell(report),
     }

@@ -87,6 +87,7 @@ impl Session {
                 refusal @ (Refusal::Barred
                 | Refusal::Revoked
                 | Refusal::Denied
+                | Refusal::Unanswered
                 | Refusal::Cancelled
                 | Refusal::Unlisted),
             ) if entry.stands_in && cx.peer.trying(id).is_none() => {

@@ -329,7 +329,7 @@ impl Crossing {
         let has_waited = now - self.since >= TELL_BY * if is_short { 2 } else { 1 };
         let is_hopeless = match (refusal, self.cause) {
             (Some(Refusal::Barred | Refusal::Revoked), _) if own.channel().is_some() => None,
-            (Some(Refusal::Denied), _) => None,
+            (Some(Refusal::Denied | Refusal::Unanswered), _) => None,
             (Some(Refusal::Unproven), _) => {
                 // Its view would stand in the way of every further attempt, and of a new ticket's word.
                 if matches!(trial.role, Role::Left { .. }) || !trial.membership.has_voice() {
