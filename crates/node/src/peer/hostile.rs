@@ -159,6 +159,7 @@ impl Site {
                     }
                     peer.handle_saved(now, call, true);
                 }
+                Some(Action::TryDisk) => peer.handle_disk_tried(true),
                 Some(Action::Forget(call)) => _ = self.disks[at].remove(&call),
                 Some(Action::Event(_, Event::View(_))) => self.tally.views += 1,
                 Some(Action::Event(_, Event::Moved { .. })) => self.tally.moves += 1,
