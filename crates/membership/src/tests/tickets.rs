@@ -73,8 +73,8 @@ fn the_error_names_the_cause() {
     for end in "muster4".len()..text.len() {
         assert_eq!(text[..end].parse::<Ticket>(), Err(TicketError::Damaged));
     }
-    for other in ["1", "2", "4"] {
-        assert_eq!(text.replacen('3', other, 1).parse::<Ticket>(), Err(TicketError::Version));
+    for other in ["1", "2", "3", "5"] {
+        assert_eq!(text.replacen('4', other, 1).parse::<Ticket>(), Err(TicketError::Version));
     }
     for text in ["", "hello", "muster", &text[3..]] {
         assert_eq!(text.parse::<Ticket>(), Err(TicketError::Missing));
