@@ -56,6 +56,7 @@ export function confirm({ question, detail, grave, other, applies }) {
 /** @param {HTMLButtonElement} button @param {Choice | undefined} choice */
 function offer(button, choice) {
   button.hidden = !choice;
+  button.dataset.means = choice?.verb ?? "";
   write(button, choice?.verb ?? "");
   button.onclick = choice?.act ?? null;
 }

@@ -96,10 +96,10 @@ export class HandsetSound {
     this.#undone = this.#undone.filter(([number]) => number > done);
   }
 
-  /** The socket is gone. Gives the acts that may have gone with it. */
+  /** The socket is gone, and its acts with it. */
   handleClose() {
     this.#socket = { number: 0, acts: 0 };
-    return this.#undone.splice(0).map(([, act]) => act);
+    this.#undone.splice(0);
   }
 
   /** Has an act go beside the sound too, since its socket may be seconds behind. @param {Act} act */

@@ -1,6 +1,8 @@
 // Alerts, texts, replay, the roll call and positions. The cards stay up whatever else is open.
 
+import { wireAlert } from "./alert.js";
 import { confirm, show } from "./dialogs.js";
+import { draftOf, keepDraft, noteSent, settle, takeBack } from "./drafts.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 
 /** @import { Board, Call, Card, NoteRequest, Notes, Row, Send } from "./scene.js" */
@@ -15,14 +17,22 @@ const [texts, talks, roll] = [
 ];
 const input = findAs(texts, "input", HTMLInputElement);
 
+/** @type {Notes} */
+export const NO_NOTES = {
+  cards: [],
+  boards: [],
+  device: "",
+  raised: null,
+  sharing: false,
+  position: "",
+  wants_fix: false,
+};
+
 /** @param {Send} send */
 export function wireNotes(send) {
-  /** @type {Notes} */
-  let notes = { cards: [], boards: [], sharing: false, position: "", wants_fix: false };
+  let notes = NO_NOTES;
   /** The origin of the call whose dialog is open, which a move does not change. */
   let opened = "";
-  /** The text that was sent last. It comes back if the peer refuses it. */
-  let unsent = "";
   let watch = 0;
   let refix = 0;
   /** Why the browser gives no position. */
@@ -36,15 +46,24 @@ export function wireNotes(send) {
     findButton(dialog, ".close").onclick = () => dialog.close();
   findAs(texts, "form", HTMLFormElement).onsubmit = (event) => {
     event.preventDefault();
-    [unsent, input.value] = [input.value, ""];
-    ask({ text: unsent });
+    noteSent(opened, input.value, board()?.texts.map(idOf) ?? []);
+    ask({ text: input.value });
+    drawDraft();
+    // Or the next words would go to the Send button.
+    input.focus();
   };
+  input.oninput = () => keepDraft(opened, input.value);
+  wireAlert(find(document, "#tickets"), send);
+  takeBack();
+
+  function drawDraft() {
+    if (input.value !== draftOf(opened)) input.value = draftOf(opened);
+  }
 
   /** @param {HTMLDialogElement} dialog @param {Board} of */
   function open(dialog, { origin }) {
-    // A draft must not go to another call than it was written for.
-    if (opened !== origin) input.value = "";
     opened = origin;
+    drawDraft();
     show(dialog, (scene) => scene.notes.boards.some((it) => it.origin === origin));
     drawDialogs();
     if (dialog !== texts) return;
@@ -64,7 +83,8 @@ export function wireNotes(send) {
       button.dataset.means = choice?.verb ?? "";
       write(button, choice?.verb ?? "");
       if (!choice) return;
-      const act = () => send({ note: [call, choice.request] });
+      const act = () =>
+        send({ note: [choice.request === "cancel_alert" ? null : call, choice.request] });
       const grave = { verb: choice.verb, act };
       const question = {
         question: "Cancel your alert?",
@@ -97,16 +117,19 @@ export function wireNotes(send) {
     const list = find(texts, "ul");
     const isAtEnd = list.scrollTop + list.clientHeight >= list.scrollHeight - 8;
     write(find(texts, "h2"), `Texts on ${shown.name}`);
+    write(find(texts, ".earlier"), shown.earlier ?? "");
     drawList(list, "text", shown.texts, idOf, (element, text) => {
       drawRow(element, text);
       element.classList.toggle("mine", text.mine);
       write(find(element, ".words"), text.text);
       findButton(element, "button").hidden = !text.again;
-      findButton(element, "button").onclick = () => ask({ text_again: text.id });
+      findButton(element, "button").onclick = () => {
+        ask({ text_again: text.id });
+        input.focus();
+      };
     });
     if (isAtEnd) list.scrollTop = list.scrollHeight;
     const last = shown.texts.at(-1);
-    if (last?.mine && last.text === unsent) unsent = "";
     if (last && shown.unread > 0 && !document.hidden) ask({ read: last.id });
   }
 
@@ -139,6 +162,8 @@ export function wireNotes(send) {
     findButton(roll, ".end").onclick = () => ask("end_roll_call");
     find(roll, "#missing-title").hidden = shown.missing.length === 0;
     drawList(find(roll, ".missing"), "row", shown.missing, idOf, drawRow);
+    find(roll, "#unaware-title").hidden = shown.unaware.length === 0;
+    drawList(find(roll, ".unaware"), "row", shown.unaware, idOf, drawRow);
     drawList(find(roll, ".places"), "row", shown.places, idOf, drawRow);
     write(find(roll, ".position"), `${notes.position} ${trouble}`);
     const share = findButton(roll, ".share");
@@ -178,6 +203,12 @@ export function wireNotes(send) {
     draw(next) {
       const isNew = next.cards[0]?.id !== notes.cards[0]?.id;
       notes = next;
+      if (settle(notes)) for (const form of document.forms) form.reset();
+      drawDraft();
+      write(
+        find(document, "#pile"),
+        notes.cards.length > 1 ? `${notes.cards.length} alerts and messages` : "",
+      );
       drawList(find(document, "#cards"), "note", notes.cards, idOf, drawCard);
       if (isNew) find(document, "#cards").scrollTop = 0;
       drawDialogs();
@@ -188,30 +219,29 @@ export function wireNotes(send) {
     drawButtons(section, { id, name }) {
       const own = notes.boards.find(({ call }) => call === id);
       if (!own) return;
-      write(findButton(section, ".texts"), own.unread ? `Texts (${own.unread})` : "Texts");
+      write(
+        findButton(section, ".texts"),
+        own.unread
+          ? `Texts (${own.unread}${own.earlier && own.unread === own.texts.length ? "+" : ""})`
+          : "Texts",
+      );
       findButton(section, ".texts").onclick = () => open(texts, own);
       findButton(section, ".talks").onclick = () => open(talks, own);
       findButton(section, ".roll").onclick = () => open(roll, own);
-      findButton(section, ".alert").onclick = () =>
-        confirm({
-          question: `Raise an alert on ${name}?`,
-          detail:
-            "It sounds for everybody until they acknowledge it. Your microphone stays as it is.",
-          grave: { verb: "Raise the alert", act: () => send({ note: [id, "alert"] }) },
-          applies: ({ calls }) => calls.some((call) => call.id === id),
-        });
+      wireAlert(section, send, { id, name });
     },
 
-    /** The peer has refused the last act, or may never have got it. */
+    /** The peer has refused the last act, or may never have got it. Says if that may cost a text. */
     handleProblem() {
-      if (!input.value) input.value = unsent;
-      unsent = "";
+      const isAny = takeBack();
+      drawDraft();
+      return isAny;
     },
   };
 }
 
 /** A card is in reach while a dialog is open, so its question takes that one's place. @type {typeof confirm} */
 function confirmNow(asking) {
-  for (const dialog of [texts, talks, roll]) dialog.close();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   confirm(asking);
 }

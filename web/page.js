@@ -1,5 +1,6 @@
 // Draws each scene that the peer sends, and sends back what the person does.
 
+import { followAlert, loseAlerts, pursueAlerts } from "./alert.js";
 import { focusTalk, wireButton } from "./button.js";
 import { drawDesk, drawRing, wireTickets } from "./desk.js";
 import {
@@ -13,7 +14,7 @@ import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
 import { askToRegroup, drawFrozen } from "./frozen.js";
 import { HandsetSound } from "./handset.js";
 import { connect } from "./line.js";
-import { wireNotes } from "./notes.js";
+import { NO_NOTES, wireNotes } from "./notes.js";
 import { drawPeople } from "./people.js";
 import { isHandset, renewedSecret, secret, takeSecret } from "./secret.js";
 import { wireSettings } from "./settings.js";
@@ -67,6 +68,7 @@ findButton(trouble, "button").onclick = () => sound.start();
 const line = secret() ? connect("/scene", renewedSecret, handle, handleClose) : null;
 /** @type {Send} */
 const send = (act) => {
+  followAlert(act);
   handset?.follow(act);
   if (line?.send(JSON.stringify(act))) handset?.hurry(act);
 };
@@ -80,8 +82,6 @@ const settings = line && wireSettings(send, showProblem);
 let scene;
 /** Whether the last peer said why it ended. */
 let hasEnded = false;
-/** The calls in which a handset's person has raised an alert that its laptop may lack. */
-const unraised = /** @type {Set<string | null>} */ (new Set());
 let problem = "";
 let problemTimer = 0;
 let staleTimer = 0;
@@ -114,10 +114,7 @@ function handle(data) {
   scene = word.scene;
   draw(scene);
   handset?.draw(scene.button);
-  for (const call of unraised) {
-    send({ note: [scene.calls.some(({ id }) => id === call) ? call : null, "alert"] });
-  }
-  unraised.clear();
+  pursueAlerts(scene, send);
   if (first) {
     focusTalk();
     // Also when it is not needed yet, so that the browser does not ask in the middle of a ring.
@@ -128,11 +125,8 @@ function handle(data) {
 
 function handleClose() {
   if (handset) settings?.reopen();
-  for (const act of handset?.handleClose() ?? []) {
-    if (typeof act === "string") continue;
-    const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
-    if (request === "alert" || request === "urgent") unraised.add(call);
-  }
+  handset?.handleClose();
+  loseAlerts();
   notes.handleProblem();
   if (!hasEnded) end(LOST);
 }
@@ -149,7 +143,7 @@ function end(why) {
     ...nothing,
     button: { ...why, state: "useless", urgent: false, call: null },
     alarm: null,
-    notes: { cards: [], boards: [], sharing: false, position: "", wants_fix: false },
+    notes: NO_NOTES,
     notices: [],
     ending,
   });
@@ -189,6 +183,9 @@ function draw(scene) {
   }
   find(document, "#tickets").hidden = standby === null;
   drawStatus(own, calls);
+  // The header names the channel that the button does.
+  if (button.state === "waiting") find(document, "#own").hidden = true;
+  find(document, "#status .banner").hidden = button.state === "waiting";
   drawDesk(desk, send);
   drawButton(button);
   drawUrgent(button, own);
@@ -201,7 +198,12 @@ function draw(scene) {
   drawQuestions(calls);
   drawFrozen(calls, send);
   drawList(find(document, "#calls"), "call", calls, idOf, (section, call) => {
-    drawCall(section, call, call === own, calls.length > 1);
+    drawCall(
+      section,
+      call,
+      call === own && button.state !== "waiting",
+      calls.length > 1 || button.state === "waiting",
+    );
   });
   updateDialogs(scene);
   drawRing(ring, send);

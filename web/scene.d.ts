@@ -96,6 +96,8 @@ export interface Ask {
 export interface Notes {
   cards: Card[];
   boards: Board[];
+  device: string;
+  raised: boolean | null;
   sharing: boolean;
   position: string;
   wants_fix: boolean;
@@ -113,9 +115,11 @@ export interface Board {
   name: string;
   texts: (Row & { text: string; mine: boolean; again: boolean })[];
   unread: number;
+  earlier: string | null;
   talks: (Row & { number: number; mine: boolean; playing: boolean })[];
   roll: string | null;
   missing: Row[];
+  unaware: Row[];
   places: Row[];
 }
 
@@ -199,11 +203,13 @@ export type SettingsWord =
   | { state: Settings; lasting: string | null }
   | { scanned: Scanned }
   | { problem: string }
+  | { loss: string }
   | { pairing: Pairing }
   | { restarting: boolean };
 
 export type SettingsAct =
   | { card: string }
+  | { anyway: SettingsAct }
   | "end_shift"
   | { add_handset: string }
   | { pair: string }

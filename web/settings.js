@@ -36,9 +36,15 @@ export function wireSettings(sendGesture, tellProblem) {
   /** Takes what the last picture said. @type {(found: Scanned) => void} */
   let scanned = () => {};
   let unanswered = 0;
+  /** The act that waits for its reply. @type {SettingsAct | undefined} */
+  let last;
   const line = connect("/settings", secret, handle, () => scanned(NO_CODE), handleOpen);
   /** @param {SettingsAct} act */
-  const send = (act) => (line.send(JSON.stringify(act)) ? unanswered++ : tellProblem(UNDONE));
+  const send = (act) => {
+    last = act;
+    if (line.send(JSON.stringify(act))) unanswered++;
+    else tellProblem(UNDONE);
+  };
   /** @param {ArrayBuffer} picture @returns {Promise<Scanned>} */
   const read = (picture) =>
     new Promise((resolve) => {
@@ -62,7 +68,21 @@ export function wireSettings(sendGesture, tellProblem) {
     } else if ("scanned" in word) scanned(word.scanned);
     else if ("problem" in word) tellProblem(word.problem);
     else if ("pairing" in word) showPairing(word.pairing);
-    else if (word.restarting) restartedAt = performance.now();
+    else if ("loss" in word) askAgain(word.loss);
+    else if (word.restarting) [restartedAt, last] = [performance.now(), undefined];
+  }
+
+  /** @param {string} loss */
+  function askAgain(loss) {
+    const anyway = last;
+    if (!anyway) return;
+    turnTo();
+    confirm({
+      question: "Delete what has not been sent?",
+      detail: `${loss} If you go on, that is lost for good.`,
+      grave: { verb: "Delete it and go on", act: () => send({ anyway }) },
+      applies: (it) => !it.ending,
+    });
   }
 
   /** @param {string | null} text */

@@ -19,6 +19,8 @@ const control = findButton(document, "#urgent");
 export function wireUrgent(send) {
   let urgent = false;
   let call = "";
+  /** The chosen channel has no call, or there is none. An alert needs none. */
+  let isOffAir = false;
   let tappedAt = -Infinity;
   /** Judged by the taps' own times, since a slow page may get to the second late. */
   let armedAt = -Infinity;
@@ -34,7 +36,8 @@ export function wireUrgent(send) {
     if (urgent || timeStamp - tappedAt < BOUNCE_MS) return;
     tappedAt = timeStamp;
     const isSecond = timeStamp < armedAt + ARMED_MS;
-    if (isSecond) send({ order: [call, "urgent"] });
+    if (isSecond && isOffAir) send({ note: [null, "alert"] });
+    if (isSecond && call) send({ order: [call, "urgent"] });
     armedAt = isSecond ? -Infinity : timeStamp;
     setTimeout(draw, ARMED_MS + 1);
     draw();
@@ -45,7 +48,8 @@ export function wireUrgent(send) {
     if (button.urgent || call !== (own?.id ?? "")) armedAt = -Infinity;
     call = own?.id ?? "";
     urgent = button.urgent;
-    control.disabled = !own || ["unattended", "useless"].includes(button.state);
+    isOffAir = !own || button.state === "waiting";
+    control.disabled = !isOffAir && ["unattended", "useless"].includes(button.state);
     draw();
   };
 }

@@ -5,24 +5,31 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use muster_node::{
-    Card, Clearance, Entry, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store,
+    Card, Clearance, Entry, Held, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store,
     read_setting,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{Cardholder, Disowned, OrgReport};
+use muster_session::report::Unsent;
 use muster_session::session::ControlRequest;
 
 use super::files;
 use crate::output::Printer;
 use crate::process::NAME;
 use crate::settings::Handsets;
+use crate::settings::Loss;
 
 /// How many notices one request takes to a running peer, whose audio waits while it checks them.
 const AT_ONCE: usize = 32;
 /// How long another command may keep the home.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, Failure> {
+pub fn init(
+    path: &Path,
+    words: &[String],
+    replace: bool,
+    discard: bool,
+) -> Result<OrgReport, Failure> {
     let text = files::read_words(words, Reason::BadCard)?;
     crate::destination::conceal(words);
     let card = check_card(path, &text)?;
@@ -34,7 +41,39 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, F
             "this laptop has handsets, which bear its present name: remove them on the page first",
         ));
     }
+    if !discard {
+        spare_notes(path, &card)?;
+    }
     take_card(path, &card, replace).map(|()| OrgReport::Initialised(Cardholder::of(&card)))
+}
+
+/// Refuses a card that would cut off an alert that stands, or notes that nobody else has.
+fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
+    let Ok(home) = Home::open(path) else { return Ok(()) };
+    let (me, mut store) = (home.identity().device(), Store::new(home.calls()?));
+    let (board, records) = (store.peek_notes(me), store.load()?);
+    let old = home.card().map_or(&[][..], Card::channels);
+    let is_lost = |held: &&Held| {
+        let origin = held.note.origin;
+        let mut given_up = old.iter().filter(|it| !card.channels().contains(it));
+        me != card.credential().device
+            || given_up.any(|channel| {
+                let mut saved = records.iter().filter(|it| it.call.origin() == origin);
+                saved.any(|it| it.channel().is_some_and(|(_, it)| it == *channel))
+                    || board
+                        .title(origin)
+                        .is_some_and(|(_, title)| title == channel.name().as_str())
+            })
+    };
+    let has_alert =
+        board.all().filter(is_lost).any(|it| it.is_standing_alert() && it.note.author == me);
+    let loss = Loss { has_alert, unsent: Unsent::of(board.unsent().filter(is_lost)) };
+    loss.words().map_or(Ok(()), |words| {
+        Err(Reason::NotPossible.because(format!(
+            "that card would cut off this device's notes. {words} First start Muster in reach of the \
+             others and cancel any alert, or add --discard-notes"
+        )))
+    })
 }
 
 /// The card in `text`, unless the home at `path` knows it to be revoked.

@@ -38,6 +38,9 @@ pub enum EnrolmentCommand {
         /// Give up the card and the saved calls that this home has now
         #[arg(long)]
         replace: bool,
+        /// Delete even the texts and alerts that nobody else has yet
+        #[arg(long)]
+        discard_notes: bool,
         #[command(flatten)]
         common: HomeArgs,
     },
@@ -133,7 +136,9 @@ impl EnrolmentCommand {
 
     fn carry_out(self, home: PathBuf) -> Result<OrgReport, Failure> {
         match self {
-            Self::Init { card, replace, .. } => device::init(&home, &card, replace),
+            Self::Init { card, replace, discard_notes, .. } => {
+                device::init(&home, &card, replace, discard_notes)
+            }
             Self::Notice { notices, .. } if notices.is_empty() => device::list_notices(&home),
             Self::Notice { notices, .. } => device::take_notices(&home, &notices),
             Self::Org(OrgCommand::Create { name, .. }) => {

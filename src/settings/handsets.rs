@@ -145,6 +145,17 @@ impl Handsets {
         )
     }
 
+    /// What removing it would lose.
+    pub fn loss(&self, id: &str) -> Option<String> {
+        let name = lock(&self.running).get(id)?.name.clone();
+        Some(match super::Loss::of_running(&self.folder.join(id)) {
+            Ok(loss) => format!("The handset of {name} says: {}", loss.words()?),
+            Err(_) => format!(
+                "The handset of {name} does not answer, and may have an alert or texts that nobody else has."
+            ),
+        })
+    }
+
     /// Has it hang up, and deletes its identity, its card and its log.
     pub fn remove(&self, id: &str) -> Result<(), Failure> {
         let handset = lock(&self.running).remove(id).ok_or_else(unknown)?;

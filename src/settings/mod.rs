@@ -2,6 +2,7 @@
 
 mod buttons;
 mod handsets;
+mod loss;
 mod scan;
 mod shift;
 
@@ -11,13 +12,14 @@ use std::sync::{Arc, Mutex};
 use muster_node::{Handle, Home, Name};
 use muster_session::failure::{Failure, Reason};
 use muster_session::screen::{Screens, Settings};
-use muster_session::session::Session;
+use muster_session::session::{ControlRequest, NoteRequest, Session, Subscriber};
 use muster_session::sound::lock;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use self::buttons::{Buttons, Role};
 pub use self::handsets::{Carrying, Handsets, follow_laptop, root_of};
+pub use self::loss::Loss;
 pub use self::scan::read_code;
 pub use self::shift::{ShiftChange, is_restarted, restart};
 
@@ -47,6 +49,8 @@ enum Act {
     /// Take the next key that goes down.
     PickButton(Role),
     ForgetButton(Role),
+    /// Do that, though the person has been told what it loses.
+    Anyway(Box<Act>),
 }
 
 impl DeviceSettings {
@@ -75,13 +79,11 @@ impl DeviceSettings {
         lock(&self.change).take()
     }
 
-    fn change_shift(&self, change: ShiftChange) -> Result<(), Failure> {
-        let calls = self.session.call(Session::glance)?.calls;
+    fn change_shift(&self, change: ShiftChange, anyway: bool) -> Result<Value, Failure> {
+        let loss = Loss::of_running(&self.home)?;
         let problem = match change {
             // Nobody could cancel it afterwards.
-            _ if calls.iter().flat_map(|(_, call)| &call.notes.alerts).any(|it| it.mine) => {
-                "your alert still stands: cancel it first"
-            }
+            _ if loss.has_alert => "your alert still stands: cancel it first",
             _ if !self.stays_up => {
                 "this device was started for one call: start it with `muster up`"
             }
@@ -91,9 +93,15 @@ impl DeviceSettings {
                 "the handsets' members know this laptop by its present name: remove them first"
             }
             _ => {
+                if let Some(words) = loss.words().filter(|_| !anyway) {
+                    return Ok(json!({"loss": words}));
+                }
                 lock(&self.change).get_or_insert(change);
+                // Nobody could end a roll call afterwards. It fails if there is none.
+                let end = ControlRequest::Note { call: None, request: NoteRequest::EndRollCall };
+                self.session.post(|session, cx| drop(session.serve(cx, end, Subscriber::new().0)));
                 self.session.post(Session::hang_up_all);
-                return Ok(());
+                return Ok(json!({"restarting": true}));
             }
         };
         Err(Reason::NotPossible.because(problem))
@@ -113,16 +121,27 @@ impl Settings for DeviceSettings {
         let refused = || Reason::NotPossible.because("this device cannot do that");
         let handsets = || self.handsets.as_ref().ok_or_else(refused);
         let buttons = || self.buttons.as_ref().ok_or_else(refused);
-        match serde_json::from_value(act).map_err(|_| refused())? {
-            Act::Card(text) => self.change_shift(ShiftChange::begin(&self.home, &text)?)?,
-            Act::EndShift => self.change_shift(ShiftChange::End)?,
+        let (act, anyway) = match serde_json::from_value(act).map_err(|_| refused())? {
+            Act::Anyway(act) => (*act, true),
+            act => (act, false),
+        };
+        match act {
+            Act::Anyway(_) => return Err(refused()),
+            Act::Card(text) => {
+                return self.change_shift(ShiftChange::begin(&self.home, &text)?, anyway);
+            }
+            Act::EndShift => return self.change_shift(ShiftChange::End, anyway),
             Act::AddHandset(name) => {
                 let name: Name =
                     name.trim().parse().map_err(|it| Reason::NotPossible.because(it))?;
                 return handsets()?.pair(&handsets()?.add(&name)?);
             }
             Act::Pair(id) => return handsets()?.pair(&id),
-            Act::RemoveHandset(id) => handsets()?.remove(&id)?,
+            Act::RemoveHandset(id) => match (!anyway).then(|| handsets().ok()?.loss(&id)).flatten()
+            {
+                Some(words) => return Ok(json!({"loss": words})),
+                None => handsets()?.remove(&id)?,
+            },
             Act::PickButton(role) => buttons()?.pick(role),
             Act::ForgetButton(role) => buttons()?.forget(role)?,
         }

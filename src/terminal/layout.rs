@@ -18,7 +18,7 @@ const KEYS: [&str; 2] = [
     "i: invite   s: safety code   ↑↓ then x: expel   p: open the page",
 ];
 const DESK_KEYS: &str = "1 to 9: a channel   c: ring somebody";
-const IDLE_KEYS: &str = "p: open the page   Ctrl-C: stop";
+const IDLE_KEYS: &str = "e: alert   p: open the page   Ctrl-C: stop";
 /// The columns that one person takes, if the terminal has them.
 const CELL: usize = 38;
 
@@ -80,9 +80,9 @@ impl Rows {
         }
         match &view.sheet {
             Sheet::Invitation(invitation) => self.invitation(invitation, height),
-            Sheet::Board(picked) => {
-                view.board().into_iter().for_each(|it| self.board(scene, it, *picked, height))
-            }
+            Sheet::Board(picked) => view.board().into_iter().for_each(|it| {
+                self.board(scene, it, (*picked, &mut view.page.borrow_mut()), height)
+            }),
             Sheet::SafetyCodes(call) => self.safety_codes(call),
             _ => {
                 scene.notices.iter().for_each(|notice| self.text(&format!("! {notice}"), bold()));

@@ -2,6 +2,7 @@
 
 mod notes;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,9 +14,10 @@ use muster_session::screen::call_scene::{Ask, CallScene, MemberRow};
 use muster_session::screen::desk::RingScene;
 use muster_session::screen::scene::Scene;
 use muster_session::screen::{Backlog, Gesture, Invitation, Screens};
-use muster_session::session::{CallRequest, Dial};
+use muster_session::session::{CallRequest, Dial, NoteRequest};
 use muster_session::wording::sentence;
 
+pub use self::notes::TextPage;
 use super::answer::{Answer, Offer};
 use super::guard::Guard;
 
@@ -44,6 +46,7 @@ pub struct TerminalView {
     /// The call that the keys last acted on, and how many calls have had that place.
     turn: (String, u32),
     card: notes::CardOnOffer,
+    pub page: RefCell<TextPage>,
     pub backlog: Backlog,
     guard: Guard,
     /// Whether the next scene shows what a key has done.
@@ -81,6 +84,7 @@ impl TerminalView {
             panicked_at: None,
             turn: Default::default(),
             card: Default::default(),
+            page: Default::default(),
             backlog: Backlog::new(muster_node::now()),
             guard: Guard::default(),
             has_acted: false,
@@ -91,6 +95,7 @@ impl TerminalView {
         if self.held_until.is_some_and(|until| until <= now) {
             self.let_go();
         }
+        self.follow_board();
         let before = self.ticket_rounds();
         let aim = (self.is_open(), self.buttons_call());
         self.scene = self.screens.scene().or(self.scene.take());
@@ -186,6 +191,9 @@ impl TerminalView {
             Sheet::Confirm(_, None, act) if key == KeyCode::Char('y') => {
                 let is_urgent = matches!(act, Gesture::Order(_, CallRequest::Urgent));
                 self.panicked_at = is_urgent.then_some(now);
+                if is_urgent && self.is_off_air() {
+                    self.act(Gesture::Note(None, NoteRequest::Alert));
+                }
                 self.act(act)
             }
             _ => {}
@@ -293,7 +301,7 @@ impl TerminalView {
     }
 
     fn handle_command(&mut self, key: KeyCode) {
-        let Some(call) = self.call().cloned() else { return };
+        let Some(call) = self.call().cloned() else { return self.handle_alert_key(key) };
         let order = |order| Gesture::Order(call.id.clone(), order);
         // Until there has been a second call, no key can have been meant for another.
         let number = Some(self.turn.1).filter(|turn| *turn > 1);

@@ -135,6 +135,36 @@ fn alerts_texts_and_the_roll_call_have_keys_and_a_stale_key_acknowledges_nothing
 }
 
 #[test]
+fn the_board_marks_as_read_only_the_texts_that_it_has_drawn() {
+    let mut window = Window::open("");
+    (0..30).for_each(|number| _ = window.devices[0].ask(&["text", &format!("order-{number:02}")]));
+    window.shows("(29 more)");
+    window.types("b");
+    window.shows("PageDown: later");
+    window.shows("order-01");
+    let is_read = |window: &Window, at: usize| {
+        window.devices[1].ask(&["status"])["calls"][0]["texts"][at]["read"] == true
+    };
+    eventually(|| is_read(&window, 1).then_some(()));
+    assert!(!is_read(&window, 29));
+    eventually(|| {
+        window.types("\x1b[6~");
+        is_read(&window, 29).then_some(())
+    });
+}
+
+#[test]
+fn the_number_that_has_acknowledged_an_alert_does_not_clear_it() {
+    let mut window = Window::open("");
+    window.devices[0].ask(&["alert"]);
+    window.shows("k1: acknowledge");
+    window.devices[0].ask(&["leave"]);
+    window.shows("out of the call");
+    window.devices[1].ask(&["acknowledge"]);
+    window.shows("k2: clear");
+}
+
+#[test]
 fn a_stalled_terminal_holds_up_neither_the_button_nor_any_way_to_hang_up() {
     let ways: [fn(&mut Window); 3] = [
         |window| window.bobs.signal(Signal::SIGTERM),

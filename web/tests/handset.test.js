@@ -347,3 +347,31 @@ test("a handset's shift can be ended after a power cut has left its sockets open
   await confirm(phone, "End shift");
   await button(phone, "Take a card").waitFor();
 });
+
+test("a handset whose phone has gone is missing on the roll, and is not removed unasked with its alert", async (t) => {
+  const { lan, laptop, desk } = await laptopOnLan(t);
+  const ana = new Peer(t, "Ana");
+  ana.listen = laptop.listen;
+  await ana.start("call");
+  const { certificate, page } = await addHandset(desk, "Hal");
+  await lan.install(certificate);
+  const phone = await lan.browse(page);
+  await confirm(desk, "Back");
+  await joinWith(phone, ana);
+  await button(phone, /^Alert$/).tap();
+  await confirm(phone, "Raise the alert");
+  await sees(phone, "Delivered to 1 of 1");
+  ana.ask("roll-call");
+  const isInTouch = () => ana.ask("status").calls[0].roll_calls[0].unanswered[0].in_touch;
+  await eventually("he is in touch", isInTouch);
+  await phone.close();
+  await eventually("he is missing", () => !isInTouch());
+
+  await button(desk, "This device").tap();
+  await button(desk, "Remove Hal").tap();
+  await confirm(desk, "Remove");
+  await sees(desk, "its person may need help");
+  assert.equal(ana.ask("status").calls[0].members.length, 2);
+  await confirm(desk, "Delete it and go on");
+  await eventually("he has left", () => ana.ask("status").calls[0].members.length === 1);
+});

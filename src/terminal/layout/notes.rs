@@ -7,7 +7,7 @@ use muster_session::session::NoteRequest;
 use muster_session::wording::notes::printable;
 
 use super::{Rows, bold};
-use crate::terminal::view::{Sheet, TerminalView};
+use crate::terminal::view::{Sheet, TerminalView, TextPage};
 
 pub const KEYS: &str = "e: alert   t: text   v: replay   b: texts, talk, roll call";
 pub const BOARD_KEYS: &str = "\u{2191}\u{2193} then Enter: play   s: say yours again   t: text   g: send it to the away\n\
@@ -60,7 +60,7 @@ impl Rows {
         &mut self,
         scene: &Scene,
         board: &BoardScene,
-        picked: Option<u32>,
+        (picked, page): (Option<u32>, &mut TextPage),
         height: usize,
     ) {
         let third = (height.saturating_sub(self.rows.len()) / 3).max(2);
@@ -91,17 +91,33 @@ impl Rows {
             ));
         }
         self.text(&scene.notes.position, ContentStyle::new());
-        self.text("Texts", bold());
+        self.texts(board, page, height);
+    }
+
+    /// The newest that fit, unless that would pass over one that is unread.
+    fn texts(&mut self, board: &BoardScene, page: &mut TextPage, height: usize) {
+        let mut spans = Vec::new();
         let mut texts = Rows { width: self.width, rows: Vec::new() };
-        for TextRow { row, text, .. } in &board.texts {
+        for TextRow { row, text, read, .. } in &board.texts {
+            let start = texts.rows.len();
             texts.text(&format!("{}, {}", row.who, row.detail), bold());
             let indented =
                 textwrap::Options::new(self.width).initial_indent("  ").subsequent_indent("  ");
             texts
                 .rows
                 .extend(textwrap::wrap(&printable(text), indented).into_iter().map(String::from));
+            spans.push((start..texts.rows.len(), &row.id, *read));
         }
-        let room = height.saturating_sub(self.rows.len());
-        self.rows.extend(texts.rows.drain(texts.rows.len().saturating_sub(room)..));
+        let room = height.saturating_sub(self.rows.len() + 1);
+        let tail = texts.rows.len().saturating_sub(room);
+        let unread = spans.iter().find(|(.., read)| !read).map(|(rows, ..)| rows.start);
+        let top = page.top.or(unread).unwrap_or(tail).min(tail);
+        let drawn = top..texts.rows.len().min(top + room);
+        let seen = spans.iter().rfind(|(rows, ..)| rows.end <= drawn.end).map(|it| it.1.clone());
+        let up = if top > 0 { "   PageUp: earlier" } else { "" };
+        let down = if top < tail { "   PageDown: later" } else { "" };
+        self.text(&format!("Texts{up}{down}"), bold());
+        self.rows.extend(texts.rows.drain(drawn.clone()));
+        *page = TextPage { top: (top < tail).then_some(top), drawn, seen };
     }
 }

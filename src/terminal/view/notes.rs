@@ -1,18 +1,31 @@
 //! The keys for alerts, texts, replay, the roll call and positions.
 
+use std::ops::Range;
+
 use crossterm::event::KeyCode;
 use muster_node::MAX_TEXT;
 use muster_session::screen::Gesture;
+use muster_session::screen::button::Switch;
 use muster_session::screen::notes::{BoardScene, Card};
 use muster_session::session::{NoteRequest, Sharing};
 
 use super::{Sheet, TerminalView};
 use crate::terminal::answer::Offer;
 
-/// The card that `k` and `j` answer, with the number that they must quote. Each card that takes this
+/// The card that `k` and `j` answer, with the number that they must quote. Each choice that takes this
 /// place gets a new number, so a stale one is never the start of the one on offer.
 #[derive(Default)]
-pub struct CardOnOffer(Option<String>, u32);
+pub struct CardOnOffer(Option<(String, &'static str)>, u32);
+
+/// Which of the texts are on the board. Only the layout knows how many fit.
+#[derive(Default)]
+pub struct TextPage {
+    /// The first row, unless it follows the newest.
+    pub top: Option<usize>,
+    /// The rows that were last drawn, and the last text that ended in them or before.
+    pub drawn: Range<usize>,
+    pub seen: Option<String>,
+}
 
 impl TerminalView {
     pub(super) fn follow_cards(&mut self) {
@@ -20,15 +33,23 @@ impl TerminalView {
         let first = cards.find(|card| {
             card.choices.first().is_some_and(|it| it.request != NoteRequest::CancelAlert)
         });
-        let id = first.map(|card| card.id.clone());
+        let id = first.map(|card| (card.id.clone(), card.choices[0].verb));
         if id != self.card.0 {
             self.card = CardOnOffer(id, self.card.1 + u32::from(first.is_some()));
         }
     }
 
+    /// Marks as read the texts that the board has shown.
+    pub(super) fn follow_board(&mut self) {
+        let seen = self.page.get_mut().seen.take();
+        if let Some((seen, board)) = seen.zip(self.board().filter(|it| it.unread > 0)) {
+            self.act(Gesture::Note(Some(board.call.clone()), NoteRequest::Read(seen)));
+        }
+    }
+
     /// The number that answers `card`, if it is on offer.
     pub fn number_of(&self, card: &Card) -> Option<u32> {
-        (self.card.0.as_ref() == Some(&card.id)).then_some(self.card.1)
+        self.card.0.as_ref().is_some_and(|(id, _)| *id == card.id).then_some(self.card.1)
     }
 
     /// The board of the call that the keys act on.
@@ -49,28 +70,41 @@ impl TerminalView {
         Some(Offer { question: format!("{}: {}.", card.headline, choice.verb), number, act })
     }
 
+    /// Whether the chosen channel has no call, or there is none.
+    pub(super) fn is_off_air(&self) -> bool {
+        self.scene
+            .as_ref()
+            .is_none_or(|it| it.calls.is_empty() || it.button.state == Switch::Waiting)
+    }
+
+    /// An alert needs no call. With none, it is all that an urgent press can do.
+    pub(super) fn handle_alert_key(&mut self, key: KeyCode) {
+        let (question, call, request) = match (key, self.call().filter(|_| !self.is_off_air())) {
+            (KeyCode::Char('w'), _) => {
+                ("Cancel your alert?".into(), None, NoteRequest::CancelAlert)
+            }
+            (KeyCode::Char('e' | 'u'), None) => {
+                ("Raise an alert?".into(), None, NoteRequest::Alert)
+            }
+            (KeyCode::Char('e'), Some(call)) => (
+                format!("Raise an alert on {}?", call.name),
+                Some(call.id.clone()),
+                NoteRequest::Alert,
+            ),
+            _ => return,
+        };
+        self.sheet = Sheet::Confirm(question, None, Gesture::Note(call, request));
+    }
+
     pub(super) fn handle_note_key(&mut self, key: KeyCode) {
-        let Some(BoardScene { call, name, texts, .. }) = self.board().cloned() else { return };
+        let Some(BoardScene { call, name, .. }) = self.board().cloned() else { return };
         let note = |request| Gesture::Note(Some(call.clone()), request);
         match key {
-            KeyCode::Char('e') => {
-                self.sheet = Sheet::Confirm(
-                    format!("Raise an alert on {name}?"),
-                    None,
-                    note(NoteRequest::Alert),
-                );
-            }
-            KeyCode::Char('w') => {
-                let act = Gesture::Note(None, NoteRequest::CancelAlert);
-                self.sheet = Sheet::Confirm("Cancel your alert?".into(), None, act);
-            }
+            KeyCode::Char('e' | 'w') => self.handle_alert_key(key),
             KeyCode::Char('t') => self.sheet = Sheet::Text(call, name, String::new()),
             KeyCode::Char('v') => self.act(note(NoteRequest::Replay(None))),
             KeyCode::Char('b') => {
-                texts
-                    .last()
-                    .into_iter()
-                    .for_each(|it| self.act(note(NoteRequest::Read(it.row.id.clone()))));
+                self.page.take();
                 self.sheet = Sheet::Board(None);
             }
             _ => {}
@@ -87,6 +121,15 @@ impl TerminalView {
                 let step = if key == KeyCode::Up { talks.len().saturating_sub(1) } else { 1 };
                 picked =
                     talks.get(at.map_or(0, |at| (at + step) % talks.len())).map(|it| it.number);
+                None
+            }
+            KeyCode::PageUp | KeyCode::PageDown => {
+                let TextPage { top, drawn, .. } = self.page.get_mut();
+                *top = Some(if key == KeyCode::PageUp {
+                    drawn.start.saturating_sub(drawn.len())
+                } else {
+                    drawn.end
+                });
                 None
             }
             KeyCode::Enter | KeyCode::Char('v') => Some(NoteRequest::Replay(picked)),

@@ -1,12 +1,13 @@
 //! No alert, text or missing person goes with a call, a restart or a disk.
 
+use muster_node::Person;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use super::{alert, state};
 use crate::bad_disk::{BadDisk, Fault};
 use crate::page::{Page, scene};
-use crate::support::{Device, Process, call_of, enrolled, eventually};
+use crate::support::{Device, Process, authority, call_of, enrolled, eventually};
 
 /// Two who are up on one channel.
 fn pair() -> ([Device; 2], [Process; 2]) {
@@ -165,4 +166,74 @@ fn a_roll_call_keeps_its_answers_and_its_missing_through_an_exit_and_lists_no_re
         status.contains("1 of 2 have answered") && status.contains("Cy (C-3): last contact"),
         "{status}"
     );
+}
+
+#[test]
+fn a_hang_up_lets_texts_leave_and_names_those_that_cannot() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [mut ann, mut bob] = call_of(&devices);
+    let _commands = [0; 4].map(|_| devices[0].run(&["text", &"x".repeat(1_000)]));
+    (0..4).for_each(|_| drop(ann.next("text")));
+    ann.signal(Signal::SIGINT);
+    ann.next("ended");
+    if !ann.printed("unsent") {
+        (0..4).for_each(|_| drop(bob.next("text")));
+    }
+
+    let ([ann, _bob], [_anns, bobs]) = pair();
+    drop(bobs);
+    ann.ask(&["text", "handover"]);
+    assert!(ann.words(&["leave"]).contains("Nobody else has 1 of your texts yet."));
+}
+
+#[test]
+fn a_new_card_deletes_no_alert_or_unsent_text_unless_the_person_says_so() {
+    let ([ann, _bob], [anns, bobs]) = pair();
+    drop(bobs);
+    ann.ask(&["alert"]);
+    ann.ask(&["text", "handover"]);
+    drop(anns);
+    let (name, callsign) = ("Cy".parse().unwrap(), "C-3".parse().unwrap());
+    let card = authority().card(&Person { name, callsign, channels: Vec::new() }, 0).text();
+    let refusal = ann.run(&["init", "--replace", &card]).fails(3, "not_possible");
+    assert!(
+        refusal.contains("alert still stands") && refusal.contains("1 of your texts"),
+        "{refusal}"
+    );
+    ann.ask(&["init", "--replace", "--discard-notes", &card]);
+}
+
+#[test]
+fn an_old_id_of_a_call_still_takes_a_text_and_an_alert_after_a_restart_is_new() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    let first = ann.ask(&["alert"]);
+    drop(anns);
+    let (mut anns, _) = ann.up(&[]);
+    assert_ne!(ann.ask(&["alert"])["id"], first["id"]);
+    anns.until("view", |it| it["call"] != first["call"] && it["members"][1].is_string());
+    ann.ask(&["text", "still here", "--call", first["call"].as_str().unwrap()]);
+    bobs.next("text");
+    assert_eq!(state(&bob, "texts").len(), 1);
+}
+
+#[test]
+fn a_position_grows_older_on_the_roll_and_on_an_alert() {
+    let ([ann, bob], [mut anns, _bobs]) = pair();
+    bob.ask(&["position", "on"]);
+    let fix = json!({"note": [null, {"fix": {"latitude": 51.5, "longitude": 0.1, "age": 60}}]});
+    let mut page = Page::of(&bob).watch();
+    page.send(fix.to_string().into()).unwrap();
+    let sent = anns.next("position")["age"].as_u64();
+    bob.ask(&["alert"]);
+    alert(&mut anns, "raised");
+    bob.ask(&["position", "off"]);
+    ann.ask(&["roll-call"]);
+    eventually(|| {
+        let places = [&state(&ann, "roll_calls")[0]["unanswered"][0], &state(&ann, "alerts")[0]];
+        places
+            .iter()
+            .all(|it| it["position"]["age"].as_u64() > sent.map(|age| age + 2))
+            .then_some(())
+    });
+    assert!(ann.words(&["status"]).contains(" s ago"));
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use super::format::{self, Unreadable};
 use super::{Disk, Store, StoreError, disk, is_damage};
-use crate::{CallId, Peer, Time, Write};
+use crate::{Board, CallId, DeviceId, Peer, Time, Write};
 
 const NOTES: &str = "notes";
 const VERSION: u32 = 3;
@@ -35,6 +35,16 @@ impl<D: Disk> Store<D> {
             disk::remove_if_present(&mut self.disk, name)?;
         }
         self.disk.sync_folder()
+    }
+
+    /// The saved notes of the device `me`, as far as they can be read, while no peer runs.
+    pub fn peek_notes(&mut self, me: DeviceId) -> Board {
+        let (mut board, bytes) = (Board::new(me), self.disk.read(NOTES).unwrap_or_default());
+        match format::parse(ID, VERSION, &bytes) {
+            Ok((_, entries, _)) => _ = board.restore(Time::default(), &entries, true),
+            Err(_) => board.salvage(Time::default(), &bytes),
+        }
+        board
     }
 
     /// Whether [`Self::restore`] has found the texts and alerts damaged, and set them aside.

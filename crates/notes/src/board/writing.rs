@@ -104,7 +104,14 @@ impl Board {
             Body::Text(_) | Body::RollCall => self.spend(now, &writer, &body)?,
             Body::End | Body::Missed { .. } | Body::Position(_) => {}
         }
-        let ends = self.to_end(writer.origin, &body);
+        let mut ends = self.to_end(writer.origin, &body);
+        if matches!(body, Body::Alert(_)) {
+            // An old disk may hold one whose cancel it has lost, and would show both.
+            let over = self.all().rev().filter(|it| it.is_like(writer.origin, self.me, &body));
+            let over = Vec::from_iter(over.map(|it| it.note.id()).filter(|id| !ends.contains(id)));
+            ends.extend(over);
+            ends.truncate(MAX_ENDED);
+        }
         Ok(self.sign(now, writer, ends, body))
     }
 

@@ -77,6 +77,7 @@ pub struct TextRow {
     pub row: Row,
     pub text: String,
     pub mine: bool,
+    pub read: bool,
     /// Whether there are members who were away, to send it to.
     pub again: bool,
 }
@@ -229,6 +230,7 @@ fn board(call: &CallState) -> BoardScene {
             row: row(&it.id, &it.who, detail),
             text: it.text.clone(),
             mine: it.mine,
+            read: it.read,
             again: !it.away.is_empty(),
         }
     };

@@ -154,6 +154,7 @@ impl Readers {
             let finishes = match (waiter.until, &*report) {
                 _ if waiter.call != call => return false,
                 (_, Report::Refused { .. }) | (Until::Muted, Report::Held { .. }) => false,
+                (Until::Ended, Report::Unsent { .. }) => false,
                 (Until::Counted(subject, _), Report::Poll(poll))
                     if poll.mine.is_some() && poll.device == subject.to_string() =>
                 {

@@ -193,10 +193,11 @@ impl Session {
 
     fn hang_up(&mut self, cx: &mut Context, id: CallId) {
         self.next_review = Some(cx.now);
+        let Some(asked_at) = self.part(cx, id) else { return };
         if let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_open()) {
             // Nobody is known to be there to record it, in a spare call.
             let spare = call.stage == CallStage::Spare;
-            call.stage = if spare { CallStage::Over } else { CallStage::Leaving(cx.now) };
+            call.stage = if spare { CallStage::Over } else { CallStage::Leaving(asked_at) };
             // It fails only if the call has just ended anyway.
             let _ = cx.peer.leave(cx.now, id);
         }

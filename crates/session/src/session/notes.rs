@@ -3,6 +3,7 @@
 mod alert;
 mod news;
 mod orders;
+mod parting;
 pub(super) mod people;
 mod replies;
 mod roll;
@@ -49,6 +50,8 @@ pub struct Notes {
     pub(super) is_more_unsaved: bool,
     /// The exit waits for what the disk has yet to take.
     pub(super) is_flushing: bool,
+    /// The hang-ups that wait for notes to leave, and when each was asked for.
+    partings: BTreeMap<Origin, Time>,
     /// Since when no person could get this device's alert.
     stranded_since: Option<Time>,
     /// When the siren last sounded, and when the last alert came.
@@ -81,6 +84,7 @@ impl Session {
         let is_ending = !self.stays_up && !self.calls.values().any(|call| call.is_shown());
         self.notes.is_flushing = is_ending && cx.peer.board_mut().flush();
         let dues = [
+            self.review_partings(cx),
             self.notes.is_flushing.then(|| cx.now + FLUSH_LOOK),
             self.release_texts(cx),
             self.tell_unheard_presses(cx),

@@ -112,6 +112,8 @@ impl Session {
                 ControlReply::Now(self.polls(cx, &calls))
             }
             ControlRequest::Order { call, order } => {
+                let is_urgent = matches!(order, CallRequest::Urgent);
+                let call = call.map(|name| if is_urgent { self.present_id(name) } else { name });
                 let status = self.pick(cx, call, Some(&order))?;
                 let reply = self.obey(cx, &status, order, &mut sink)?;
                 self.standby.save(cx);
@@ -195,6 +197,7 @@ impl Session {
 
     /// Notes that the person has asked to be in this call.
     pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut ShownCall {
+        self.stay(id);
         self.take_leave_back(id);
         let call = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Over));
         call.is_unasked = false;

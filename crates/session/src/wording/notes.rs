@@ -284,6 +284,11 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_time_of_another_day_has_its_date() {
+        assert!(clock("2020-06-15T12:00:00Z".parse().unwrap()).contains(" on 2020-06-1"));
+    }
+
+    #[test]
     fn a_text_steers_no_terminal() {
         assert_eq!(
             printable("a\r\nALERT\x1b[2J\u{202e}\tb"),

@@ -29,6 +29,7 @@ pub struct People {
 struct Person {
     name: Name,
     callsign: Option<Name>,
+    is_guest: bool,
     is_in_touch: bool,
     /// When it was first found to be out of touch, having been in touch.
     lost_at: Option<Time>,
@@ -47,6 +48,7 @@ impl People {
             let new = Person {
                 name,
                 callsign: None,
+                is_guest: false,
                 is_in_touch,
                 lost_at: None,
                 is_present: false,
@@ -59,6 +61,9 @@ impl People {
             self.known
                 .entry(card.device)
                 .and_modify(|it| it.callsign = Some(card.callsign.clone()));
+        }
+        for device in cx.peer.guests(status.call) {
+            self.known.entry(device).and_modify(|it| it.is_guest = true);
         }
         let mut in_touch = status.in_touch.clone();
         in_touch.sort();
@@ -117,7 +122,8 @@ impl People {
             (Some(callsign), _) => format!("{name} ({callsign})"),
             _ if self.revoked.contains(device) => format!("revoked {name}"),
             _ if !self.is_enrolled => name.clone(),
-            _ if self.known.contains_key(device) => format!("guest {name}"),
+            _ if self.known.get(device).is_some_and(|it| it.is_guest) => format!("guest {name}"),
+            _ if self.known.contains_key(device) => format!("unchecked {name}"),
             // It has had no chance to show its card.
             (_, own) => tag(own.map_or("", Name::as_str), device),
         };

@@ -1,0 +1,41 @@
+//! What would be lost with a device's notes. Nothing deletes that until a person has been told, and chooses to.
+
+use std::path::Path;
+
+use muster_session::control::converse;
+use muster_session::failure::Failure;
+use muster_session::report::{Report, Unsent};
+use muster_session::session::ControlRequest;
+use muster_session::wording::notes::unsent;
+
+#[derive(Default)]
+pub struct Loss {
+    /// Its own alert stands, and nobody could cancel that afterwards.
+    pub has_alert: bool,
+    pub unsent: Unsent,
+}
+
+impl Loss {
+    /// Of the peer that runs on `home`.
+    pub fn of_running(home: &Path) -> Result<Self, Failure> {
+        let mut loss = Self::default();
+        let status = ControlRequest::Status { call: None };
+        converse(home, &status, |report| {
+            if let Report::Status { calls, ended_calls, unsent, .. } = report {
+                let notes =
+                    calls.iter().map(|it| &it.notes).chain(ended_calls.iter().map(|it| &it.notes));
+                loss =
+                    Self { has_alert: notes.flat_map(|it| &it.alerts).any(|it| it.mine), unsent };
+            }
+            Ok(())
+        })?;
+        Ok(loss)
+    }
+
+    pub fn words(&self) -> Option<String> {
+        let alert = self
+            .has_alert
+            .then(|| "This device's alert still stands: its person may need help.".to_owned());
+        [alert, unsent(self.unsent)].into_iter().flatten().reduce(|one, other| one + " " + &other)
+    }
+}

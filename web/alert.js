@@ -1,0 +1,58 @@
+// A call for help is the page's duty until the peer shows that it has saved it.
+
+import { confirm } from "./dialogs.js";
+import { find, findButton } from "./draw.js";
+
+/** @import { Act, Scene, Send } from "./scene.js" */
+
+/** How long the peer may take to show it before the person is told that it has not. */
+const PATIENCE_MS = 700;
+
+const warning = find(document, "#unraised");
+/** The calls in which the person has raised an alert that the peer may lack. @type {Set<string | null>} */
+const unraised = new Set();
+/** Whether the line has broken since. */
+let isLost = false;
+let timer = 0;
+
+/** @param {HTMLElement} parent @param {Send} send @param {{id: string, name: string}} [call] */
+export function wireAlert(parent, send, call) {
+  findButton(parent, ".alert").onclick = () =>
+    confirm({
+      question: call ? `Raise an alert on ${call.name}?` : "Raise an alert?",
+      detail: "It sounds for everybody until they acknowledge it. Your microphone stays as it is.",
+      grave: { verb: "Raise the alert", act: () => send({ note: [call?.id ?? null, "alert"] }) },
+      applies: ({ ending }) => !ending,
+    });
+}
+
+/** Takes each act, as it is sent. @param {Act} act */
+export function followAlert(act) {
+  if (typeof act === "string") return;
+  const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
+  if (request === "cancel_alert") settle(true);
+  if (request !== "alert" && request !== "urgent") return;
+  unraised.add(call);
+  clearTimeout(timer);
+  timer = window.setTimeout(() => warning.toggleAttribute("hidden", false), PATIENCE_MS);
+}
+
+export function loseAlerts() {
+  isLost = true;
+}
+
+/** Raises again what a broken line may have lost. @param {Scene} scene @param {Send} send */
+export function pursueAlerts({ calls, notes }, send) {
+  for (const call of isLost ? [...unraised] : []) {
+    send({ note: [calls.some(({ id }) => id === call) ? call : null, "alert"] });
+  }
+  isLost = false;
+  if (notes.raised !== null) settle(notes.raised);
+}
+
+/** @param {boolean} isSaved */
+function settle(isSaved) {
+  clearTimeout(timer);
+  warning.hidden = true;
+  if (isSaved) unraised.clear();
+}
