@@ -1,15 +1,16 @@
-//! Random shifts with guests, a revoked card and votes of no, which the fault search's people know
-//! nothing of. Whoever has been told of the revocation is never heard or read by that device again,
-//! and in the end all have been told. `MUSTER_SEEDS=FROM..TO` plays other seeds.
+//! Random shifts with guests, a revoked card and votes of no, by ticket or on a channel. Whoever has
+//! been told of the revocation is never heard or read by that device again, and in the end all have
+//! been told. `MUSTER_SEEDS=FROM..TO` plays other seeds.
 
 use muster_lab::sim::Incident;
-use muster_node::{Body, Digest, Peer, Random, Ticket};
+use muster_node::{Body, Digest, Opening, Peer, Random, Ticket};
 
 use crate::seeds::for_seeds;
 use crate::{gather, revoke};
 
 /// What had left by the time that its speaker was told has arrived after so many milliseconds.
 const IN_FLIGHT: u64 = 600;
+const CHANNEL: &str = "OPS";
 const TICK: u64 = 100;
 const SECRET: &str = "Written after the warning";
 
@@ -41,6 +42,8 @@ struct Shift {
     call: Incident,
     dice: Random,
     ticket: Ticket,
+    /// Those who need none.
+    on_channel: Vec<usize>,
     holder: usize,
     lost: usize,
     /// For how long each person has known, and the last frame that may have been sealed before.
@@ -57,12 +60,27 @@ impl Shift {
         let members = people - dice.below(3);
         let lost = dice.below(members);
         let holder = (lost + 1 + dice.below(members - 1)) % members;
-        for person in (0..people).filter(|it| [lost, holder].contains(it) || dice.below(5) == 0) {
-            call.issue_cards(&person.to_string(), &[]);
+        let carded = Vec::from_iter(
+            (0..members).filter(|it| [lost, holder].contains(it) || dice.below(5) == 0),
+        );
+        let is_channel = dice.below(2) == 0;
+        call.issue_cards(&list(&carded), &[CHANNEL]);
+        if is_channel {
+            call.show_lan(&list(&carded), 0).join_channel(
+                &list(&carded),
+                CHANNEL,
+                Opening::WithCompany,
+            );
+            let ticket = call.becomes_call_of(&list(&carded), 5_000).invite(holder);
+            for guest in (0..members).filter(|it| !carded.contains(it)) {
+                call.join(&guest.to_string(), &ticket).advance(300);
+            }
+        } else {
+            gather(&mut call, members, false);
         }
-        gather(&mut call, members, false);
         let ticket = call.advance(1_000).invite(holder);
-        Self { call, dice, ticket, holder, lost, told: vec![None; people] }
+        let on_channel = if is_channel { carded } else { Vec::new() };
+        Self { call, dice, ticket, on_channel, holder, lost, told: vec![None; people] }
     }
 
     fn episode(&mut self) {
@@ -70,7 +88,6 @@ impl Shift {
         let (some, others): (Vec<_>, Vec<_>) =
             (0..self.told.len()).partition(|_| self.dice.below(4) < share);
         println!("episode {kind} of {some:?}, with {} lost", self.lost);
-        let list = |side: &[usize]| Vec::from_iter(side.iter().map(usize::to_string)).join(",");
         match kind {
             0 | 1 if !some.is_empty() && !others.is_empty() => {
                 self.call.split(&[&list(&some), &list(&others)]);
@@ -95,6 +112,9 @@ impl Shift {
             (7, Some(id)) if self.told[person].is_some() => {
                 let text = (Body::Text(SECRET.into()), 0);
                 self.call.operate(person, |peer, now| _ = peer.write_note(now, id, text, None))
+            }
+            _ if self.on_channel.contains(&person) => {
+                self.call.show_lan(who, 0).join_channel(who, CHANNEL, Opening::WithCompany);
             }
             _ => _ = self.call.join(who, &self.ticket),
         }
@@ -128,4 +148,8 @@ impl Shift {
                 Some((0, if call.speaks(person) { call.last_sealed(person) } else { 0 }));
         }
     }
+}
+
+fn list(people: &[usize]) -> String {
+    people.iter().copied().collect::<muster_lab::scenario::Peers>().to_string()
 }
