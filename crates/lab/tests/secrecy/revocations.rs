@@ -40,6 +40,21 @@ fn guests_are_warned_of_a_revoked_device_that_is_out_of_reach() {
 }
 
 #[test]
+fn a_later_guest_is_warned_before_its_first_frame() {
+    for is_away in [false, true] {
+        let mut call = with_guests(5, 6);
+        warn_and_go(&mut call);
+        if is_away {
+            call.split(&["1", "2-5"]).becomes_call_of("2-4", 5_000);
+        }
+        let ticket = call.invite(2);
+        call.join("5", &ticket).within(2_000, |it| it.all_hear("2-5"));
+        call.heal().within(5_000, |it| it.members(LOST) == [1, 2, 3, 4, 5]);
+        assert_eq!(overheard(call.advance(3_000), 5..6), [None]);
+    }
+}
+
+#[test]
 fn a_guest_who_was_away_is_warned_on_its_return() {
     for away_ms in [500, 1_500, 40_000] {
         let mut call = with_guests(6, 6);
