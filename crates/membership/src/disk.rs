@@ -7,7 +7,7 @@ use muster_base::Time;
 use crate::View;
 use crate::message::Message;
 use crate::record::Record;
-use crate::tuning::{BEAT, WRITE_RETRY};
+use crate::tuning::{BEAT, HUNG_WRITE, WRITE_RETRY};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -18,13 +18,15 @@ pub(crate) struct Disk {
     has_failed: bool,
     /// When the last of those was last under way.
     tried_at: Option<Time>,
-    /// That one has not ended.
-    is_trying: bool,
+    /// When it began, if it has not ended.
+    trying_since: Option<Time>,
     /// It is the first, and nothing is done unasked that rests on the disk.
     is_untried: bool,
     /// The owner has asked for it, and nothing at all is.
     is_doubted: bool,
     was_frozen: bool,
+    /// The person has last been told that it fails.
+    pub is_said_to_fail: bool,
 }
 
 impl Disk {
@@ -97,10 +99,11 @@ impl Disk {
         let retries = self.has_failed && self.is_writable();
         let is_due = match self.tried_at {
             None => self.is_untried || self.is_doubted || freezes || retries,
-            Some(at) => !self.is_trying && (freezes || retries && now - at >= WRITE_RETRY),
+            Some(at) => self.trying_since.is_none() && (freezes || retries && now - at >= WRITE_RETRY),
         };
-        if is_due || self.is_trying {
-            (self.tried_at, self.is_trying) = (Some(now), true);
+        if is_due || self.trying_since.is_some() {
+            self.tried_at = Some(now);
+            self.has_failed |= now - *self.trying_since.get_or_insert(now) >= HUNG_WRITE;
         }
         is_due
     }
@@ -109,7 +112,7 @@ impl Disk {
     pub fn handle_trial(&mut self, written: bool) -> bool {
         let is_news = self.is_untried || self.is_doubted || self.has_failed == written;
         self.has_failed = !written;
-        (self.is_untried, self.is_doubted, self.is_trying) = Default::default();
+        (self.is_untried, self.is_doubted, self.trying_since) = Default::default();
         is_news
     }
 

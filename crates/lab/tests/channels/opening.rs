@@ -1,8 +1,8 @@
 //! Nothing that one device brings along keeps a channel from opening.
 
 use muster_lab::sim::Incident;
-use muster_node::Opening::WithCompany;
-use muster_node::{Peer, Phase};
+use muster_node::Opening::{Alone, WithCompany};
+use muster_node::{Event, Peer, Phase};
 
 use crate::{MED, for_seeds, gather, site};
 
@@ -106,4 +106,13 @@ fn it_does_once_the_others_come_and_are_in_no_call() {
         site.advance(1_000).heal().join_channel("2-4", MED, WithCompany);
         site.within(10_000, |it| are_together(it, 6));
     });
+}
+
+#[test]
+fn one_whose_disk_could_open_no_call_is_told_and_opens_it_once_there_is_room() {
+    let mut site = site(2, 1);
+    site.step("do = 'disk', who = 0, full = true").join_channel("0", MED, Alone).advance(3_000);
+    assert!(site.take_events().iter().any(|it| matches!(it, (0, Event::Writable(false)))));
+    assert!(!site.status(0).unwrap().writable && site.members(0).is_empty());
+    site.step("do = 'disk', who = 0, full = false").within(2_000, |site| site.members(0) == [0]);
 }

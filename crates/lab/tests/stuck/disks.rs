@@ -73,5 +73,6 @@ fn nor_does_one_that_goes_bad_just_before_the_regroup() {
         assert_eq!(call.phase(1), Some(Phase::CutOff));
         call.command(1, |peer, _, id| peer.try_disk(id)).unwrap();
         assert_eq!(call.advance(1_000).command(1, Peer::regroup), Err(error));
+        call.within(15_000, |call| !call.status(1).unwrap().writable);
     }
 }

@@ -70,10 +70,8 @@ impl Membership {
         if !self.retired && self.disk.poll_trial(now, is_frozen) {
             self.outputs.push_back(Output::TryDisk);
         }
-        if self.disk.record().is_some_and(|record| record.watch(now)) {
-            self.emit(Event::Writable(false));
-            self.stirred = true;
-        }
+        self.stirred |= self.disk.record().is_some_and(|record| record.watch(now));
+        self.tell_of_disk();
         let (Some(record), Some(history)) = (self.disk.record(), &self.history) else { return };
         let write = record
             .poll_write(now, || Restored::items(history, &self.voter, &self.notes, &self.trail));
@@ -94,12 +92,22 @@ impl Membership {
     /// Takes the result of an [`Output::Write`].
     pub fn handle_saved(&mut self, now: Time, net: &mut dyn Net, saved: bool) {
         let Some(record) = self.disk.record() else { return };
-        let changed = record.is_writable() != saved;
         let released = record.handle_saved(now, saved);
-        if changed {
-            self.emit(Event::Writable(saved));
-        }
+        self.tell_of_disk();
         self.release(now, net, released);
+    }
+
+    /// Whether the disk does all that the person needs. A hang-up needs only the record.
+    pub(super) fn is_writable(&self) -> bool {
+        self.disk.is_writable() && !(self.intent.wants_in() && self.disk.lacks_room())
+    }
+
+    fn tell_of_disk(&mut self) {
+        let writable = self.is_writable();
+        let is_due = self.intent.wants_in() || writable != self.disk.lacks_room();
+        if is_due && std::mem::replace(&mut self.disk.is_said_to_fail, !writable) == writable {
+            self.emit(Event::Writable(writable));
+        }
     }
 
     /// Takes the result of an [`Output::TryDisk`].
