@@ -99,7 +99,9 @@ impl Disk {
         let retries = self.has_failed && self.is_writable();
         let is_due = match self.tried_at {
             None => self.is_untried || self.is_doubted || freezes || retries,
-            Some(at) => self.trying_since.is_none() && (freezes || retries && now - at >= WRITE_RETRY),
+            Some(at) => {
+                self.trying_since.is_none() && (freezes || retries && now - at >= WRITE_RETRY)
+            }
         };
         if is_due || self.trying_since.is_some() {
             self.tried_at = Some(now);

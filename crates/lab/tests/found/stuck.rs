@@ -16,6 +16,7 @@ found! {
     left_out_by_a_regroup;
     thief_keeps_a_seat;
     thief_passes_for_a_restart;
+    thief_beside_an_idle_link;
     all_move_twice;
     takeover_that_nobody_joins;
     newcomers_have_no_view;
