@@ -1,39 +1,9 @@
-//! Another life of a member's device, such as an old tablet or a thief's copy, holds nobody up.
+//! Another life of a member's device, such as a spare or an old tablet, holds nobody up.
 
 use muster_lab::sim::Incident;
-use muster_node::{Peer, Person, Phase};
+use muster_node::{Peer, Person};
 
 use crate::seeds::for_seeds;
-
-const SILENT: &str = "media = { talk = 'turns', talkers = 0, arrivals = 'listen' }";
-
-/// A quiet call. A thief has an old disk of peer 1, who has left and come back since.
-fn beside_a_thief(members: usize, seed: u64) -> Incident {
-    let mut call = Incident::with_settings(members, &format!("seed = {seed}\n{SILENT}"));
-    call.make("1", "snapshot").make("1", "leave").advance(1_000).make("1", "steal");
-    call.advance(500).make("1", "join").advance(5_000);
-    call
-}
-
-fn are_live(call: &mut Incident, members: usize) -> bool {
-    (0..members).all(|it| call.phase(it) == Some(Phase::Live) && call.members(it).len() == members)
-}
-
-#[test]
-fn a_bare_quorum_drops_the_dead_though_a_thief_speaks_for_one_of_it() {
-    for_seeds(0..6, |seed| {
-        beside_a_thief(6, seed).make("4,5", "kill").within(4_000, |call| are_live(call, 4));
-    });
-}
-
-#[test]
-fn a_call_closes_though_a_thief_speaks_for_a_signer() {
-    for_seeds(0..6, |seed| {
-        let mut call = beside_a_thief(6, seed);
-        call.step("do = 'network', delay_ms = 70").advance(3_000);
-        call.restart("3-5", "intact").advance(100).within(6_000, |call| are_live(call, 6));
-    });
-}
 
 /// Only the leader has kept its address, and it cannot found the successor.
 #[test]

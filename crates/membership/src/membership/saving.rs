@@ -123,9 +123,9 @@ impl Membership {
 
     /// Fails unless the disk would save a new call, which would otherwise be frozen from the start.
     pub(super) fn check_disk(&self) -> Result<(), CommandError> {
-        match self.disk.is_doubted() && self.disk.is_writable() {
-            true => Err(CommandError::Untried),
-            false if self.disk.lacks_room() => Err(CommandError::Unwritable),
+        match self.disk.lacks_room() {
+            true => Err(CommandError::Unwritable),
+            false if self.disk.is_doubted() => Err(CommandError::Untried),
             false => Ok(()),
         }
     }
