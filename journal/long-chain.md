@@ -62,6 +62,5 @@ size it should outgrow the 8 MB. A unit test pushes 20 MB of steps through the a
 
 ## Not done
 
-- A keeper that hangs up does not wait for its hand-on.
 - A closing's deed could prove a successor to an old ticket. Today that newcomer lands muted unless its issuer answers.
 - A hand-on rests as long as each page took. On a shared radio that is too greedy.

@@ -35,4 +35,16 @@ And a stranger's trail that never came was not reported.
 
 **Cost.** A stranger's word can make a member that is cut off show that advice. It moves nobody.
 
-**Not done.** Only the last 56 kB of a closed call are handed on, and only as much as that signer held. The earlier pages go with the last signer, and then it takes a ticket.
+## Only the last 56 kB of a closed call were handed on
+
+**Found by** a reader (a model) of this journal's limits.
+
+**How it showed.** After 400 views apart, a closing, and the signers' going one by one, the minority needed a ticket.
+
+**Cause.** Only signers had the closed call's earlier pages.
+
+**Fix.** The three most senior members fetch them, a page at a time, while somebody is missing from before.
+
+**Test.** `a_trail_that_is_longer_than_a_stretch_outlives_its_signers`.
+
+**Cost.** Up to 8 MB for each member who becomes so senior, at the pace of a hand-on. If all who hold the pages die together, they are gone, and the minority is told to get a ticket.

@@ -120,6 +120,18 @@ impl Archive {
         self.closed.iter().find(|(it, _)| *it == call).map(|(_, closed)| closed)
     }
 
+    /// The closed calls' page at this place among them all.
+    pub fn closed_page(&self, at: usize) -> Option<Chain> {
+        wire::decode(self.closed.iter().flat_map(|(_, closed)| closed.pages.values()).nth(at)?)
+    }
+
+    /// Keeps a page of the closed `call`, if there is room.
+    pub fn add_closed(&mut self, call: CallId, page: &Chain) {
+        if self.closed_bytes() < ARCHIVE_BYTES {
+            self.closed_mut(call).add(page);
+        }
+    }
+
     /// Drops what neither a dropped member of `view` nor an open ticket can need, and what `recent`
     /// no longer covers either.
     pub fn trim(&mut self, view: &View, recent: ViewNumber) {

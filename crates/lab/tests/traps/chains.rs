@@ -257,13 +257,26 @@ fn a_minority_follows_a_closing_though_the_majority_was_replaced_before_and_afte
     }
 }
 
+#[test]
+fn a_trail_that_is_longer_than_a_stretch_outlives_its_signers() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-2,5-14", "3,4"]).becomes_call_of("0-2", 4_000);
+    churn_views(&mut call, 0, 400);
+    let rest = apart_through(&mut call, "cttt");
+    call.heal().becomes_call_of(&format!("3,4,{rest}"), 15_000);
+}
+
 /// The steps since the split are more than a trail holds, and the earlier ones went with the signers.
 #[test]
 fn a_minority_whom_no_trail_reaches_is_told_to_get_a_ticket() {
     let mut call = call_by_hand(5);
     call.split(&["0-2,5-14", "3,4"]).becomes_call_of("0-2", 4_000);
     churn_views(&mut call, 0, 400);
-    let rest = apart_through(&mut call, "cttt");
+    apart_through(&mut call, "c");
+    // The newcomers are too junior to have been handed those, and the signers die together.
+    let (ticket, rest) = (call.invite(0), "5-8");
+    call.join(rest, &ticket).becomes_call_of("0-2,5-8", 3_000).advance(2_000);
+    call.make("0-2", "kill").becomes_call_of(rest, 5_000);
     let mut untold = vec![3, 4];
     call.heal().within(15_000, |call| {
         for (peer, event) in call.take_events() {

@@ -156,7 +156,7 @@ impl Dial {
     /// The remarks on the clock of another log.
     fn corrections(&self, name: &str, rows: &[Sighting]) -> Vec<String> {
         let mut remarks = Vec::new();
-        if let Some(unchecked) = rows.iter().find(|it| !it.is_timed) {
+        if let Some(unchecked) = rows.iter().find(|it| !it.is_timed && it.row.view.is_none()) {
             let time = print::time(unchecked.time, &TimeZone::system());
             remarks.push(format!(
                 "{name} shares no join or leave and no talk with the first log for a time from {time}, \
