@@ -12,6 +12,9 @@ use super::{LogEntry, LogLine};
 /// How long after an expulsion the notice that caused it may arrive.
 const SPREADS_IN: SignedDuration = SignedDuration::from_secs(10);
 
+/// If nothing says that a device asked, only a notice of the same moment was the cause.
+const REVIEWED_IN: SignedDuration = SignedDuration::from_millis(1_500);
+
 /// They arrive after the joins that they explain, so all are read before any view.
 #[derive(Default)]
 pub struct LoggedPapers {
@@ -62,9 +65,15 @@ impl LoggedPapers {
     }
 
     /// Whether the log first has a notice about `device` at about this `time`.
-    pub fn is_noticed_around(&self, device: &str, time: Timestamp) -> bool {
+    pub fn is_noticed_around(&self, device: &str, time: Timestamp, is_upheld: bool) -> bool {
+        let within = if is_upheld { SPREADS_IN } else { REVIEWED_IN };
         let notice = self.organisation.and_then(|it| self.revoked.get(&(it, device.to_owned())));
-        notice.is_some_and(|(.., at)| at.duration_since(time).abs() <= SPREADS_IN)
+        notice.is_some_and(|(.., at)| at.duration_since(time).abs() <= within)
+    }
+
+    /// The callsign that a notice gives `device`, whenever that came.
+    pub fn noticed_as(&self, device: &str) -> Option<String> {
+        Some(self.revoked.get(&(self.organisation?, device.to_owned()))?.0.to_string())
     }
 
     /// That of a device which showed `name`, as of `place`, or else before any notice. Only one

@@ -334,7 +334,10 @@ impl Story {
             let notices_until = match cause {
                 // The view can outrun the notice that caused it.
                 Some(Cause::Notice) => Some(usize::MAX),
-                None if is_upheld && self.papers.is_noticed_around(&device, row.time) => {
+                None if event == Happening::Expelled
+                    && (is_upheld || !row.late)
+                    && self.papers.is_noticed_around(&device, row.time, is_upheld) =>
+                {
                     Some(usize::MAX)
                 }
                 // A notice that came before the news of a vote may be from long after that vote.
@@ -377,6 +380,10 @@ impl Story {
                 mark.take_if(|it| *it == "guest" && !is_guest(device));
             };
             row.device.iter().for_each(|device| unmark(&mut row.mark, device));
+            // As 0.2.0 had it, for somebody who was revoked before their card came.
+            if line.at.steady.is_none() && row.callsign.is_none() {
+                row.callsign = row.device.as_ref().and_then(|it| self.papers.noticed_as(it));
+            }
             let lists = [&mut row.members, &mut row.approved_by, &mut row.upheld_by];
             lists.into_iter().flatten().for_each(|it| unmark(&mut it.marks.mark, &it.device));
         }
