@@ -65,3 +65,55 @@ fn the_doctor_fails_a_peer_that_reaches_nobody_or_that_hangs() {
     anns.signal(Signal::SIGSTOP);
     doctor().fails(22, "no_peer");
 }
+
+/// Two logs that 0.2.0 wrote of one revocation. The notice reached `late` just after the expulsion,
+/// and `unshown` before the revoked device's card.
+#[test]
+fn an_old_log_marks_the_revoked_and_keeps_its_callsign() {
+    let log = |name: &str| {
+        let device = Device::new("Ann");
+        let saved = format!("{}/tests/saved/2-revoked/{name}/log", env!("CARGO_MANIFEST_DIR"));
+        fs::create_dir_all(&device.home).unwrap();
+        std::os::unix::fs::symlink(saved, device.home.join("log")).unwrap();
+        device.words(&["log"])
+    };
+    assert!(log("late").contains("[revoked] member8 (MEMBER8-1) was expelled"));
+    assert!(log("unshown").contains("  member8 (MEMBER8-1) joined"));
+}
+
+const PARTIAL: &str = "One log can be partial";
+
+#[test]
+fn an_export_that_has_lost_its_last_view_does_not_verify() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let (_call, ann) = (call_of(&devices), &devices[0]);
+    eventually(|| ann.words(&["log"]).contains("Bob joined").then_some(()));
+    let (export, file) = (ann.words(&["log", "--export"]), ann.home.with_file_name("export"));
+    fs::write(&file, export.trim_end().rsplit_once('\n').unwrap().0).unwrap();
+    let status = ann.run(&["log", "--verify", file.to_str().unwrap()]).exit();
+    muster_known::issue(PARTIAL, "it passes for whole", || {
+        assert_ne!(status, 0, "it passes for whole")
+    });
+}
+
+#[test]
+fn a_returner_s_log_has_the_changes_of_a_long_absence() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let ([mut anns, _bobs, cats], [ann, _, cat]) = (call_of(&devices), &devices);
+    drop(cats);
+    anns.view_of(&["Ann", "Bob"]);
+    let (dan, ticket) = (Device::new("Dan"), ann.invite(&[]));
+    for _ in 0..25 {
+        let mut visit = dan.join(&ticket);
+        visit.signal(Signal::SIGINT);
+        visit.exit();
+    }
+    let mut cats = cat.start(&["join"]);
+    cats.phase("live");
+    cats.signal(Signal::SIGINT);
+    cats.exit();
+    let visits = cat.words(&["log"]).matches("Dan left").count();
+    muster_known::issue(PARTIAL, "visits are missing", || {
+        assert!(visits >= 25, "visits are missing")
+    });
+}
