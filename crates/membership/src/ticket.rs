@@ -84,7 +84,7 @@ impl Ticket {
         addresses: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
         let (device, incarnation, places) =
-            (secret.mark(&device), start(&incarnation.0), Vec::new());
+            (mark(&secret.key().device(), &device), start(&incarnation.0), Vec::new());
         let mut ticket =
             Self { call, secret, issued, asks: false, view, incarnation, device, places };
         ticket.lead_to(addresses, MAX_CHARS);
@@ -198,7 +198,7 @@ impl Ticket {
     }
 
     pub(crate) fn is_by(&self, device: &DeviceId) -> bool {
-        self.secret.mark(device) == self.device
+        mark(&self.secret.key().device(), device) == self.device
     }
 
     /// Who has given it out, if it admits anybody.
@@ -227,11 +227,10 @@ pub(crate) fn ticket_gate(public: &DeviceId) -> CallId {
     CallId(start(&Digest::of("muster ticket gate", public).0))
 }
 
-impl TicketSecret {
-    /// There is room for few bytes, so they depend on the secret: no key can be made to fit in advance.
-    pub fn mark(&self, issuer: &DeviceId) -> IssuerMark {
-        start(&Digest::of("muster ticket issuer", &(self, issuer)).0)
-    }
+/// How the ticket with this `public` half names its issuer. There is room for few bytes, so they depend
+/// on the ticket: no key can be made to fit in advance. A door can check them without its secret.
+pub(crate) fn mark(public: &DeviceId, issuer: &DeviceId) -> IssuerMark {
+    start(&Digest::of("muster ticket issuer", &(public, issuer)).0)
 }
 
 fn checksum(body: &[u8]) -> [u8; CHECK_BYTES] {

@@ -106,11 +106,6 @@ impl TicketBook {
         }
     }
 
-    /// Whether `mark` names `device` as the giver of a ticket that we hold.
-    pub fn is_given_by(&self, mark: IssuerMark, device: &DeviceId) -> bool {
-        self.held.iter().any(|(secret, _)| secret.mark(device) == mark)
-    }
-
     pub fn keys(&self) -> impl Iterator<Item = &Identity> {
         self.held.iter().map(|(_, key)| key)
     }

@@ -110,6 +110,18 @@ fn nor_does_one_that_it_gave_out_before_a_closing() {
 }
 
 #[test]
+fn nor_after_a_blackout_that_it_was_not_there_for() {
+    let mut call = with_guests(4, 5);
+    let ticket = call.invite(LOST);
+    call.command(LOST, Peer::leave).unwrap();
+    revoke(call.advance(1_000), 0, LOST);
+    call.advance(1_000).restart("0,2,3", "intact").advance(500).becomes_call_of("0,2,3", 5_000);
+    assert_eq!(call.advance(3_000).join("4", &ticket).advance(10_000).members(0), [0, 2, 3]);
+    let good = call.invite(0);
+    call.join("4", &good).becomes_call_of("0,2-4", 3_000);
+}
+
+#[test]
 fn nor_does_one_for_its_own_regroup_lead_into_the_call() {
     let mut call = with_guests(4, 5);
     revoke(call.split(&["0,2,3", "1,4"]), 0, LOST);

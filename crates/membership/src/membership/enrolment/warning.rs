@@ -15,9 +15,11 @@ use muster_keys::Holder;
 use muster_net::{Jam, Net};
 use muster_org::{Notice, Notices};
 
+use super::Enrolment;
 use crate::membership::Membership;
 use crate::message::{Application, Message};
 use crate::papers::Papers;
+use crate::ticket::mark;
 use crate::tuning::FEW;
 use crate::{Output, View, ViewNumber};
 
@@ -80,8 +82,16 @@ impl Membership {
         let needs_ticket = view.seat(device).is_none()
             && !view.dropped(device)
             && (request.pass.is_none() || view.charter.channel.is_none());
-        inviter.filter(|_| needs_ticket).is_some_and(|inviter| {
-            self.listed_warnings(view).any(|it| self.tickets.is_given_by(inviter, &it.device))
+        let shown = request.voucher.map(|it| it.ticket).filter(|it| view.tickets.contains(it));
+        inviter.zip(shown).filter(|_| needs_ticket).is_some_and(|(inviter, shown)| {
+            let Enrolment { notices, warnings, .. } = &self.enrolment;
+            let gave = |notice: &Notice, ticket| mark(ticket, &notice.device) == inviter;
+            // A successor keeps the tickets of somebody whom it no longer lists. And a mover may show
+            // another ticket than the one that it was given.
+            notices.iter().chain(warnings.held.iter()).any(|notice| gave(notice, &shown))
+                || self
+                    .listed_warnings(view)
+                    .any(|it| view.tickets.iter().any(|open| gave(it, open)))
         })
     }
 
