@@ -14,5 +14,6 @@ These files have the causes and the failed tries for each of the README's [known
 | Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md) |
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
 | A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |
+| A device that has lost its memory can misplace a text | [text-misplaced-without-memory](text-misplaced-without-memory.md) |
 | Thin links have gaps | [caps-not-found](caps-not-found.md), [voice-behind-bulk-on-a-backhaul](voice-behind-bulk-on-a-backhaul.md), [repair-that-nothing-opens](repair-that-nothing-opens.md) |
 | A bridge between sites is found late | [path-that-fails-in-a-silence](path-that-fails-in-a-silence.md), [bridge-hidden-by-its-own-search](bridge-hidden-by-its-own-search.md), [one-way-cut-in-a-camp](one-way-cut-in-a-camp.md), [relay-that-goes](relay-that-goes.md) |
