@@ -12,4 +12,4 @@ Letting a cleared alert stop there was considered. It leaves a gap in the ring t
 
 **Test.** `a_lost_senders_alert_reaches_a_returner_a_newcomer_and_an_empty_disk`, in crates/lab/tests/traps/notes/lost.rs. The checker now demands it of every run.
 
-**Cost.** One or two more copies of each standing alert for each returner. The alert of a device that never comes back goes to every newcomer until that device is expelled or revoked. The wire changed.
+**Cost.** One or two more copies of each standing alert for each returner. The alert of a device that never comes back goes to every newcomer until that device is expelled or revoked. The wire changed. With the other mends of notes, and whatever else landed in those minutes, the air in scenarios/radio/alerts.toml went from 32.4% to 33.4% over 8 seeds. Of 1,000 searched seeds, 18 failed before and 16 after, and the wait to be on the air rose from 3.6 to 3.9 s at p99.

@@ -38,8 +38,8 @@ pub(crate) enum Word {
     Lacking(NoteId, Packed),
     /// The sender would give this note. The reply is that one has it, or wants it.
     Offers(NoteId),
-    /// The sender wrote this text so long ago, and asks who had a seat then.
-    Dates(NoteId, Duration),
+    /// The sender wrote this text in that view, so long ago, and asks who had a seat then.
+    Dates(NoteId, ViewNumber, Duration),
     /// The reply, with those who had hung up.
     Dated { id: NoteId, age: Duration, seated: Packed, left: Packed },
 }

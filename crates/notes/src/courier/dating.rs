@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_base::{DeviceId, ms};
-use muster_consensus::View;
+use muster_consensus::{View, ViewNumber};
 use muster_net::Delivery;
 
 use super::giving::Members;
@@ -39,7 +39,7 @@ impl Courier {
             let may_have_left =
                 |it: &DeviceId| view.seat(it).map_or(!view.dropped(it), |seat| seat.since > number);
             waiting.extend(held.owed().iter().any(may_have_left).then(|| held.note.id()));
-            words.push(Word::Dates(held.note.id(), cx.now - held.came_at));
+            words.push(Word::Dates(held.note.id(), number, cx.now - held.came_at));
             undated.push(held.note.id());
         }
         let (tries, asks_at) = self.dating;
@@ -63,13 +63,21 @@ impl Courier {
         waiting
     }
 
-    /// Who had a seat `age` ago, and who had hung up. It names nobody unless we have kept our own since.
-    pub(super) fn tell_date(&self, cx: &Scope, id: NoteId, age: Duration) -> Option<Word> {
+    /// Who had a seat `age` ago, and who had hung up. It names nobody unless we have kept our own since,
+    /// and were ahead of the view `known` to the author. We too may have been behind, so a seat counts
+    /// only if it has lasted until now.
+    pub(super) fn tell_date(
+        &self,
+        cx: &Scope,
+        id: NoteId,
+        known: ViewNumber,
+        age: Duration,
+    ) -> Option<Word> {
         let newest = &self.key()?.view;
         let own = |view: &View| view.seat(&self.me.0).map(|seat| seat.since);
         let view_at = |ago| {
             let view = &self.audiences.iter().rfind(|it| cx.now - it.since >= ago)?.view;
-            (own(view) == own(newest)).then_some(view)
+            (own(view) == own(newest) && view.number > known).then_some(view)
         };
         let (mut seated, mut left) = (Devices::new(), Devices::new());
         if let Some((first, last)) = view_at(age.saturating_add(DOUBT)).zip(view_at(age)) {
@@ -78,7 +86,7 @@ impl Courier {
             let stays = first
                 .seats
                 .iter()
-                .filter(|it| last.seat(&it.device).is_some_and(|seat| seat.since == it.since));
+                .filter(|it| newest.seat(&it.device).is_some_and(|seat| seat.since == it.since));
             seated.extend(stays.map(|seat| seat.device));
             left.extend(
                 first

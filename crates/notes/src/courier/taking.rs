@@ -103,7 +103,9 @@ impl Courier {
                 let content = content.map(|devices| devices.unpack(letter.view));
                 return self.take_note(cx, letter, (content, signature), &gloss);
             }
-            Word::Dates(id, age) => return letter.replies.extend(self.tell_date(cx, id, age)),
+            Word::Dates(id, known, age) => {
+                return letter.replies.extend(self.tell_date(cx, id, known, age));
+            }
             Word::Dated { id, age, seated, left } => {
                 return self.take_date(
                     cx,

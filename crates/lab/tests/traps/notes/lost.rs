@@ -163,6 +163,17 @@ fn a_new_alert_takes_the_place_of_one_whose_cancel_an_old_disk_has_lost() {
     call.finish();
 }
 
+#[test]
+fn a_member_who_was_behind_adds_no_leaver_to_a_texts_readers() {
+    let mut call = Incident::with_members(6);
+    call.advance(2_000).make("0", "pause").make("4", "leave");
+    call.within(1_500, |call| !call.members(3).contains(&4));
+    call.make("3", "text").advance(50).make("0", "resume").advance(500);
+    call.split(&["3", "0-2,4-5"]).advance(4_000).make("4", "join").heal();
+    assert_eq!(texts(call.becomes_call_of("0-5", 5_000).advance(5_000), 4), [""; 0]);
+    call.finish();
+}
+
 const FORGETS: &str = "A device that has lost its memory can misplace a text";
 
 #[test]
