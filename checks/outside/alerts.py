@@ -94,7 +94,8 @@ def notes_and_the_dead(scene: Scene) -> None:
         raise_alert(scene, sender)
         scene.whole("progress", "the majority drops the rest and goes on", [sender, *rest])
         count = sender.command("text", "while away").last
-        scene.claim(TOPIC, "a count is true", (count["got"], count["of"]) == (3, 3), count)
+        told = (count["got"], count["of"], count["dropped"])
+        scene.claim(TOPIC, "a count is true", told == (3, 4, [absent.name]), count)
         sender.kill()
         scene.whole("progress", "the dead are dropped", rest)
         for peer in rest:
