@@ -33,7 +33,10 @@ fn a_revoked_device_hears_nobody_who_has_been_told() {
         shift.wait(15_000);
         let with_holder = shift.call.members(shift.holder);
         for person in with_holder.iter().filter(|_| with_holder.contains(&shift.lost)) {
-            assert!(*person == shift.lost || shift.told[*person].is_some(), "{person} is not told");
+            // A frozen list, and a scout's silent seat, name people who are elsewhere.
+            let is_there =
+                shift.call.hears(*person, shift.holder) && shift.call.hears(shift.holder, *person);
+            assert!(!is_there || shift.told[*person].is_some(), "{person} is not told");
         }
     });
 }
@@ -123,7 +126,8 @@ impl Shift {
     fn wait(&mut self, millis: u64) {
         for _ in 0..millis / TICK {
             self.call.advance(TICK);
-            (0..self.told.len()).for_each(|person| self.check(person));
+            let lost = self.lost;
+            (0..self.told.len()).filter(|it| *it != lost).for_each(|person| self.check(person));
         }
         let origin = self.ticket.call().origin();
         let has_read = |peer: &mut Peer, _| {
