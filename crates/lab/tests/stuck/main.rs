@@ -6,5 +6,6 @@ mod closings;
 mod disks;
 mod layouts;
 mod merges;
+mod open;
 #[path = "../seeds/mod.rs"]
 mod seeds;

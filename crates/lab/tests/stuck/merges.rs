@@ -61,3 +61,12 @@ fn one_whose_guide_is_expelled_on_arrival_is_offered_the_winner() {
         call.advance(200).heal().talk_by_regrouping("1-6", 10_000);
     });
 }
+
+#[test]
+fn one_who_hangs_up_in_a_frozen_call_and_asks_again_can_regroup_at_once() {
+    let (mut call, ticket) = call_of(2, 1);
+    call.make("1", "kill").advance(3_000).command(0, Peer::leave).unwrap();
+    call.advance(1_000).join("0", &ticket).advance(800).command(0, Peer::regroup).unwrap();
+    let ticket = call.advance(100).invite(0);
+    call.join("2", &ticket).becomes_call_of("0,2", 1_000);
+}

@@ -1,0 +1,28 @@
+# What still leaves people stuck, where links have room
+
+**Found by** the fault search and testers (models). Somebody who hung up in a frozen call and asked again was also refused a Regroup until their leave had been taken back. That is mended:
+`one_who_hangs_up_in_a_frozen_call_and_asks_again_can_regroup_at_once`.
+
+## Open
+
+The first three have marked tests in `stuck/open.rs`.
+
+| How it shows | Cause | What would mend it |
+| --- | --- | --- |
+| Somebody hangs up in a frozen call, and gives a ticket from before its last closing. They are led to and fro, and cannot regroup | The ticket's branch takes the place of the one whose record they hold | A Regroup from the held record. It was not tried |
+| A full disk joins a call of one, and nobody else can | It is seated so that the two can talk, and has no vote | A closing that withholds its seat until a third has one. It was not tried |
+| A crowd that dies freezes a call that is under half a second old | [Its members count as part of the crowd](../crowds-that-vanish.md) | A wait of 100 ms for each doubling |
+| A merge waits 15 s, on one seed | The winner has itself voted for a move that came to nothing, and withdraws that only then | Not traced further |
+| Newcomers who had hung up and forgotten the call were seated, and froze it, on one seed with a thin uplink | Their requests outlived the time for which a leaver waits | Not traced further |
+
+## True limits
+
+| Limit | Why no design does better |
+| --- | --- |
+| One crash freezes a call of two, until that member is back | The other cannot tell it from a split, in which both would go on |
+| Half of a call lose their disks, or come back as spares | Those who held the seats may still run elsewhere, and only one successor may go on |
+| Most of a call's last list never come back | The same as a split. Promise 4 forbids the rest to admit anybody unasked |
+| All who must meet have changed address, with no LAN or introducer in common | No packet can reach any of them |
+| A member was dead through a merge, and all who kept its vote have gone | Nothing proves where the call went, and a former member could claim it |
+
+Each ends with one Regroup, ticket or `muster via`. A full disk that cannot vote is no such limit, only this design's: a closing trusts what was saved.
