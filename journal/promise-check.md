@@ -76,6 +76,8 @@ A turmoil seldom has a healthy majority, so the rules of time do not apply to it
 
 At `9a6fb81d`, `tunnel` kept every promise and bound with real processes on four cores. `dishes` kept every promise, and missed its bounds with 3,102 ms at p99 and 39% of the air. Each ran once.
 Five of eight on a channel stayed up through 1,851 views in 20 minutes. Their files and threads did not grow. Their memory went from 3 to 14 MB, and had not clearly stopped: the chain and replay were still filling.
+A later run took three through over 36,000 views in 25 minutes, by cancelling tickets, so with no churn of members. Their anonymous memory stood at 8 to 12 MB from 400 s to 700 s. It then rose to between 39 and 47 MB, and went no higher in the last 400 s.
+The rise began as the log reached its 16 files and began to prune, which is the likely cause.
 
 ## The check at `cae72f69`
 

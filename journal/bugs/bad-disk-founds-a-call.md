@@ -8,6 +8,8 @@
 | A Regroup on a full disk exited with 0, and left its person alone | A frozen call writes little, and a record has room to spare | A write is tried when a call freezes, and again at the command, which waits for it before it founds a call |
 | Two newcomers whose syncs failed or hung froze a call of two | The trial was not synced, and one that had not ended counted as passed | It is synced. Until it ends its peer says so, and counts as a full disk wherever a seat could take the quorum |
 
+A tester then found two gaps in these fixes. A disk could fill after its trial, so each opening now has a fresh one. And `--open` or a Regroup on the screen said nothing when the trial failed.
+
 The first fix alone moves the fault: the full disk may then be the first to join the call of one, and freeze that. It now goes last there, as it does after a regroup.
 
 **Not built.** Staying in the old call until the new one is saved needs no trial, but puts two syncs before every Regroup's offer.

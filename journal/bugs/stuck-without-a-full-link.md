@@ -15,6 +15,13 @@ The first three have marked tests in `stuck/open.rs`.
 | A merge waits 15 s, on one seed | The winner has itself voted for a move that came to nothing, and withdraws that only then | Not traced further |
 | Newcomers who had hung up and forgotten the call were seated, and froze it, on one seed with a thin uplink | Their requests outlived the time for which a leaver waits | Not traced further |
 
+## A fresh search
+
+Of the 1,400 seeds from 1000000000000, the 1,021 with at most 12 peers were played on 0.4.0 and on a build with these fixes and others' of the same morning. Neither broke a promise of safety.
+Each failed 4 for progress, and they failed 21 and 20 for time. **So the search shows no gain:** what was mended is rarer than it can see at that size.
+
+Seeds ending in 041 and 266 tell somebody late in both. In the new build alone, 1252 waits 10.9 s for a seat, and 451 is said to wait for a drop that its timeline shows after 1.6 s. Neither was traced to a cause.
+
 ## True limits
 
 | Limit | Why no design does better |

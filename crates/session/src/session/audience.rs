@@ -89,8 +89,9 @@ impl Readers {
     }
 
     pub fn wait(&mut self, waiter: Waiter) {
-        // A `talk` that has gone stays until its microphone is closed.
-        self.waiters.retain(|it| it.until == Until::Muted || it.sink.is_read());
+        // A `talk` that has gone stays until its microphone is closed, and a `regroup` until the disk is tried.
+        self.waiters
+            .retain(|it| matches!(it.until, Until::Muted | Until::Tried(_)) || it.sink.is_read());
         self.waiters.push(waiter);
     }
 
@@ -334,6 +335,15 @@ mod tests {
             readers.wait(Waiter { call, until, sink: Subscriber::new().0 });
         }
         assert_eq!((readers.followers.len(), readers.waiters.len()), (2, 1));
+    }
+
+    #[test]
+    fn a_regroup_that_waits_for_the_disk_outlasts_its_reader() {
+        let (mut readers, call) = (Readers::default(), CallId([0; 16]));
+        for until in [Until::Tried(Time::default()), Until::Seated] {
+            readers.wait(Waiter { call, until, sink: Subscriber::new().0 });
+        }
+        assert_eq!(readers.take_untried().len(), 1);
     }
 
     #[test]
