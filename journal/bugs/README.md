@@ -11,7 +11,7 @@ These files have the causes and the failed tries for each of the README's [known
 
 | Known issue | Files |
 | --- | --- |
-| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md) |
+| Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md), [stuck-without-a-full-link](stuck-without-a-full-link.md) |
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
 | A radio can fill itself | [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |
 | A device that has lost its memory can misplace a text | [text-misplaced-without-memory](text-misplaced-without-memory.md) |
