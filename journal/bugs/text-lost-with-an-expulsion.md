@@ -6,7 +6,7 @@
 
 **Cause.** No note of an author who was shut out was passed or taken, whenever it had been written.
 
-**Fix.** Once such an author has no seat, its notes go on to the readers that they name. A reader still refuses one that it met while the author was seated and shut out. Nothing is taken from the author itself.
+**Fix.** A member that held the note when the bar came, and has kept its seat, passes it to the readers that it names, and says so. The first try asked only that the author had no seat, and [leaked](notes-mends-that-broke.md). Nothing is taken from the author itself.
 
 **Test.** `a_text_outlives_its_senders_expulsion`, in crates/lab/tests/traps/notes/lost.rs, and the checker.
 

@@ -2,15 +2,17 @@
 
 mod roll;
 mod saving;
+mod twins;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Digest, Name, Origin, Time};
-use muster_consensus::ViewNumber;
+use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::roll::tenure;
 use self::roll::{Company, Roll};
 pub use self::roll::{RollLine, Sighting};
 pub use self::saving::Page;
@@ -61,6 +63,9 @@ pub struct Held {
     pub(crate) is_second_hand: bool,
     /// Of our own: somebody has said that they have it, if only in memory.
     pub(crate) has_left: bool,
+    /// The seat in which we knew it to be older than its author's bar. Once that is lost we may have
+    /// been behind, and have had it from the author afterwards.
+    pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
     /// Of our own text: the view that named its readers, until that is known not to have been out of date.
     pub(crate) written_in: Option<(CallId, ViewNumber)>,
 }
@@ -89,7 +94,8 @@ pub(crate) struct MoreMarks {
     /// A text that has yet to be announced.
     pub untold: bool,
     pub roll: Roll,
-    /// Readers who had hung up when it was written, unknown to its author.
+    /// Those to whom nobody may pass it: a text's readers who had hung up when it was written, unknown
+    /// to its author, and the members whom an alert's author shuts out.
     pub struck: Devices,
 }
 
@@ -260,10 +266,11 @@ impl Board {
         self.held.get_mut(self.places.get(&id)?)
     }
 
-    /// Notes that these readers had hung up when a text was written.
+    /// Notes that a note must not be passed to these.
     pub(crate) fn strike(&mut self, now: Time, id: NoteId, readers: &Devices) {
         if self.mark(now, id, |marks| {
-            marks.more.struck.extend(marks.owed.extract_if(.., |it| readers.contains(it)));
+            marks.owed.retain(|it| !readers.contains(it));
+            marks.more.struck.extend(readers);
         }) {
             self.save_by(now, id);
         }
@@ -323,12 +330,22 @@ impl Board {
 
     fn is_unsent(&self, held: &Held) -> bool {
         let is_alert = |id: &NoteId| self.get(*id).is_some_and(|it| it.note.body != Body::RollCall);
+        let ended = |end: &Held| end.note.ends.first().and_then(|id| self.get(*id));
+        let has_told = |other: &Held| {
+            other.note.body == Body::End
+                && !other.got().is_disjoint(held.owed())
+                && ended(other)
+                    .zip(ended(held))
+                    .is_some_and(|(one, two)| one.note.is_twin(&two.note))
+        };
         (held.note.author == self.me && held.got().is_empty())
             && match held.note.body {
                 Body::Alert(_) => held.stands(),
                 Body::Text(_) => !held.owed().is_empty(),
                 Body::End => {
-                    !held.owed().is_empty() && held.note.ends.first().is_some_and(is_alert)
+                    !held.owed().is_empty()
+                        && held.note.ends.first().is_some_and(is_alert)
+                        && !self.all().any(has_told)
                 }
                 _ => false,
             }
@@ -387,8 +404,14 @@ impl Held {
             came_at: now,
             is_second_hand: false,
             has_left: false,
+            vouched_in: None,
             written_in: None,
         }
+    }
+
+    /// Whether `me`, in `view`, can say that it is from before its author's bar.
+    pub(crate) fn predates_bar(&self, view: &View, me: &DeviceId) -> bool {
+        self.vouched_in.is_some() && self.vouched_in == tenure(view, me)
     }
 
     /// Whether it names `device` as a reader, and rightly.

@@ -54,7 +54,7 @@ pub struct Courier {
     position: Option<Arc<Note>>,
     /// Texts that a later one need not wait for.
     waived: Lately,
-    /// Notes that came while their author had a seat and was shut out.
+    /// Notes that came while their author was shut out, from the author itself.
     refused: Lately,
     /// How often we have asked who had a seat when we wrote, and when we next do.
     dating: (u32, Time),
@@ -90,12 +90,6 @@ pub struct Scope<'a> {
 }
 
 impl Scope<'_> {
-    /// Whether members may pass on this author's notes. One that is shut out writes no more once it
-    /// has no seat, and what it wrote before is still owed.
-    fn heeds(&self, view: &View, author: &DeviceId) -> bool {
-        (self.may_hear)(author) || view.seat(author).is_none()
-    }
-
     /// Whether a first try, and its receipt, go as one datagram each. A reliable message has a copy
     /// and an acknowledgement besides, and every returner is owed some.
     fn is_air_dear(&self) -> bool {

@@ -48,6 +48,7 @@ pub(crate) enum Word {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Gloss {
     pub stands: bool,
+    pub predates_bar: bool,
     /// See [`crate::board::MoreMarks`].
     pub struck: Devices,
 }
@@ -102,9 +103,12 @@ impl Audience {
 }
 
 impl Word {
-    pub fn give(view: &View, note: &crate::Note, held: Option<&Held>) -> Self {
-        let gloss =
-            held.map(|it| Gloss { stands: it.stands(), struck: it.marks.more.struck.clone() });
+    pub fn give(view: &View, note: &crate::Note, held: Option<&Held>, me: &DeviceId) -> Self {
+        let gloss = held.map(|it| Gloss {
+            stands: it.stands(),
+            predates_bar: it.predates_bar(view, me),
+            struck: it.marks.more.struck.clone(),
+        });
         Self::Give(
             Box::new(note.map(|devices| Packed::new(view, devices))),
             note.signature,

@@ -155,6 +155,11 @@ impl Content {
         NoteId::of(Digest::of(PURPOSE, self))
     }
 
+    /// Whether the two are one alert, in whichever calls.
+    pub fn is_twin(&self, other: &Self) -> bool {
+        (self.author, self.salt, self.stamp) == (other.author, other.salt, other.stamp)
+    }
+
     pub(crate) fn is_by(&self, incarnation: &Incarnation) -> bool {
         incarnation.0.starts_with(&self.salt.0)
     }

@@ -237,3 +237,36 @@ fn a_position_grows_older_on_the_roll_and_on_an_alert() {
     });
     assert!(ann.words(&["status"]).contains(" s ago"));
 }
+
+#[test]
+fn a_cancel_on_a_channel_ends_the_same_alert_in_a_rung_call_that_is_over() {
+    let ([ann, bob], [_anns, mut bobs]) = pair();
+    let mut ring = ann.run(&["ring", "B-2"]);
+    bobs.next("ring");
+    bob.ask(&["answer"]);
+    assert_eq!(ring.exit(), 0);
+    ann.ask(&["alert"]);
+    (0..2).for_each(|_| drop(alert(&mut bobs, "raised")));
+    ann.ask(&["leave"]);
+    bobs.next("ended");
+    ann.ask(&["alert", "--cancel"]);
+    eventually(|| (!bob.words(&["status"]).contains("ALERT")).then_some(()));
+    eventually(|| (ann.ask(&["status"])["unsent"]["cancel"] == false).then_some(()));
+}
+
+#[test]
+fn an_old_acknowledgement_holds_back_no_new_alert_and_a_copy_keeps_its_date() {
+    let ([ann, bob], [mut anns, mut bobs]) = pair();
+    ann.ask(&["alert"]);
+    alert(&mut bobs, "raised");
+    bob.ask(&["acknowledge"]);
+    alert(&mut anns, "acknowledged");
+    ann.ask(&["leave"]);
+    ann.run(&["alert"]).fails(3, "not_possible");
+    let raised = alert(&mut anns, "raised");
+    let cy = Device::new("Cy");
+    let (mut cys, ticket) = cy.call(&[]);
+    (0..2).for_each(|_| drop(cys.next("hearing")));
+    ann.ask(&["join", &ticket]);
+    assert_eq!(alert(&mut cys, "raised")["time"], raised["time"]);
+}

@@ -86,6 +86,23 @@ fn whoever_remembers_a_bar_multicasts_to_all_but_its_subject_until_the_people_sp
 }
 
 #[test]
+fn nobody_passes_an_alert_to_somebody_whom_only_its_author_shuts_out() {
+    let mut site = site(5, 0);
+    gather(&mut site, "0-2");
+    expel(&mut site, &[0, 1], 2);
+    for person in [0, 1] {
+        site.advance(1_000).command(person, Peer::leave).unwrap();
+    }
+    gather(site.advance(5_000).join_channel("3", MED, Alone), "2-4");
+    site.join_channel("0", MED, WithCompany).advance(3_000);
+    let alert = (muster_node::Body::ALERT, 0);
+    site.command(0, |peer, now, call| peer.write_note(now, call, alert, None)).unwrap();
+    assert!(site.advance(9_000).members(3).contains(&2));
+    let held = [2, 3, 4].map(|it| site.operate(it, |peer, _| peer.board().all().count()));
+    assert_eq!(held, [0, 1, 1]);
+}
+
+#[test]
 fn a_revoked_member_of_a_frozen_call_opens_no_multicast() {
     for_seeds(0..4, |seed| {
         let mut camp = camp(12, seed);

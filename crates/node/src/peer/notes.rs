@@ -33,6 +33,16 @@ impl Peer {
         Ok(note)
     }
 
+    /// Raises this device's alert, which stands in another call, in `call` too.
+    pub fn copy_alert(
+        &mut self,
+        now: Time,
+        call: CallId,
+        first: &Note,
+    ) -> Result<Arc<Note>, NoteError> {
+        self.with_writer(call, 0, false, |board, writer| board.copy(now, writer, first))
+    }
+
     /// Ends this device's alert in `call`, or its roll call: whichever is `like` that.
     pub fn withdraw_note(
         &mut self,

@@ -51,6 +51,7 @@ impl Board {
         if self.companies.get(&origin).is_some_and(|it| Arc::ptr_eq(&it.view, view)) {
             return;
         }
+        self.vouch(view);
         let company = Company::after(self.companies.remove(&origin), view);
         for id in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.id())) {
             let me = self.me;
@@ -58,6 +59,31 @@ impl Board {
             self.tell_roll(id);
         }
         self.companies.insert(origin, company);
+    }
+
+    /// What we hold of somebody whom `view` bars is from before that, if we have kept our seat.
+    fn vouch(&mut self, view: &View) {
+        let origin = view.call().origin();
+        let Some(Company { view: before, .. }) = self.companies.get(&origin) else { return };
+        let seat = tenure(view, &self.me);
+        if before.barred != view.barred && tenure(before, &self.me) == seat {
+            let is_new = |it: &DeviceId| view.barred.contains(it) && !before.barred.contains(it);
+            let theirs = self
+                .held
+                .values_mut()
+                .filter(|it| it.note.origin == origin && is_new(&it.note.author));
+            theirs.for_each(|held| held.vouched_in = seat);
+        }
+    }
+
+    /// A roll call of format 5 has no roll, but knows whom it was for.
+    pub(super) fn fill_old_rolls(&mut self) {
+        let own = self.held.values_mut().filter(|it| it.note.author == self.me);
+        for held in own.filter(|it| it.note.body == Body::RollCall && it.roll().is_empty()) {
+            let line =
+                |it: &DeviceId| Some((*it, RollLine::new(&format!("{it:.8}").parse().ok()?)));
+            held.marks.more.roll = held.got().iter().chain(held.owed()).filter_map(line).collect();
+        }
     }
 
     /// The person has hung up there.
@@ -155,6 +181,11 @@ impl Company {
             !self.machines.contains(device)
         });
     }
+}
+
+/// Tells one seat of a device's from any other.
+pub(crate) fn tenure(view: &View, device: &DeviceId) -> Option<(CallId, ViewNumber)> {
+    view.seat(device).map(|seat| (view.call(), seat.since))
 }
 
 impl RollLine {

@@ -182,7 +182,7 @@ impl Board {
     }
 
     /// What stands, and what that has replaced: some may have only the latter.
-    fn to_end(&self, origin: Origin, like: &Body) -> Vec<NoteId> {
+    pub(super) fn to_end(&self, origin: Origin, like: &Body) -> Vec<NoteId> {
         let standing = self.standing(origin, like).map(|held| &held.note);
         let ids =
             standing.flat_map(|note| [note.id()].into_iter().chain(note.ends.iter().copied()));
@@ -190,7 +190,20 @@ impl Board {
     }
 
     fn sign(&mut self, now: Time, writer: Writer, ends: Vec<NoteId>, body: Body) -> Arc<Note> {
-        let Writer { identity, name, incarnation, origin, readers, stamp } = writer;
+        self.written = self.written.wrapping_add(1);
+        let salt = (*writer.incarnation.0.first_chunk().expect("it is longer"), self.written);
+        self.sign_with(now, writer, salt, ends, body)
+    }
+
+    pub(super) fn sign_with(
+        &mut self,
+        now: Time,
+        writer: Writer,
+        salt: ([u8; 8], u32),
+        ends: Vec<NoteId>,
+        body: Body,
+    ) -> Arc<Note> {
+        let Writer { identity, name, origin, readers, stamp, .. } = writer;
         let texts = self.held.values().rev().filter(|held| held.is_like(origin, self.me, &body));
         let unsettled =
             Vec::from_iter(texts.filter(|it| body.length() > 0 && !it.owed().is_empty()));
@@ -200,8 +213,6 @@ impl Board {
             let after = unsettled.iter().find(is_due).map(|held| held.note.id());
             groups.entry(after).or_default().insert(reader);
         }
-        self.written = self.written.wrapping_add(1);
-        let salt = (*incarnation.0.first_chunk().expect("it is longer"), self.written);
         let (author, name, readers) = (self.me, name.clone(), groups.into_iter().collect());
         let content = Content { origin, author, name, stamp, salt, readers, ends, body };
         let note = Arc::new(Note::sign(identity, content));

@@ -34,7 +34,7 @@ impl Courier {
             held.written_in.filter(|(call, number)| *call == view.call() && *number < own.since)
         };
         let mut undated = Vec::new();
-        for held in cx.board.notes(cx.origin) {
+        for held in cx.board.notes(cx.origin).rev() {
             let Some((_, number)) = old_view(held) else { continue };
             let may_have_left =
                 |it: &DeviceId| view.seat(it).map_or(!view.dropped(it), |seat| seat.since > number);
@@ -117,7 +117,8 @@ impl Courier {
             seated.retain(|it| {
                 cx.repeats && *it != self.me.0 && !held.is_meant_for(it) && (cx.may_hear)(it)
             });
-            let is_news = !seated.is_empty() || !held.owed().is_disjoint(left);
+            let left = &(held.owed() & left);
+            let is_news = !seated.is_empty() || !left.is_empty();
             cx.board.strike(cx.now, id, left);
             cx.board.mark(cx.now, id, |marks| marks.owed.extend(seated));
             if is_news {

@@ -88,7 +88,8 @@ impl Courier {
         let present = |seat: &Seat| cx.net.health(&seat.incarnation)?.present_since;
         let members: Members = others.map(|seat| (seat.device, (&**seat, present(seat)))).collect();
         self.repeat_standing(cx, &members);
-        self.owe_endings(cx);
+        self.strike_shut_out(cx, view);
+        self.owe_endings(cx, &members);
         let debts = self.debts(cx, view, &members);
         for lane in [URGENT, ORDINARY] {
             self.fly(cx, view, &members, lane, &debts[lane]);
@@ -122,6 +123,30 @@ impl Courier {
         }
     }
 
+    /// Others may not know whom we shut out, and would pass them our alert. So it is given afresh, with that word.
+    fn strike_shut_out(&mut self, cx: &mut Scope, view: &View) {
+        let own = cx
+            .board
+            .notes(cx.origin)
+            .filter(|it| it.is_standing_alert() && it.note.author == self.me.0);
+        let shut_out = |held: &Held| {
+            let seated = view
+                .seats
+                .iter()
+                .map(|seat| seat.device)
+                .filter(|it| *it != self.me.0 && !(cx.may_hear)(it));
+            BTreeSet::from_iter(
+                seated.filter(|it| !held.is_meant_for(it) && !held.marks.more.struck.contains(it)),
+            )
+        };
+        for (id, devices) in Vec::from_iter(own.map(|held| (held.note.id(), shut_out(held)))) {
+            if !devices.is_empty() {
+                cx.board.strike(cx.now, id, &devices);
+                self.contacts.values_mut().for_each(|contact| _ = contact.holds.remove(&id));
+            }
+        }
+    }
+
     /// For each lane, the notes that are due to the members in touch.
     fn debts(&mut self, cx: &mut Scope, view: &View, members: &Members) -> [Debts; 2] {
         let undated = self.date_texts(cx, view, members);
@@ -136,7 +161,11 @@ impl Courier {
             let mut to = wants.remove(&id).unwrap_or_default();
             // An alert that ends another waits for a press, like any that goes beyond its readers.
             let is_free = cx.repeats || !held.note.body.can_stand();
-            to.retain(|it| is_free || held.is_meant_for(it) || *it == held.note.author);
+            to.retain(|it| {
+                is_free && !held.marks.more.struck.contains(it)
+                    || held.is_meant_for(it)
+                    || *it == held.note.author
+            });
             if held.note.author != self.me.0 {
                 to.extend(self.next_readers(cx, view, members, held));
             } else {
@@ -334,8 +363,9 @@ impl Courier {
                 News::Sealed(note.id(), view.number, view.hash(), all.filter(opens).collect());
             cx.board.tell(cx.origin, news);
         }
-        let words =
-            Vec::from_iter(notes.iter().map(|it| Word::give(view, it, cx.board.get(it.id()))));
+        let words = Vec::from_iter(
+            notes.iter().map(|it| Word::give(view, it, cx.board.get(it.id()), &self.me.0)),
+        );
         self.send_within(cx, audience.number, to, delivery, &words)
     }
 

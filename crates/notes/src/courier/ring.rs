@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use muster_base::{DeviceId, Time, ms};
 use muster_consensus::View;
+use muster_net::Delivery;
 
 use super::giving::{Members, lane_of};
 use super::{Courier, Scope};
 use crate::Held;
+use crate::envelope::Word;
 
 /// How long a reader leaves a note to an author who is in touch, and to one who is not.
 const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
@@ -30,7 +32,9 @@ impl Courier {
         let author = held.note.author;
         let is_alert = held.is_standing_alert();
         let is_owed = held.owed().iter().any(|it| members.contains_key(it));
-        if !(is_owed || is_alert) || !cx.heeds(view, &author) {
+        if !(is_owed || is_alert)
+            || !((cx.may_hear)(&author) || held.predates_bar(view, &self.me.0))
+        {
             return Vec::new();
         }
         self.look_later(cx.now);
@@ -40,15 +44,18 @@ impl Courier {
         let is_due = |passed: u32, since: Time| {
             let passing = (PASSING[0] * passed).min(PASSING[1]);
             let wait = AUTHORS_TURN[usize::from(is_gone)] + STAGGER * place + passing;
-            held.is_second_hand && passed == 0 || cx.now >= held.came_at.max(since) + wait
+            held.is_second_hand && passed == 0 && (is_gone || !is_alert)
+                || cx.now >= held.came_at.max(since) + wait
         };
         let is_for_all = is_alert && cx.repeats && (cx.may_hear)(&author);
         let witness = is_for_all.then(|| self.witness(members, held)).flatten();
         let is_for_all = is_for_all && witness.is_none();
         let mut next = Vec::from_iter(witness.filter(|it| is_due(0, it.1)).map(|it| it.0));
         next.extend(self.gives_back(members, held).then_some(author));
-        let reads =
-            |(device, _): &(DeviceId, _)| *device != author && (is_for_all || held.is_for(device));
+        let reads = |(device, _): &(DeviceId, _)| {
+            *device != author
+                && (is_for_all && !held.marks.more.struck.contains(device) || held.is_for(device))
+        };
         for (passed, (device, since)) in (0..).zip(self.ring(members).filter(reads)) {
             // One who has had it, and has been away since, may have lost it.
             let may_lack = since > held.came_at || !held.is_for(&device);
@@ -65,13 +72,23 @@ impl Courier {
     }
 
     /// Whoever shows an alert or a roll call that is over is owed what ended it, however they came by it.
-    pub(super) fn owe_endings(&mut self, cx: &Scope) {
+    /// If that is in another call, its author says so instead.
+    pub(super) fn owe_endings(&mut self, cx: &mut Scope, members: &Members) {
+        let mut bare = Vec::new();
         for (device, contact) in &mut self.contacts {
             let is_over = |id: &_| cx.board.get(*id).is_none_or(|held| !held.stands());
-            let over = contact.shows.extract_if(.., is_over).filter_map(|id| cx.board.get(id));
-            for ending in over.filter_map(|held| cx.board.ending_of(held, device)) {
-                contact.wants.insert(ending.note.id());
+            for held in contact.shows.extract_if(.., is_over).filter_map(|id| cx.board.get(id)) {
+                match cx.board.ending_of(held, device) {
+                    Some(ending) => _ = contact.wants.insert(ending.note.id()),
+                    None if held.note.author == self.me.0 => {
+                        bare.extend(members.get(device).map(|it| (it.0, held.note.id())))
+                    }
+                    None => {}
+                }
             }
+        }
+        for (seat, id) in bare {
+            self.send(cx, &[seat], Delivery::Reliable, &[Word::Over(id)]);
         }
     }
 

@@ -8,6 +8,7 @@ use muster_net::Delivery;
 
 use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
+use crate::board::tenure;
 use crate::envelope::{Envelope, Gloss, Word};
 use crate::note::Content;
 use crate::{Body, Held, Note, NoteId};
@@ -229,13 +230,10 @@ impl Courier {
             || author == me
             || content.is_for(&me)
             || content.body.is_urgent() && !is_shut_out;
-        if is_shut_out && self.keys.last().is_some_and(|(key, _)| !cx.heeds(&key.view, &author)) {
-            return self.refused.add(content.id());
-        }
         let is_welcome = content.origin == cx.origin
             && is_for_us
             && match is_shut_out {
-                true => cx.gives && !self.refused.has(content.id()),
+                true => cx.gives && gloss.predates_bar && !self.refused.has(content.id()),
                 false => author == me || (cx.is_heard)(&author),
             };
         let id = match Note::check(content, signature, |id| cx.board.has_had(id)) {
@@ -250,6 +248,11 @@ impl Courier {
                 cx.board.add(cx.now, note.into(), !is_first_hand);
                 if !is_kept {
                     return;
+                }
+                let vouched_in = tenure(letter.view, &me).filter(|_| is_shut_out);
+                cx.board.get_mut(id).into_iter().for_each(|held| held.vouched_in = vouched_in);
+                for twin in cx.board.cancelled_elsewhere(author) {
+                    cx.board.end(cx.now, twin.id());
                 }
                 id
             }

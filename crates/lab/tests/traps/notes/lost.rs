@@ -173,3 +173,13 @@ fn a_member_who_was_behind_adds_no_leaver_to_a_texts_readers() {
     assert_eq!(texts(call.becomes_call_of("0-5", 5_000).advance(5_000), 4), [""; 0]);
     call.finish();
 }
+
+#[test]
+fn what_the_expelled_write_to_a_companion_reaches_nobody_else() {
+    let mut call = Incident::with_members(5);
+    call.split(&["0-2", "3-4"]).advance(4_000).make("4", "expel").advance(2_000);
+    call.make("4", "text").make("4", "alert").within(1_000, |call| texts(call, 3).len() == 1);
+    call.split(&["0-3", "4"]).becomes_call_of("0-3", 5_000).advance(9_000);
+    assert_eq!(Vec::from_iter((0..3).map(|it| held(&mut call, it, |_| Some(())).len())), [0; 3]);
+    call.finish();
+}

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Body, CallId, Context, Held, Note, NoteError};
+use muster_node::{Body, CallId, Context, Held, Note, NoteError, Origin};
 
 use super::stamp;
 use crate::session::Session;
@@ -22,51 +22,47 @@ impl Session {
         first: impl Into<Option<CallId>>,
         is_pressed: bool,
     ) -> Result<Vec<(CallId, Arc<Note>)>, NoteError> {
+        self.notes.has_raised = true;
+        let (now, alert) = (cx.now, Body::alert(self.standby.positions.own(cx.now), is_pressed));
         let first = first.into();
-        let mut raised = self.raise_in(cx, Vec::from_iter(first), is_pressed);
-        if !raised
-            .iter()
-            .filter_map(|(_, it)| cx.peer.board().get(it.id()))
-            .any(|it| self.is_in_reach(it))
-        {
-            let others = self.calls_to_alert().filter(|id| Some(*id) != first).collect();
-            raised.extend(self.raise_in(cx, others, false));
-        }
-        if raised.is_empty() {
+        let raise = |call| {
+            Some((call, cx.peer.write_note(now, call, (alert.clone(), stamp()), None).ok()?))
+        };
+        let Some((call, note)) = first.into_iter().chain(self.calls_to_alert()).find_map(raise)
+        else {
             cx.peer.board_mut().set_title(NOWHERE, String::new());
-            let (now, alert) = (cx.now, self.alert(cx, false));
             let kept =
                 cx.peer.write_outside(NOWHERE, stamp(), |board, by| board.write(now, by, alert));
-            raised.push((NOWHERE, kept?));
+            return Ok(vec![(NOWHERE, kept?)]);
+        };
+        let mut raised = vec![(call, note.clone())];
+        if first != Some(call)
+            || !cx.peer.board().get(note.id()).is_some_and(|it| self.is_in_reach(it))
+        {
+            raised.extend(self.copy_alert(cx, &note, &[call.origin()]));
         }
         Ok(raised)
     }
 
-    /// Takes an alert that is stranded to every call.
+    /// Takes the latest alert to every call, if it is stranded.
     pub(super) fn review_alert(&mut self, cx: &mut Context) {
-        let own = self.own_alerts(cx);
-        if own.is_empty() || own.iter().any(|it| !it.answers().is_empty() || self.is_in_reach(it)) {
+        let mut own = self.own_alerts(cx);
+        let latest = own.last().map(|it| it.note.clone());
+        own.retain(|it| latest.as_ref().is_some_and(|latest| it.note.is_twin(latest)));
+        let has_call = own.iter().any(|it| self.shown_call(it.note.origin).is_some());
+        // It was delivered, and its person has since hung up and stopped Muster.
+        let is_bygone =
+            !has_call && !self.notes.has_raised && own.iter().any(|it| !it.got().is_empty());
+        let is_settled =
+            is_bygone || own.iter().any(|it| !it.answers().is_empty() || self.is_in_reach(it));
+        let Some(latest) = latest.filter(|_| !is_settled) else {
             self.notes.stranded_since = None;
             return;
+        };
+        if !has_call || cx.now - *self.notes.stranded_since.get_or_insert(cx.now) >= STRANDED {
+            let reached = Vec::from_iter(own.iter().map(|it| it.note.origin));
+            self.copy_alert(cx, &latest, &reached);
         }
-        let has_call = own.iter().any(|it| self.shown_call(it.note.origin).is_some());
-        if has_call && cx.now - *self.notes.stranded_since.get_or_insert(cx.now) < STRANDED {
-            return;
-        }
-        // The person may since have cancelled it in one call, by name.
-        let since = cx
-            .peer
-            .board()
-            .all()
-            .rev()
-            .take_while(|it| own.iter().all(|own| own.note.id() != it.note.id()));
-        let is_alert =
-            |id: &_| cx.peer.board().get(*id).is_some_and(|it| it.note.body != Body::RollCall);
-        let cancels =
-            since.filter(|it| it.note.author == self.device && it.note.ends.iter().any(is_alert));
-        let settled = Vec::from_iter(cancels.chain(own.iter().copied()).map(|it| it.note.origin));
-        let lacking = self.calls_to_alert().filter(|id| !settled.contains(&id.origin())).collect();
-        self.raise_in(cx, lacking, false);
     }
 
     /// Ends this device's alert or roll call there, even if the call has ended.
@@ -94,22 +90,17 @@ impl Session {
         self.calls.iter().filter(|(_, call)| call.is_shown()).map(|(id, _)| *id)
     }
 
-    /// A call that has just ended is left out.
-    fn raise_in(
+    /// Raises it in every call but those that it has `reached`, or that have just ended.
+    fn copy_alert(
         &self,
         cx: &mut Context,
-        calls: Vec<CallId>,
-        is_pressed: bool,
+        alert: &Note,
+        reached: &[Origin],
     ) -> Vec<(CallId, Arc<Note>)> {
-        let alert = self.alert(cx, is_pressed);
-        let raise = |call| {
-            Some((call, cx.peer.write_note(cx.now, call, (alert.clone(), stamp()), None).ok()?))
-        };
-        calls.into_iter().filter_map(raise).collect()
-    }
-
-    fn alert(&self, cx: &Context, is_pressed: bool) -> Body {
-        Body::alert(self.standby.positions.own(cx.now), is_pressed)
+        let others = self.calls_to_alert().filter(|id| !reached.contains(&id.origin()));
+        others
+            .filter_map(|call| Some((call, cx.peer.copy_alert(cx.now, call, alert).ok()?)))
+            .collect()
     }
 
     /// Whether it goes to a person who is in touch. A rung call does not count, since it ends by itself.

@@ -199,7 +199,11 @@ impl Session {
         if own.is_empty() {
             return Err(Reason::NotPossible.because(format!("this device has no {}", word(&like))));
         }
-        for (call, note) in own {
+        while let Some((call, note)) = own.pop().or_else(|| {
+            let twin = cx.peer.board().cancelled_elsewhere(self.device).pop()?;
+            let last = cx.peer.board().title(twin.origin).map(|it| it.0);
+            Some((self.shown_call(twin.origin).or(last)?, twin))
+        }) {
             let end = Self::withdraw_in(cx, call, &like)?;
             self.wait_for(call, &note, end.id(), Change::Over, sink);
         }

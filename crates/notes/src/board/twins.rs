@@ -1,0 +1,38 @@
+//! One alert in several calls. Each copy bears the date and salt of the first, so a cancel of any is a
+//! cancel of all, even of one whose call has ended.
+
+use std::sync::Arc;
+
+use muster_base::{DeviceId, Time};
+
+use super::{Board, NoteError, Writer};
+use crate::note::{Body, Note, NoteId};
+
+impl Board {
+    /// Raises our alert in the writer's call too, unless it stands there.
+    pub fn copy(
+        &mut self,
+        now: Time,
+        writer: Writer,
+        first: &Note,
+    ) -> Result<Arc<Note>, NoteError> {
+        let twin = self.standing(writer.origin, &Body::ALERT).find(|it| it.note.is_twin(first));
+        if let Some(note) = twin.map(|it| it.note.clone()) {
+            self.save_now(note.id());
+            return Ok(note);
+        }
+        let (ends, body) =
+            (self.to_end(writer.origin, &Body::ALERT), Body::alert(first.body.position(), false));
+        Ok(self.sign_with(now, Writer { stamp: first.stamp, ..writer }, first.salt, ends, body))
+    }
+
+    /// An author's standing alerts that have been cancelled in another call.
+    pub fn cancelled_elsewhere(&self, author: DeviceId) -> Vec<Arc<Note>> {
+        let own = self.all().filter(|it| it.note.author == author);
+        let cancels = own.clone().filter(|it| it.note.body == Body::End);
+        let cancelled =
+            cancels.flat_map(|it| &it.note.ends).filter_map(|id: &NoteId| self.get(*id));
+        let standing = own.filter(|it| it.is_standing_alert()).map(|it| &it.note);
+        standing.filter(|note| cancelled.clone().any(|it| it.note.is_twin(note))).cloned().collect()
+    }
+}
