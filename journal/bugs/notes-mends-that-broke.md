@@ -14,7 +14,7 @@
 
 **Cause.** It was wrongly taken that a device with no seat writes no more (1). A holder knew only its own bars (2). An alert's copy in another call was a new note, tied to nothing (3 to 6). An old note had no roll (7).
 
-**Fix.** Only a member that saw the bar come, in a seat that it still has, passes on such an author's notes. An author names the seated whom it shuts out with each copy of its alert. A copy bears the first one's date and salt, and a cancel of any ends all. Only the latest alert spreads, and not if it was delivered in a call that ended before this run. An old roll is filled from its readers.
+**Fix.** Only a member that saw the bar come, in a seat that it still has, passes on such an author's notes. An author names the seated whom it shuts out with each copy of its alert. A copy bears the first one's date and salt, and a cancel of any ends all. Only the latest alert spreads, and not if it was delivered in a call that ended before this run. An old roll is filled from its readers, though somebody whom no view names any more is listed only by device.
 
 **Test.** `what_the_expelled_write_to_a_companion_reaches_nobody_else`, `nobody_passes_an_alert_to_somebody_whom_only_its_author_shuts_out`, and the last two in tests/commands/notes/kept.rs. Cases 3 and 7, and the restart in 4, have no test of their own.
 
