@@ -6,6 +6,7 @@ use std::ops::Range;
 use muster_node::{CallId, NoteId};
 
 use super::{Post, Written};
+use crate::check::chain::Commit;
 use crate::check::findings::{Findings, Measure, Timing};
 use crate::check::spans::Spans;
 use crate::check::witness::{CastIndex, Memoed};
@@ -78,7 +79,12 @@ impl Round<'_> {
         };
         let passes = is_named
             && (!self.post.is_accused(text.author) || self.has_missed_expulsion(reader, text));
-        let from_readers = text.readers.iter().copied().filter(|_| passes).flat_map(from_reader);
+        let from_readers = text
+            .readers
+            .iter()
+            .copied()
+            .filter(|it| passes && self.can_vouch(*it, text))
+            .flat_map(from_reader);
         let from_author = self.has(text.author, id).intersect(&self.together(text.author, reader));
         let offered: Spans = from_readers.chain(from_author).collect();
         self.demand(
@@ -171,6 +177,16 @@ impl Round<'_> {
                 }
             }
         }
+    }
+
+    /// Whether a holder has kept one seat from before any bar of a text's author to the end.
+    fn can_vouch(&self, holder: CastIndex, text: &Written) -> bool {
+        let (chain, device) = (self.post.case.chain, self.post.case.cast[text.author].device);
+        let seat = |view: Option<&Commit>| Some((view?.call, view?.seats.get(&holder)?.since));
+        let barring = chain.commits.iter().find(|it| it.view.barred.contains(&device));
+        barring
+            .map(|it| seat(chain.before(it)))
+            .is_none_or(|it| it.is_some() && it == seat(chain.commits.last()))
     }
 
     /// Whether a text's author was barred after it wrote, while this reader had no seat.
