@@ -1,5 +1,6 @@
 //! Links between whole peers, through their public interface.
 
+mod carriers;
 mod costs;
 mod group;
 mod knocks;
