@@ -5,6 +5,10 @@
 //! A long hail and a short one are sent. If only the short one is answered, long datagrams go there in
 //! slices, until a later long hail is answered. So neither a dead peer nor a full queue, which lose
 //! both, make anybody send more packets. A multicast is sliced if any of its listeners needs that.
+//!
+//! Long media earns its tests, so a talker who sends little of it, as to one envoy, waits long for them.
+//! But slices cost such a talker little, so from its second long bundle on it sends those, on
+//! every path that has yet to answer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -34,12 +38,16 @@ const MAX_SAVED: usize = 2;
 const ALIKE_FOR: Duration = ms(3_000);
 /// A listener's loss may be due to length for this long after long media has left.
 pub(crate) const LATELY: Duration = ms(1_000);
+/// Long media is a talk's bundles, and not repairs, once it has run for the first with no pause of the second.
+const RUN: [Duration; 2] = [ms(35), ms(140)];
 /// A listener who leaves so many tests in a row unanswered has gone.
 const GONE: u8 = 3;
 
 /// The last stop of every datagram on its way out. Drain [`Self::poll_transmit`] after each call.
 #[derive(Default)]
 pub struct Widths {
+    /// See [`Links::is_outpost`](crate::Links::is_outpost).
+    pub is_outpost: bool,
     paths: BTreeMap<SocketAddr, Width>,
     ready: VecDeque<Transmit>,
     /// The paths whose test has been earned, and the datagrams that count toward the next.
@@ -49,6 +57,10 @@ pub struct Widths {
     /// just been found narrow, few are tested: on a guess, and for a listener who misses something.
     guesses: Bucket<8, 1>,
     complaints: Bucket<8, 4>,
+    /// The long media that may be sliced for want of a test. Whoever sends more soon earns one.
+    precautions: Bucket<8, 50>,
+    /// When the first and the latest of a run of long media left.
+    long_run: Option<(Time, Time)>,
     /// When long media last went to each address, if lately.
     long_at: BTreeMap<SocketAddr, Time>,
     /// When a path was last found narrow, unless one has been found wide since. That may be the same
@@ -103,12 +115,15 @@ impl Widths {
     pub fn fit(&mut self, now: Time, transmit: Transmit) -> Option<Transmit> {
         let Transmit { to, ref bytes } = transmit;
         if bytes.len() <= NARROW {
+            // A path whose bundles are short loses only repairs.
+            let is_bundle = is_media(bytes) && bytes.len() > NARROW / 4;
+            self.long_run.take_if(|_| is_bundle && self.long_at.contains_key(&to));
             return Some(transmit);
         }
         let seems_narrow = is_media(bytes)
             && self.await_test(now, to)
-            && self.narrow_at.is_some()
-            && self.is_own_end_suspect();
+            && ((self.narrow_at.is_some() && self.is_own_end_suspect())
+                || self.takes_precaution(now, to));
         let narrow = match to.ip().is_multicast() {
             true => self.paths.iter_mut().find(|(_, path)| path.near && path.is_sliced(now)),
             false => self.paths.range_mut(to..=to).find(|(_, path)| path.is_sliced(now)),
@@ -124,6 +139,8 @@ impl Widths {
     /// Counts a long datagram of media. Returns whether its path has yet to answer any test.
     fn await_test(&mut self, now: Time, to: SocketAddr) -> bool {
         self.credit = (self.credit + 1).min(MAX_SAVED * PRICE);
+        let run = self.long_run.filter(|(_, latest)| now - *latest < RUN[1]);
+        self.long_run = Some((run.map_or(now, |(since, _)| since), now));
         if self.long_at.insert(to, now).is_none() {
             self.long_at.retain(|_, at| now - *at < LATELY);
         }
@@ -133,6 +150,13 @@ impl Widths {
             self.order_test(to);
         }
         is_new
+    }
+
+    fn takes_precaution(&mut self, now: Time, to: SocketAddr) -> bool {
+        self.is_outpost
+            && self.long_run.is_some_and(|(since, _)| now - since >= RUN[0])
+            && !to.ip().is_multicast()
+            && self.precautions.take(now, 1)
     }
 
     fn may_test(&self, now: Time, to: SocketAddr) -> bool {

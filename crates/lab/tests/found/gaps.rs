@@ -24,6 +24,7 @@ found! {
     bar_known_to_one;
     narrow_camps;
     narrow_frames;
+    narrow_to_a_camp;
     bridged_turns;
     bridged_large;
     bridged_camp;

@@ -127,6 +127,11 @@ impl Links {
         }
     }
 
+    /// Whether others share a site and we do not. A bundle may then leave as one datagram, for an envoy.
+    pub fn is_outpost(&self) -> bool {
+        self.common.has_sites && !self.has_site_mates()
+    }
+
     pub(super) fn has_site_mates(&self) -> bool {
         self.site().is_some_and(|own| self.table.members_at(Some(own)).0 >= self.fewest_mates())
     }

@@ -153,6 +153,7 @@ impl Peer {
     }
 
     pub(super) fn test_stuck_paths(&mut self, now: Time) {
+        self.widths.is_outpost = self.calls.branches().any(|call| call.links.is_outpost());
         let calls = self.calls.branches_mut().map(|call| &mut call.links);
         for links in calls.chain(self.ringing.links()) {
             links.take_missed().into_iter().for_each(|it| self.widths.handle_missed(now, it));
