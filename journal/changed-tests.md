@@ -827,3 +827,80 @@ The story no longer speaks as the call forms, where the manual promises no calls
 | `29d1f64e`, `b4bbc733` | `troubles` gains a 513th joiner. The bound `refused = 1` came with it, failed, and went in a commit of the product | **Harder than at `9a6fb81d`, and the bound was wrong:** that figure counts only refusals for want of a quorum. So nothing asserts this refusal |
 | `790e343b` | The tests' LAN can give a NAT new ports | **As strict:** no older test does |
 | `6ad5c500` | `is_deaf_to` no longer panics if its listener has never played that speaker | **As strict: the test was wrong.** A first frame still fails it |
+
+## The changes for 0.5.0
+
+A model that wrote none of the code judged every change to an existing test, checker, mark, promise or CI script from `dfecfb3c` to `30536e22`. **It built nothing, and ran no Rust or browser test.**
+It read the diffs, replayed seven seeds on a build of `1f999ad7` and four of them on 0.4.0, gave one outside judge a doctored record, and ran CI's lanes with stubs. "Has a sabotage" means that it read one.
+
+`scenarios/` is unchanged. No test of 0.4.0 was deleted, reseeded or newly marked.
+
+### Looser than its reason allows
+
+| Commit | Change | What it hides | The strict form |
+| --- | --- | --- | --- |
+| `4c406384` | A text from an old view may go to anybody who had a seat in the 3 s before it | A reader with no seat in the author's view or in the one then in force: somebody who has just hung up, and later returns. `9b62380a` mended a leak of that kind | Only the view in force at the writing |
+| `4c406384` | Nor is it owed to, or counted for, anybody who had hung up in those 3 s | A lost text and a full count, if that reader was seated again before the writing | The same |
+| `4c406384` | A text may be shown before its sync from the instant that syncs take 5 s | The product does so only after a hang of 10 s. The manual now allows a double after that, as for a full disk: a trade that no promise demands | Only from 10 s later |
+| `4397364e` | In random shifts, a warning is owed only to those who both hear the notice's holder and are heard by it | A silent member of the same view who is never warned. Leaving out the revoked device's own text is right | Go by their seats |
+
+None of the four has a sabotage.
+
+### Looser, and justified
+
+| Commit | Change | Why | Does it still catch the fault? |
+| --- | --- | --- | --- |
+| `c936b95c` | `time` excuses a speaker with no seat, towards somebody whom its last view omitted | Promise 2 forbids those frames. The excuse ends at the next seat, move or restart | It has a sabotage for the end, and for those who were dropped together |
+| `c58eebcd` | Only those who have been in a call or its ancestors count as remembering a bar | No bar that has not arrived can be enforced. A speaker who knows is judged as before | It has a sabotage. But see seed 7710000006369 below |
+| `4c406384` | Any holder may seal an alert for anybody with a seat | A standing alert is meant for whoever comes. Seats and bars are still checked | The older sabotage tries an old view, but no barred reader |
+| `4c406384` | A sender is no reader of what it seals | It has the words already | Every other reader is judged as before |
+| `f3fffa94` | From outside, a seat begins when the speaker's log has the view, and not 250 ms before its report | Keys change before the sync. It is never earlier than anybody's first report, and stricter on a quick disk. It does trust the product's log | The two forgeries of early frames move with that time, so they cannot show it to be wrong |
+| `f3fffa94` | A view that the log has from before a cut is no change by the minority | It was certified before | Yes. A doctored view 265 ms after a cut was caught with no row and with a row from 10 ms after the cut, and passed with one from before. No forgery in CI tries this |
+| `58207ce9` | Two tests of the form give their rows frames and ids | They demanded a guess that merged different messages. Logs of 0.4.0 lose their test of drift, and may now have a row twice | New tests demand that both rows are kept |
+| `9585e8df` | A minority that no trail reaches gets a harder scene | The old scene is mended, and must now merge. It should have had a commit of its own | The assertions are the same |
+| | The README no longer says that a text waits for whoever is out of reach | Promise 2 comes first. The sender is told who lacks it | `40b0697f` demands that name |
+
+### As strict, or stricter
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `c936b95c` | A speaker with no seat may use no view older than the last that it sat in | **Stricter,** as promise 2 demands. It has a sabotage |
+| `4c406384` | Every holder owes an alert and its end. An expelled author's text is owed to a reader who was away. A roll loses no name | **Stricter.** Each has a sabotage |
+| `63b15fdc` | A restored call is held if it was shown before it was hung up. One excuse goes | **Stricter,** but for the false alarm that it mends. It has a sabotage |
+| `40b0697f` | A count must be 3 of 4 and name the dropped, not 3 of 3 | **Stricter: the test was wrong** |
+| `e9e3e547` | Two tests wait until a guest has been checked | **As strict.** The mark must still come, and was a guess before |
+| `754717c5` | A missing list of left channels counts as empty | **As strict.** A kept list still fails |
+| `2fce0c1a`, `fab1a76f`, `2f47791f`, `06518327` | First bytes, tickets and formats follow the new versions | **As strict.** A search found no old first byte, which would have emptied a test |
+| `cb777fca`, `82830e47` | The hostile driver answers a trial write, and the simulator's takes as long as a sync | **As strict,** and harder |
+| `69af42d1` | The simulator tells a woken peer that its input has waited | **As strict.** The real driver does so by the same threshold, though it must guess where the backlog ends |
+| `34cf2f91` | A failed lane of CI stops no other | **As strict.** With a failing stub the run exited with 1, and named it |
+| | `frames_heard` finds its speaker by name. Tests of the log follow new signatures. `for_seeds` and a test of the map's address have moved. Two shims gain a case | **As strict** |
+
+Three changes touch tests that are newer than 0.4.0. `d830d475` deletes two tests of thieves that passed without their fixes, and two scenarios of the search stand for them.
+`2b1fe0de` changes the scene of the scouts' test with no reason given. `40cad457` takes out three marks, whose bugs are open.
+
+### Alarms that are called false
+
+| Alarm | Verdict |
+| --- | --- |
+| Seed 31000000099 | **False.** On 0.4.0 the reader that it names is the text's own author. It holds now |
+| Seed 44000027059 | **False.** The timeline shows the newer call, the hang-up, the new request and that call's own closing. It holds now |
+| Seed 7710000006369 | **False as a charge against the speaker, but it still alarms at `1f999ad7`.** Only the shortened scenario holds. Peer 4, who has the bar, is seated 1.75 s after the talk begins, and the checker counts later seats too. An expelled device does hear the call: that is a [lost bar](bugs/bar-lost-with-old-disks.md) |
+| Seed 7710000007492 | **Not shown to be false, and it still alarms** on `minority`. Peer 3 restarts with two records, and is shown only the one that it had hung up. It asks for the channel, and enters a third call. Its person did ask, but the other record was passed over |
+| Seed 61000000324 | Called true of other source, which was not read. It holds on both builds, which alone shows nothing |
+| `split_33_27_on_a_channel` | **Plausible, and not shown.** The record is lost |
+| `three_sites`, seed 16 | **Very likely false,** since no minority can make a certificate. Its record was not read |
+| The three that rest on reading | They fit promise 2, which binds from when the speaker has the view. With no record, they are **not shown** |
+
+### Claims that no fix is possible
+
+| Claim | Verdict |
+| --- | --- |
+| A revocation or a withdrawal that has not arrived, a steadily late pipe, and a former member's false ticket | **Sound.** The inputs are the same in a world where the act is owed |
+| [The five ways to stay stuck](bugs/stuck-without-a-full-link.md#true-limits), and a morning on which most never come | **Sound.** Each looks like a split, or has no path or proof |
+| Old disks forget a bar or close a past view, and a cloned image closes a call | **Sound only because a closing must need nobody.** Waiting for a person would cost time and keep the answer right. That is a choice of the design, and the journal names it |
+| A cut export verifies | **Sound for a deliberate cut.** An accidental one could be caught, and a returner's missing rows could be fetched. Neither was tried |
+| `mv` deletes a recording that it has not copied | **Sound** |
+| An unknown callsign rings a namesake, and bare pipes loop | **Not impossible.** Each entry names a fix with a price, and none was built. Both are rightly open |
+| A revoked device's tickets "admit nobody" | **Too strong.** The threat model has a new row for a newcomer with altered code. Outsiders may be hostile, so that is an open bug |
+| Keeping only 512 bars breaks no promise | **Only because the manual states it.** The oldest bar goes with nobody's decision |
