@@ -43,7 +43,7 @@ export function show(dialog, condition) {
 
 /**
  * `grave` is what cannot be undone.
- * @param {{question: string, detail: string, grave: Choice, other?: Choice | undefined, applies: Applies}} asking
+ * @param {{question: string, detail: string, grave: Choice | undefined, other?: Choice | undefined, applies: Applies}} asking
  */
 export function confirm({ question, detail, grave, other, applies }) {
   write(find(confirmation, "h2"), question);

@@ -16,7 +16,7 @@ import { HandsetSound } from "./handset.js";
 import { connect } from "./line.js";
 import { NO_NOTES, wireNotes } from "./notes.js";
 import { drawPeople } from "./people.js";
-import { isHandset, renewedSecret, secret, takeSecret } from "./secret.js";
+import { isHandset, isOutdated, renewedSecret, secret, takeSecret } from "./secret.js";
 import { wireSettings } from "./settings.js";
 import { Sound } from "./sound.js";
 import { takeBearings } from "./steady.js";
@@ -44,6 +44,12 @@ const NO_KEY = {
   mood: "doubtful",
   headline: "This address has no key",
   detail: "It cannot show a call.",
+};
+/** @type {Banner} */
+const OUTDATED = {
+  mood: "bad",
+  headline: "This page's key has expired",
+  detail: "Muster has started again, and nobody can hear you through this page.",
 };
 /** @type {Banner} */
 const NOT_PAIRED = {
@@ -128,7 +134,13 @@ function handleClose() {
   handset?.handleClose();
   loseAlerts();
   notes.handleProblem();
-  if (!hasEnded) end(LOST);
+  if (hasEnded) return;
+  end(LOST);
+  isOutdated().then((outdated) => {
+    if (!outdated || scene) return;
+    hasEnded = true;
+    end(OUTDATED);
+  });
 }
 
 /** Takes down everything that could pass for a live call. @param {Banner} why */

@@ -56,11 +56,16 @@ function drawPerson(button, person, call, send) {
   button.classList.toggle("urgent", marks.includes("urgent"));
   button.classList.toggle("away", away);
   button.disabled = me;
+  const seated = call.people.filter((it) => !it.marks.includes("dropped"));
+  const isTie = seated.length === 2 && seated.includes(person);
+  const expel = { verb: "Expel", act: () => send({ order: [call.id, { expel: id }] }) };
   button.onclick = () =>
     confirm({
       question: callsign ? `Ring ${name}, or expel?` : `Expel ${cited} from ${call.name}?`,
-      detail: "The members vote on an expulsion. An expelled device can never come back.",
-      grave: { verb: "Expel", act: () => send({ order: [call.id, { expel: id }] }) },
+      detail: isTie
+        ? "In a call of two nobody can expel the other. Hang up, and start a new call."
+        : "The members vote on an expulsion. An expelled device can never come back.",
+      grave: isTie ? undefined : expel,
       other: callsign ? { verb: "Ring", act: () => send({ ring: callsign }) } : undefined,
       applies: ({ calls }) =>
         calls.some((now) => now.id === call.id && now.people.some((one) => one.id === id)),

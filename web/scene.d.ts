@@ -186,13 +186,14 @@ export type Act =
 /** The peer's side of these is in the program's src/settings. */
 export interface Settings {
   shift: "begin" | "end" | null;
-  handsets: { id: string; name: string }[] | null;
+  handsets: { id: string; name: string; paired: boolean }[] | null;
   buttons: (Record<Role, { words: string; chosen: boolean }> & { trouble: string | null }) | null;
 }
 
 export type Role = "talk" | "alert";
 
 export interface Pairing {
+  id: string;
   name: string;
   certificate: { address: string; modules: boolean[][] };
   fingerprint: string;

@@ -29,6 +29,16 @@ export function keepLasting(text) {
   lasting = text;
 }
 
+/** Whether a peer runs that this page has no way to learn the key of, as after a reload. */
+export async function isOutdated() {
+  return (
+    !isHandset &&
+    !lasting &&
+    Boolean(await greeting("/run", "run")) &&
+    !(await greeting("/settings", secret().split(".")[0] ?? ""))
+  );
+}
+
 /** The secret of the peer that runs now, which may be a later one. */
 export async function renewedSecret() {
   const run = lasting && (await greeting("/run", "run"));

@@ -157,6 +157,7 @@ function draw({ shift, handsets, buttons }, send) {
     ask("End your shift?", detail, "End shift", "end_shift");
   };
 
+  if (handsets?.some(({ id, paired }) => paired && id === pairing.dataset.handset)) pairing.close();
   find(dialog, ".handsets").hidden = !handsets;
   const name = findAs(dialog, ".handsets input", HTMLInputElement);
   findAs(dialog, ".handsets form", HTMLFormElement).onsubmit = (event) => {
@@ -188,7 +189,8 @@ function draw({ shift, handsets, buttons }, send) {
 }
 
 /** @param {Pairing} offer */
-function showPairing({ name, certificate, fingerprint, page }) {
+function showPairing({ id, name, certificate, fingerprint, page }) {
+  pairing.dataset.handset = id;
   write(find(pairing, "bdi"), name);
   write(find(pairing, ".fingerprint"), fingerprint);
   for (const [step, { address, modules }] of Object.entries({ certificate, page })) {

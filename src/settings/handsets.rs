@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{self, ChildStdin, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -18,12 +19,13 @@ use muster_session::control::converse;
 use muster_session::failure::{Failure, Reason};
 use muster_session::qr::{Medium, modules};
 use muster_session::report::Report;
-use muster_session::screen::CERTIFICATE;
+use muster_session::screen::{CERTIFICATE, is_paired};
 use muster_session::session::ControlRequest;
 use muster_session::sound::lock;
 use serde_json::{Value, json};
 
 use super::unsaved;
+use crate::process::{NAME, UNNAMED};
 
 /// The folder of their homes, and of the setting that holds the root.
 const FOLDER: &str = "handsets";
@@ -31,6 +33,11 @@ const ROOT: &str = "root";
 /// The setting of a handset's home that holds the name which it was given.
 const LABEL: &str = "handset";
 const MOST: usize = 24;
+/// Why a handset is to hang up.
+const STOPPED: u8 = b'\n';
+const REMOVED: u8 = b'r';
+/// Only in a handset's process.
+static IS_REMOVED: AtomicBool = AtomicBool::new(false);
 /// How long after a handset's process has ended it is started again.
 const REST: Duration = Duration::from_millis(500);
 /// How long one may take to start.
@@ -52,7 +59,6 @@ pub struct Handsets {
 }
 
 struct Handset {
-    name: String,
     tether: Arc<Mutex<Tether>>,
     keeper: JoinHandle<()>,
 }
@@ -80,10 +86,10 @@ impl Handsets {
             let _ = provide_root(&handsets.folder);
         }
         for found in fs::read_dir(&handsets.folder).into_iter().flatten().flatten() {
-            if let (Ok(id), Ok(Some(name))) =
+            if let (Ok(id), Ok(Some(_))) =
                 (found.file_name().into_string(), read_setting(found.path(), LABEL))
             {
-                handsets.run(&mut lock(&handsets.running), id, name);
+                handsets.run(&mut lock(&handsets.running), id);
             }
         }
         handsets
@@ -94,10 +100,16 @@ impl Handsets {
     }
 
     pub fn state(&self) -> Value {
-        let running = lock(&self.running);
-        let mut all = Vec::from_iter(running.iter());
-        all.sort_by_key(|(_, it)| &it.name);
-        all.into_iter().map(|(id, it)| json!({"id": id, "name": it.name})).collect()
+        let mut all =
+            Vec::from_iter(lock(&self.running).keys().map(|id| (self.name_of(id), id.clone())));
+        all.sort();
+        let row = |(name, id): (String, String)| json!({"paired": is_paired(&self.folder.join(&id)), "id": id, "name": name});
+        all.into_iter().map(row).collect()
+    }
+
+    /// Whose it is now. That changes with each card and each shift's end.
+    fn name_of(&self, id: &str) -> String {
+        read_setting(self.folder.join(id), NAME).ok().flatten().unwrap_or(UNNAMED.into())
     }
 
     /// Returns its id.
@@ -111,16 +123,17 @@ impl Handsets {
         }
         let save = || {
             provide_root(&self.folder)?;
+            save_setting(self.folder.join(&id), NAME, name.as_str())?;
             save_setting(self.folder.join(&id), LABEL, name.as_str())
         };
         save().map_err(|error| unsaved(&self.folder, error))?;
-        self.run(&mut running, id.clone(), name.to_string());
+        self.run(&mut running, id.clone());
         Ok(id)
     }
 
     /// What the page shows so that a browser can be paired.
     pub fn pair(&self, id: &str) -> Result<Value, Failure> {
-        let name = lock(&self.running).get(id).map(|it| it.name.clone()).ok_or_else(unknown)?;
+        let name = lock(&self.running).get(id).map(|_| self.name_of(id)).ok_or_else(unknown)?;
         let (root, began, mut address) =
             (root_of(&self.folder.join(id))?, Instant::now(), String::new());
         while let Err(failure) = converse(&self.folder.join(id), &ControlRequest::Page, |report| {
@@ -141,13 +154,13 @@ impl Handsets {
         let (certificate, page) = (code(&format!("http://{host}{CERTIFICATE}"))?, code(&address)?);
         let fingerprint = root.fingerprint();
         Ok(
-            json!({"pairing": {"name": name, "certificate": certificate, "fingerprint": fingerprint, "page": page}}),
+            json!({"pairing": {"id": id, "name": name, "certificate": certificate, "fingerprint": fingerprint, "page": page}}),
         )
     }
 
     /// What removing it would lose.
     pub fn loss(&self, id: &str) -> Option<String> {
-        let name = lock(&self.running).get(id)?.name.clone();
+        let name = lock(&self.running).get(id).map(|_| self.name_of(id))?;
         Some(match super::Loss::of_running(&self.folder.join(id)) {
             Ok(loss) => format!("The handset of {name} says: {}", loss.words()?),
             Err(_) => format!(
@@ -159,7 +172,7 @@ impl Handsets {
     /// Has it hang up, and deletes its identity, its card and its log.
     pub fn remove(&self, id: &str) -> Result<(), Failure> {
         let handset = lock(&self.running).remove(id).ok_or_else(unknown)?;
-        handset.hang_up();
+        handset.hang_up(REMOVED);
         let _ = handset.keeper.join();
         lock(&self.announcement).take_if(|_| self.is_empty());
         fs::remove_dir_all(self.folder.join(id)).map_err(|error| unsaved(&self.folder, error))
@@ -168,39 +181,39 @@ impl Handsets {
     /// Has all hang up, and waits for that.
     pub fn stop(&self) {
         let running = std::mem::take(&mut *lock(&self.running));
-        running.values().for_each(Handset::hang_up);
+        running.values().for_each(|it| it.hang_up(STOPPED));
         running.into_values().for_each(|handset| drop(handset.keeper.join()));
         lock(&self.announcement).take();
     }
 
-    fn run(&self, running: &mut BTreeMap<String, Handset>, id: String, name: String) {
+    fn run(&self, running: &mut BTreeMap<String, Handset>, id: String) {
         let ip = self.laptop.listen.ip();
         if running.is_empty() && self.laptop.discovery && !ip.to_canonical().is_loopback() {
             *lock(&self.announcement) =
                 root_in(&self.folder).and_then(|root| Announcement::start(root.name(), ip).ok());
         }
         let (home, laptop, tether) = (self.folder.join(&id), self.laptop.clone(), Arc::default());
-        let (label, held) = (name.clone(), Arc::clone(&tether));
-        let keeper = thread::spawn(move || keep_running(&home, &label, &laptop, &held));
-        running.insert(id, Handset { name, tether, keeper });
+        let held = Arc::clone(&tether);
+        let keeper = thread::spawn(move || keep_running(&home, &laptop, &held));
+        running.insert(id, Handset { tether, keeper });
     }
 }
 
 impl Handset {
-    fn hang_up(&self) {
+    fn hang_up(&self, why: u8) {
         let mut tether = lock(&self.tether);
         tether.is_cut = true;
-        let _ = tether.input.as_mut().map(|input| input.write_all(b"\n"));
+        let _ = tether.input.as_mut().map(|input| input.write_all(&[why]));
     }
 }
 
-fn keep_running(home: &Path, name: &str, laptop: &Carrying, tether: &Mutex<Tether>) {
+fn keep_running(home: &Path, laptop: &Carrying, tether: &Mutex<Tether>) {
     loop {
         let mut held = lock(tether);
         if held.is_cut {
             return;
         }
-        if let Ok(mut peer) = command(home, name, laptop).and_then(|mut it| it.spawn()) {
+        if let Ok(mut peer) = command(home, laptop).and_then(|mut it| it.spawn()) {
             held.input = peer.stdin.take();
             drop(held);
             let _ = peer.wait();
@@ -213,9 +226,11 @@ fn keep_running(home: &Path, name: &str, laptop: &Carrying, tether: &Mutex<Tethe
     }
 }
 
-fn command(home: &Path, name: &str, laptop: &Carrying) -> io::Result<Command> {
+fn command(home: &Path, laptop: &Carrying) -> io::Result<Command> {
     let mut command = muster_node::this_program()?;
-    command.args(["up", "--json", "--home"]).arg(home).arg(format!("--name={name}"));
+    command.args(["up", "--json", "--home"]).arg(home);
+    // After a shift it is nobody's, and least of all the laptop's user's.
+    command.env_remove("USER").env_remove("USERNAME");
     command.arg(format!("--handset-of={}", laptop.holder));
     command.arg(format!("--listen={}", SocketAddr::new(laptop.listen.ip(), 0)));
     let own = addresses(laptop.listen).into_iter().take(1).map(|it| it.to_string());
@@ -232,10 +247,17 @@ fn command(home: &Path, name: &str, laptop: &Carrying) -> io::Result<Command> {
 
 /// In a handset's process: hangs up when the laptop does, and dies when it dies.
 pub fn follow_laptop() {
-    thread::spawn(|| match io::stdin().read(&mut [0]) {
-        Ok(1) => drop(crate::signals::interrupt()),
-        _ => process::exit(1),
+    thread::spawn(|| {
+        let Some(Ok(why)) = io::stdin().lock().bytes().next() else { process::exit(1) };
+        IS_REMOVED.store(why == REMOVED, Ordering::SeqCst);
+        crate::signals::interrupt()
     });
+}
+
+/// In a handset's process: what its page is told, if the laptop has removed it.
+pub fn removal() -> Option<Failure> {
+    let why = || Reason::NotPossible.because("the laptop has removed this handset");
+    IS_REMOVED.load(Ordering::SeqCst).then(why)
 }
 
 /// The root of the laptop that has this handset's home.

@@ -18,7 +18,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use self::buttons::{Buttons, Role};
-pub use self::handsets::{Carrying, Handsets, follow_laptop, root_of};
+pub use self::handsets::{Carrying, Handsets, follow_laptop, removal, root_of};
 pub use self::loss::Loss;
 pub use self::scan::read_code;
 pub use self::shift::{ShiftChange, is_restarted, restart};

@@ -375,3 +375,32 @@ test("a handset whose phone has gone is missing on the roll, and is not removed 
   await confirm(desk, "Delete it and go on");
   await eventually("he has left", () => ana.ask("status").calls[0].members.length === 1);
 });
+
+test("the laptop names a handset by whose it is now, and its phone is told of each end", async (t) => {
+  const [, , office] = enrol(t, "Ivy,I-1,MED-1", "Ben,B-2,MED-1");
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await desk.locator("#pairing").waitFor({ state: "hidden" });
+  await button(phone, "Take a card").waitFor();
+  await phone.setInputFiles("#card .file", join(office.home, "cards/I-1.card"));
+  await button(desk, "This device").press("Enter");
+  await button(desk, "Remove Ivy").waitFor();
+  await sees(phone, "MED-1");
+  await button(phone, "This device").tap();
+  await button(phone, "End shift").tap();
+  await confirm(phone, "End shift");
+  await sees(phone, "Unnamed");
+
+  await button(desk, "Pair again: Unnamed").press("Enter");
+  await sees(phone, "This browser is no longer paired");
+  await desk.locator("#pairing[open]").waitFor();
+  await phone.goto(await desk.innerText("#pairing .page .address"));
+  await sees(phone, "Standing by");
+  await desk.locator("#pairing").waitFor({ state: "hidden" });
+  await button(desk, "This device").press("Enter");
+  await button(desk, "Remove Unnamed").press("Enter");
+  await confirm(desk, "Remove");
+  await sees(phone, "The laptop has removed this handset");
+});

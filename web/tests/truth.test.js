@@ -13,9 +13,11 @@ import {
   enrol,
   eventually,
   folder,
+  LAPTOP,
   MUSTER,
   Peer,
   sees,
+  TABLET,
   vote,
 } from "./rig.js";
 
@@ -128,4 +130,87 @@ test("a person's yes is still theirs after a restart", async (t) => {
   await ben.start("join");
   await sees(page, /said yes/);
   assert.match(await page.innerText("#questions"), /You said yes/);
+});
+
+test("a tile keeps the callsign of a speaker who has left", async (t) => {
+  const [ana, ben] = enrol(t, "Ana,A-1,MED-1", "Ben,B-2,MED-1");
+  const page = await (await ana.up()).page();
+  await ben.start("join", "MED-1", "--audio=synthetic", `--via=${ana.ask("status").listen}`);
+  await sees(page, /: B-2/);
+  await ben.stop("SIGTERM");
+  await sees(page, "Alone in the call");
+  assert.match(String(await page.textContent("#channels .note")), /: B-2$/);
+});
+
+test("a ring that a crash cuts short is listed as missed", async (t) => {
+  const [ana, ben] = enrol(t, "Ana,A-1,MED-1", "Ben,B-2,MED-1");
+  await ben.up(await ana.up());
+  const page = await ana.page();
+  const ring = spawn(MUSTER, ["ring", "A-1", `--home=${ben.home}`]);
+  await sees(page, "is ringing");
+  const desk = join(ana.home, "desk");
+  await eventually("it is saved", () => existsSync(desk) && readFileSync(desk).includes("B-2"));
+  await ana.stop("SIGKILL");
+  ring.kill();
+  await ben.stop("SIGKILL");
+  await ana.up();
+  await sees(page, "1 missed");
+});
+
+test("a call of two promises no vote on an expulsion", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  await ana.admit("Ben");
+  const page = await ana.page();
+  await button(page, /^Ben/).tap();
+  await sees(page, "In a call of two nobody can expel the other");
+  assert.equal(await button(page, /^Expel$/).count(), 0);
+});
+
+test("a page that has only an earlier run's key says that", async (t) => {
+  const ana = await new Peer(t, "Ana").up();
+  const { address } = ana.ask("page");
+  const page = await ana.page();
+  await sees(page, "Standing by");
+  await page.goto("about:blank");
+  await ana.stop("SIGTERM");
+  await ana.up();
+  ana.ask("page");
+  await page.goto(address);
+  await sees(page, "This page's key has expired");
+});
+
+test("sixteen channels leave a callsign whole and a missed ring in sight", async (t) => {
+  const channels = Array.from({ length: 16 }, (_, at) => `TAC-${at + 1}`).join(";");
+  const [ana, ben] = enrol(t, `Ana,A-1,${channels}`, `Ben,LOGISTICS-12,${channels}`);
+  const page = await (await ana.up()).page();
+  await ben.start("join", "TAC-1", "--audio=synthetic", `--via=${ana.ask("status").listen}`);
+  await sees(page, /: LOGISTICS-12/);
+  for (const size of [TABLET, LAPTOP]) {
+    await page.setViewportSize(size);
+    const faults = await page.evaluate(() => {
+      const box = (/** @type {string} */ it) => document.querySelector(it)?.getBoundingClientRect();
+      const text = document.createRange();
+      text.selectNodeContents(document.querySelector("#channels .note")?.lastChild ?? document);
+      return {
+        cut: text.getBoundingClientRect().right > Number(box("#channels .note")?.right) + 1,
+        below: Number(box("#ring")?.bottom) > Number(box("main")?.bottom),
+      };
+    });
+    assert.deepEqual(faults, { cut: false, below: false });
+  }
+});
+
+test("at 200% a vote and a notice leave room for a ticket's code", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  const page = await ana.page({ microphone: "refused" });
+  await page.setViewportSize({ width: TABLET.width / 2, height: TABLET.height / 2 });
+  await ana.invite("Xi");
+  await Promise.all([sees(page, /Let Xi/), sees(page, "The microphone was refused")]);
+  await button(page, "Invite").press("Enter");
+  await page.locator("#invitation[open]").waitFor();
+  const [code, room] = await Promise.all(
+    ["#invitation canvas", "#invitation"].map((it) => page.locator(it).boundingBox()),
+  );
+  assert(code && room && code.height > 150 && code.y >= room.y, JSON.stringify({ code, room }));
+  assert(code.y + code.height <= room.y + room.height);
 });

@@ -437,6 +437,9 @@ pub struct CallState {
 /// Whose frame was the last to be played.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastSpoke {
+    /// Only for the screens. It outlasts its holder's seat.
+    #[serde(skip)]
+    pub callsign: Option<String>,
     pub name: String,
     pub device: String,
     pub seconds_ago: u64,

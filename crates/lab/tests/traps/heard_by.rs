@@ -57,3 +57,12 @@ fn a_speaker_with_no_seat_does_not_count_the_dead() {
     call.make("0", "kill").advance(4_000);
     assert!(listeners(&mut call).is_empty());
 }
+
+#[test]
+fn a_listener_whose_link_is_out_for_all_of_a_short_press_is_not_counted() {
+    let mut call = Incident::with_members(3);
+    call.talk("0-2", false).advance(3_000).split(&["0,1", "2"]).talk("0", true).advance(700);
+    muster_known::issue("A short outage goes untold", "both are counted", || {
+        assert_eq!(call.status(0).unwrap().heard_by, Some(1), "both are counted");
+    });
+}

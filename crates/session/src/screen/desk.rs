@@ -173,8 +173,8 @@ fn speaker(call: &CallScene) -> Option<&MemberRow> {
 fn last_speaker(call: &CallState) -> Option<String> {
     let last = call.last_spoke.as_ref()?;
     let holder = call.vetting.verified.iter().find(|it| it.device == last.device);
-    let who = holder
-        .map_or_else(|| call.vetting.cite(&last.name, &last.device), |it| it.callsign.clone());
+    let callsign = holder.map(|it| &it.callsign).or(last.callsign.as_ref());
+    let who = callsign.cloned().unwrap_or_else(|| call.vetting.cite(&last.name, &last.device));
     let when = match last.seconds_ago {
         ..10 => "Just now".into(),
         seconds @ ..60 => format!("{} s ago", seconds / 10 * 10),

@@ -30,7 +30,7 @@ use self::button::Button;
 pub use self::gesture::Gesture;
 use self::group::Group;
 use self::page::Page;
-pub use self::page::{CERTIFICATE, HandsetDoor, Settings};
+pub use self::page::{CERTIFICATE, HandsetDoor, Settings, is_paired};
 use self::repeat::Repeats;
 use self::scene::Scene;
 use crate::failure::{Failure, Reason};

@@ -35,6 +35,8 @@ struct Notes {
     channel: Option<Channel>,
     /// One for each person, newest first.
     missed: Vec<Caller>,
+    /// Whoever rings now, and is missed if the peer ends first.
+    ringing: Option<Caller>,
     /// Only those that are not as usual.
     levels: BTreeMap<Channel, Level>,
 }
@@ -49,11 +51,31 @@ struct Caller {
     at: Option<Time>,
 }
 
+impl Caller {
+    fn new(now: Time, who: &Credential) -> Self {
+        let (name, callsign) = (who.name.to_string(), who.callsign.to_string());
+        Self { name, callsign, time: Timestamp::now(), at: Some(now) }
+    }
+}
+
+impl Notes {
+    fn end_ring(&mut self, caller: Caller, is_missed: bool) {
+        self.ringing.take_if(|it| it.callsign == caller.callsign);
+        self.missed.retain(|earlier| earlier.callsign != caller.callsign);
+        if is_missed {
+            self.missed.insert(0, caller);
+            self.missed.truncate(MAX_MISSED);
+        }
+    }
+}
+
 impl KeptDesk {
     pub fn new(home: &Path, damaged: &mut Vec<DamagedSetting>) -> Self {
         let text = read_setting(home, DESK).map_err(|damage| damaged.push(damage)).ok().flatten();
         let notes: Notes = text.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default();
-        Self { home: home.to_owned(), saved: notes.clone(), notes, placed: None }
+        let (saved, mut notes) = (notes.clone(), notes);
+        notes.ringing.take().into_iter().for_each(|caller| notes.end_ring(caller, true));
+        Self { home: home.to_owned(), saved, notes, placed: None }
     }
 
     pub fn forget(home: &Path) -> io::Result<()> {
@@ -74,13 +96,11 @@ impl KeptDesk {
 
     /// Notes how the latest ring with `who` has ended.
     pub fn note_ring(&mut self, now: Time, who: &Credential, is_missed: bool) {
-        let (name, callsign) = (who.name.to_string(), who.callsign.to_string());
-        let missed = &mut self.notes.missed;
-        missed.retain(|earlier| earlier.callsign != callsign);
-        if is_missed {
-            missed.insert(0, Caller { name, callsign, time: Timestamp::now(), at: Some(now) });
-            missed.truncate(MAX_MISSED);
-        }
+        self.notes.end_ring(Caller::new(now, who), is_missed);
+    }
+
+    pub fn note_caller(&mut self, now: Time, who: &Credential) {
+        self.notes.ringing = Some(Caller::new(now, who));
     }
 
     pub fn level(&self, channel: &Channel) -> Option<Level> {

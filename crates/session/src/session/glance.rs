@@ -34,15 +34,33 @@ pub struct Glance {
 
 impl Session {
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
+        let statuses = cx.peer.status(cx.now);
+        // A speaker who is shown by callsign may leave before the next review has noted that.
+        for status in &statuses {
+            let speaker = self.calls.get(&status.call).and_then(|it| it.hearing.last_speaker());
+            if let Some((people, who)) =
+                self.notes.people.get_mut(&status.call.origin()).zip(speaker)
+                && people.callsign(who).is_none()
+                && cx.peer.verified(status.call).iter().any(|it| it.device == *who)
+            {
+                people.follow(cx, status);
+            }
+        }
         let state = |status: &CallStatus| {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
             let mut state = self.state(cx, call, status);
             if let Some(other) = call.partner(self.device) {
                 state.view.call_name = other.to_string();
             }
+            if let Some(last) = &mut state.last_spoke {
+                let known =
+                    self.notes.people.get(&status.call.origin()).zip(call.hearing.last_speaker());
+                last.callsign =
+                    known.and_then(|(all, who)| all.callsign(who)).map(|it| it.to_string());
+            }
             (!self.is_hidden(status)).then_some((status.call, state))
         };
-        let calls = Vec::from_iter(cx.peer.status(cx.now).iter().filter_map(state));
+        let calls = Vec::from_iter(statuses.iter().filter_map(state));
         Glance {
             name: self.name.to_string(),
             device: self.device.to_string(),

@@ -127,11 +127,19 @@ impl SpeakerCounts {
         self.gone = forgotten.chain(self.gone.take()).max_by_key(|(_, count)| count.last_frame);
     }
 
-    pub fn last_spoke(&self, now: Time) -> Option<LastSpoke> {
+    pub fn last_speaker(&self) -> Option<&DeviceId> {
+        self.latest().map(|(device, _)| device)
+    }
+
+    fn latest(&self) -> Option<(&DeviceId, &FrameCount)> {
         let all = self.counts.iter().chain(self.gone.iter().map(|(device, count)| (device, count)));
-        let (device, count) = all.max_by_key(|(_, count)| count.last_frame)?;
+        all.max_by_key(|(_, count)| count.last_frame)
+    }
+
+    pub fn last_spoke(&self, now: Time) -> Option<LastSpoke> {
+        let (device, count) = self.latest()?;
         let (name, seconds_ago) = (count.name.clone(), (now - count.last_frame).as_secs());
-        Some(LastSpoke { name, device: device.to_string(), seconds_ago })
+        Some(LastSpoke { callsign: None, name, device: device.to_string(), seconds_ago })
     }
 
     pub fn playing(&self, now: Time) -> Vec<String> {

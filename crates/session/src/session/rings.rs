@@ -129,7 +129,11 @@ impl Session {
         let connecting = self.rings.connecting.take_if(|(id, _)| *id == ring.id);
         match ring.state {
             RingState::Looking => {}
-            RingState::Ringing => self.rings.tone_at = cx.now,
+            RingState::Ringing => {
+                self.rings.tone_at = cx.now;
+                let caller = ring.who.iter().filter(|_| ring.direction == Direction::Incoming);
+                caller.for_each(|who| self.standby.desk.note_caller(cx.now, who));
+            }
             RingState::Connecting(call) => {
                 self.calls
                     .insert(call, ShownCall { muted: true, ..ShownCall::new(CallStage::Wanted) });

@@ -153,6 +153,12 @@ impl Keys {
     }
 }
 
+/// Whether a browser is paired with the handset that has this home.
+pub fn is_paired(home: &Path) -> bool {
+    let saved = read_setting(home, SETTING).ok().flatten().unwrap_or_default();
+    saved.split_whitespace().count() > 1
+}
+
 /// `web/secret.js` does the same.
 fn derive(lasting: &str, run: &str) -> String {
     let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, lasting.as_bytes()), run.as_bytes());

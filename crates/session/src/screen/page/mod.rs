@@ -22,6 +22,7 @@ use muster_handset::{Root, Tls};
 
 use self::doings::Doings;
 use self::gate::{PageGuard, PageVerdict};
+pub use self::keys::is_paired;
 use self::keys::{Greeting, Keys};
 use self::launch::Launch;
 pub use self::launch::{browser, start_browser};
@@ -104,7 +105,8 @@ impl Page {
 
     pub fn serve(screens: Arc<Screens>, handset: Option<HandsetDoor>) -> io::Result<Arc<Self>> {
         let ip = handset.as_ref().map_or(Ipv4Addr::LOCALHOST.into(), |door| door.ip);
-        let awaited_since = Self::is_awaited(&screens.home).then(std::time::Instant::now);
+        let awaited_since =
+            (handset.is_none() && Self::is_awaited(&screens.home)).then(std::time::Instant::now);
         let (keys, listener) = Keys::open(&screens.home, ip, handset.is_some())?;
         let name = handset.as_ref().map_or(ip.to_string(), |door| door.root.name().to_owned());
         let host = format!("{name}:{}", listener.local_addr()?.port());

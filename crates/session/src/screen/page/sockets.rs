@@ -14,7 +14,7 @@ use tungstenite::{Error, Message, Result, WebSocket};
 use super::Page;
 use super::carrier::Carrier;
 use super::doings::Turn;
-use crate::failure::Failure;
+use crate::failure::{Failure, Reason};
 use crate::host::is_timeout;
 use crate::screen::scene::Scene;
 use crate::screen::{Invitation, Screens};
@@ -94,7 +94,11 @@ fn converse(
             }
         }
         let act = match read(socket)? {
-            _ if !is_paired() => return socket.close(None),
+            _ if !is_paired() => {
+                let why = Reason::NotPossible.because("this browser is no longer paired");
+                tell(socket, &ToPage::Scene(&Scene::ending(Some(&why))))?;
+                return socket.close(None);
+            }
             Some(Message::Text(text)) => {
                 Some(serde_json::from_str(&text).map_err(io::Error::from)?)
             }
