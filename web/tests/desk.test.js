@@ -137,7 +137,7 @@ test("channels are opened, joined muted, talked on, left and joined again", asyn
   await button(anas, "Ben Okafor (B-2) verified").tap();
   await shoot(anas, "person");
   const choices = anas.getByRole("dialog").getByRole("button");
-  assert.deepEqual(await choices.allTextContents(), ["Back", "Ring", "Expel"]);
+  assert.deepEqual(await choices.allTextContents(), ["Back", "Ring"]);
   await confirm(anas, "Ring");
   await respond(bens, "Answer");
   await sees(anas, "Open microphone to Ben Okafor");
