@@ -55,6 +55,15 @@ export function connect(path, secret, onMessage, onClose, onOpen) {
     };
   }
 
+  /** A browser holds a socket back for seconds once many have failed, but no plain request. */
+  function openOnceServed() {
+    if (!wanted) return;
+    fetch("/icon.svg", { cache: "no-store", signal: AbortSignal.timeout(RETRY_MS) }).then(
+      open,
+      ({ name }) => (name === "TimeoutError" ? open() : setTimeout(openOnceServed, RETRY_MS)),
+    );
+  }
+
   /** It does not wait for the other end, which may be out of range. */
   function drop() {
     if (!socket) return;
@@ -63,7 +72,7 @@ export function connect(path, secret, onMessage, onClose, onOpen) {
     socket.close();
     [socket, trusted] = [undefined, false];
     if (!wanted) return;
-    setTimeout(open, RETRY_MS);
+    setTimeout(openOnceServed, RETRY_MS);
     onClose();
   }
 

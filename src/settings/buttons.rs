@@ -46,8 +46,9 @@ struct Key {
 
 /// What the system tells.
 enum Input {
-    Down(Key),
-    Up(Key),
+    /// With the system's own time for it, since a peer that has stood still reads it late.
+    Down(Key, Duration),
+    Up(Key, Duration),
     /// The device has gone, or some of its news has.
     Lost(String),
 }
@@ -123,13 +124,13 @@ impl Buttons {
 
     fn read(&self) {
         let (mut inputs, mut looked_at) = (Inputs::default(), None::<Instant>);
-        let (mut talking, mut alerting) = (None::<Key>, None::<(Key, Instant)>);
+        let (mut talking, mut alerting) = (None::<Key>, None::<(Key, Instant, Duration)>);
         loop {
             if looked_at.is_none_or(|at| at.elapsed() >= LOOK_EVERY) {
                 looked_at = Some(Instant::now());
                 self.look(&mut inputs);
             }
-            let held_for = alerting.as_ref().map(|(_, since)| since.elapsed());
+            let held_for = alerting.as_ref().map(|(_, since, _)| since.elapsed());
             let input =
                 inputs.next(held_for.map_or(LOOK_EVERY, |it| ALERT_HOLD.saturating_sub(it)));
             let (chosen, picking) = {
@@ -137,18 +138,22 @@ impl Buttons {
                 (state.chosen.clone(), state.picking)
             };
             let is_ended = |role, key: &Key| match &input {
-                Some(Input::Up(up)) if up == key => true,
+                Some(Input::Up(up, _)) if up == key => true,
                 Some(Input::Lost(device)) if *device == key.device => true,
                 _ => chosen.get(&role) != Some(key),
             };
             if talking.take_if(|key| is_ended(Role::Talk, key)).is_some() {
                 let _ = self.screens.act(Gesture::Release);
             }
-            alerting.take_if(|(key, _)| is_ended(Role::Alert, key));
-            if alerting.take_if(|(_, since)| since.elapsed() >= ALERT_HOLD).is_some() {
+            let was_held = |(key, since, down_at): &mut (Key, Instant, Duration)| match &input {
+                Some(Input::Up(up, at)) if up == key => at.saturating_sub(*down_at) >= ALERT_HOLD,
+                _ => !is_ended(Role::Alert, key) && since.elapsed() >= ALERT_HOLD,
+            };
+            if alerting.take_if(was_held).is_some() {
                 let _ = self.screens.act(Gesture::Note(None, NoteRequest::Alert));
             }
-            let Some(Input::Down(key)) = input else { continue };
+            alerting.take_if(|(key, ..)| is_ended(Role::Alert, key));
+            let Some(Input::Down(key, at)) = input else { continue };
             if let Some((role, Some(_))) = picking {
                 let saved = self.change(|chosen| {
                     chosen.retain(|_, other| *other != key);
@@ -160,7 +165,7 @@ impl Buttons {
             {
                 let _ = self.screens.act(Gesture::Press);
             } else if chosen.get(&Role::Alert) == Some(&key) {
-                alerting.get_or_insert((key, Instant::now()));
+                alerting.get_or_insert((key, Instant::now(), at));
             }
         }
     }

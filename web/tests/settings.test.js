@@ -208,4 +208,25 @@ test("a pedal talks while it is held, a second raises an alert, and losing it mu
   assert(!isAlerted(), "a bump raises no alert");
   key(48, 1);
   await eventually("the alert is raised", isAlerted);
+
+  // A hold that is over by the time that it is read counts by the events' own times.
+  key(48, 0);
+  ana.ask("alert", "--cancel");
+  await eventually("the alert is cancelled", () => !isAlerted());
+  const event = (/** @type {number} */ second) => [
+    second,
+    0,
+    0,
+    0,
+    0,
+    0,
+    0,
+    0,
+    1,
+    48,
+    1 - second,
+    0,
+  ];
+  fs.writeSync(plug, new Uint16Array([0, 1].flatMap(event)));
+  await eventually("the alert is raised again", isAlerted);
 });

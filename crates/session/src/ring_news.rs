@@ -144,6 +144,7 @@ fn classify(miss: &Miss) -> (RingProgress, Reason) {
         Miss::TooOften => (RingProgress::TooOften, Reason::TooOften),
         Miss::Revoked => (RingProgress::Revoked, Reason::Revoked),
         Miss::Unreachable { .. } => (RingProgress::Unreachable, Reason::Unreachable),
+        Miss::Unsaved => (RingProgress::Lost, Reason::BadHome),
         Miss::Lost => (RingProgress::Lost, Reason::Unreachable),
         Miss::Ambiguous(_) => (RingProgress::Ambiguous, Reason::Ambiguous),
     }
@@ -167,6 +168,10 @@ fn message(ring: &Ring) -> String {
     match (miss, ring.direction) {
         (Miss::Declined, Incoming) => format!("you declined {who}"),
         (Miss::Busy, Incoming) => format!("{who} rang while you were busy"),
+        (Miss::Unsaved, Incoming) => {
+            format!("cannot answer {who}: this device's disk takes no writes")
+        }
+        (Miss::Unsaved, Outgoing) => format!("{who} answered, but their disk takes no writes"),
         (_, Incoming) => format!("you missed a ring from {who}"),
         (Miss::Declined, _) => format!("{who} declined"),
         (Miss::NoAnswer, _) => format!("{who} did not answer"),

@@ -60,6 +60,8 @@ impl Inputs {
                 return Some(Input::Lost(device));
             }
         }
+        let time = |at: usize| usize::from_ne_bytes(event.as_chunks().0[at]) as u64;
+        let at = Duration::from_secs(time(0)).saturating_add(Duration::from_micros(time(1)));
         // After the time come the kind, the code and the value.
         let [.., a, b, c, d, e, f, g, h] = event;
         let (kind, code) = (u16::from_ne_bytes([a, b]), u16::from_ne_bytes([c, d]));
@@ -67,8 +69,8 @@ impl Inputs {
             (SYNC, DROPPED, _) => Some(Input::Lost(device)),
             // A click or a touch is how the person uses the page.
             (KEY, 0x110 | 0x140..=0x14f, _) => None,
-            (KEY, _, 0) => Some(Input::Up(Key { device, code })),
-            (KEY, _, 1) => Some(Input::Down(Key { device, code })),
+            (KEY, _, 0) => Some(Input::Up(Key { device, code }, at)),
+            (KEY, _, 1) => Some(Input::Down(Key { device, code }, at)),
             _ => None,
         }
     }

@@ -86,7 +86,8 @@ impl Inputs {
                     let (keyboard, device) = (raw.data.keyboard, self.name_of(raw.header.hDevice));
                     let key = Key { device, code: keyboard.VKey };
                     let is_up = u32::from(keyboard.Flags) & RI_KEY_BREAK != 0;
-                    Some(if is_up { Input::Up(key) } else { Input::Down(key) })
+                    let at = Duration::from_millis(message.time.into());
+                    Some(if is_up { Input::Up(key, at) } else { Input::Down(key, at) })
                 }
                 WM_INPUT_DEVICE_CHANGE if message.wParam == GIDC_ARRIVAL as usize => {
                     self.name_of(handle);

@@ -27,3 +27,11 @@ fn a_text_whose_first_keys_come_in_a_bunch_is_sent_whole() {
     window.types("l ok\r");
     assert_eq!(window.anns.next("text")["text"], "all ok");
 }
+
+#[test]
+fn no_stray_key_keeps_the_microphone_from_being_muted() {
+    let mut window = Window::open("");
+    window.open_microphone();
+    window.types("co");
+    window.anns.hears(&[]);
+}

@@ -166,7 +166,14 @@ impl Session {
                 // Channels are always there, so any other call is the one that is meant.
                 let rank = |status: &CallStatus| {
                     let call = &self.calls[&status.call];
-                    (call.rung, self.stays_up && call.channel.is_none(), !call.is_waiting())
+                    // A rung call that was saved counts only once the peer is back in it.
+                    let is_dead = call.rung && status.phase == Phase::Returning;
+                    (
+                        !is_dead,
+                        call.rung,
+                        self.stays_up && call.channel.is_none(),
+                        !call.is_waiting(),
+                    )
                 };
                 let fits = |status: &CallStatus| order.is_some_and(|it| is_awaited(status, it));
                 calls.retain(|status| self.calls[&status.call].is_shown());

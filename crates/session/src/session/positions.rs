@@ -61,6 +61,8 @@ pub struct Positions {
     sent: BTreeMap<Origin, (Position, Time, u32)>,
     known: BTreeMap<(Origin, DeviceId), Known>,
     reminded_at: Time,
+    /// What was last announced to be wrong.
+    trouble: Vec<String>,
 }
 
 /// The position of a member's that came last. Its age runs by our clock, which nobody sets.
@@ -78,9 +80,10 @@ impl Positions {
         let text =
             read_setting(home, SETTING).map_err(|damage| damaged.push(damage)).ok().flatten();
         let sharing = text.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default();
-        let (receiver, map, fix, sent, known, reminded_at) = Default::default();
+        let (receiver, map, fix, sent, known, reminded_at, trouble) = Default::default();
         let home = home.to_owned();
-        let mut positions = Self { home, sharing, receiver, map, fix, sent, known, reminded_at };
+        let mut positions =
+            Self { home, sharing, receiver, map, fix, sent, known, reminded_at, trouble };
         positions.connect();
         positions
     }
@@ -206,6 +209,11 @@ impl Session {
         let is_open = |origin: Origin| statuses.iter().any(|it| it.call.origin() == origin);
         self.standby.positions.known.retain(|(origin, _), _| is_open(*origin));
         self.standby.positions.sent.retain(|origin, _| is_open(*origin));
+        let report = self.standby.positions.report(cx.now);
+        if self.standby.positions.trouble != report.trouble {
+            self.standby.positions.trouble.clone_from(&report.trouble);
+            self.audience.announce(Report::Sharing(report));
+        }
         let position = self.standby.positions.fresh(cx.now);
         let reminds = self.standby.positions.map.is_some()
             && cx.now - self.standby.positions.reminded_at >= REMIND;

@@ -196,6 +196,8 @@ impl Phone {
             };
             if status.view.is_some_and(|view| view.seat(&device).is_some()) {
                 return Some(Answered(call));
+            } else if !placed_here && !status.writable {
+                return Some(Missed(Miss::Unsaved));
             }
         }
         Some(match (heard, &ring.state) {

@@ -72,6 +72,8 @@ pub enum Miss {
     Lost,
     /// Several people of that name answered: these are their callsigns.
     Ambiguous(Vec<Name>),
+    /// The callee answered, and its disk would not take the call.
+    Unsaved,
 }
 
 /// Why a ring cannot be placed, answered or ended.

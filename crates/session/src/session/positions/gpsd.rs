@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use muster_node::{Position, Time};
 use serde::Deserialize;
+use socket2::{SockRef, TcpKeepalive};
 
 use crate::sound::lock;
 
@@ -69,6 +70,9 @@ fn follow(address: &str, state: &Weak<Mutex<State>>) -> io::Result<()> {
     }
     let mut stream = TcpStream::connect(address)?;
     stream.set_read_timeout(Some(RETRY))?;
+    // A host that has lost power says nothing, and neither does a receiver with no fix.
+    let probes = TcpKeepalive::new().with_time(RETRY).with_interval(RETRY);
+    SockRef::from(&stream).set_tcp_keepalive(&probes)?;
     stream.write_all(WATCH)?;
     let (mut lines, mut line) = (BufReader::new(stream), Vec::new());
     loop {

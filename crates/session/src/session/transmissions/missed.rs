@@ -166,7 +166,13 @@ impl Session {
         number: Option<u32>,
         mut sink: Subscriber,
     ) -> Result<(), Failure> {
-        let (call, number, clip) = self.choose_clip(cx, name, number, |it| it.reach.is_some())?;
+        let own = self.choose_clip(cx, name.clone(), number, |it| it.reach.is_some())?;
+        // A press on several channels is a transmission on each. The one that was missed is meant.
+        let ended_at = self.transmissions.all[&own.1].last;
+        let missed = self.choose_clip(cx, name, number, |it| {
+            it.last >= ended_at && it.reach.iter().any(|reach| reach.missed_by().next().is_some())
+        });
+        let (call, number, clip) = missed.unwrap_or(own);
         self.transmissions.let_be(number);
         let say = move |session: &mut Self, cx: &mut Context, message| {
             let call = session.call_of(call.origin()).unwrap_or(call).to_string();
