@@ -60,7 +60,10 @@ export function connect(path, secret, onMessage, onClose, onOpen) {
     if (!wanted) return;
     fetch("/icon.svg", { cache: "no-store", signal: AbortSignal.timeout(RETRY_MS) }).then(
       open,
-      ({ name }) => (name === "TimeoutError" ? open() : setTimeout(openOnceServed, RETRY_MS)),
+      ({ name }) => {
+        if (name === "TimeoutError") open();
+        else setTimeout(openOnceServed, RETRY_MS);
+      },
     );
   }
 

@@ -147,7 +147,8 @@ impl TerminalView {
         }
         // Caps Lock must not keep anybody from answering.
         let key = key.as_char().map_or(key, |letter| KeyCode::Char(letter.to_ascii_lowercase()));
-        if self.guard.is_stray(now, key) {
+        let mutes = key == KeyCode::Char('o') && self.is_open();
+        if self.guard.is_stray(now, key) && !mutes {
             self.sheet = Sheet::None;
             return;
         }

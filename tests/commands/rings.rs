@@ -3,6 +3,7 @@
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::support::{Device, Process, enrolled};
 
 const ROSTER: [(&str, &str, &str); 4] = [
@@ -149,4 +150,17 @@ fn a_ring_whose_reader_has_gone_still_ends_with_its_own_status() {
     ring(&mut bens, "ringing");
     ben.ask(&["decline"]);
     assert_eq!(rung.exit(), 30);
+}
+
+#[test]
+fn an_answer_on_a_full_disk_fails_with_its_cause_at_both_ends() {
+    let [ana, ben, ..] = enrolled(ROSTER);
+    let disk = BadDisk::at(&ben.home);
+    let mut bens = Process::spawn(disk.under(ben.peer(&["up"])));
+    let address = bens.next("started")["listen"].as_str().unwrap().to_owned();
+    let mut anas = ana.start(&["ring", "LOG-2", "--via", &address]);
+    ring(&mut bens, "ringing");
+    disk.begin(Fault::Full);
+    assert!(ben.run(&["answer"]).fails(23, "bad_home").contains("disk"));
+    assert!(anas.next("error")["message"].as_str().unwrap().contains("their disk"));
 }

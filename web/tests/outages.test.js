@@ -119,3 +119,15 @@ test("a talk goes on when a second one is stopped", async (t) => {
   await sleep(2000);
   assert.equal(first.exitCode, null);
 });
+
+test("a newcomer is told that somebody who was dropped before it came has missed its talk", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const [, cy] = [await ana.admit("Ben"), await ana.admit("Cy")];
+  await cy.stop("SIGKILL");
+  await eventually("Cy is dropped", () => ana.ask("status").calls[0].dropped.length);
+  const page = await (await ana.admit("Dee")).page();
+  await hold(page);
+  await sees(page, "Nobody hears you");
+  await page.mouse.up();
+  await sees(page, /Cy.* may have missed what you said/);
+});

@@ -126,7 +126,8 @@ impl MissedRing {
 /// Why the command that waited for `ring` fails, if it does.
 pub fn reason(ring: &Ring) -> Option<Reason> {
     let RingState::Missed(miss) = &ring.state else { return None };
-    Some(classify(miss).1)
+    let is_our_disk = (miss, ring.direction) == (&Miss::Unsaved, Direction::Incoming);
+    Some(if is_our_disk { Reason::BadHome } else { classify(miss).1 })
 }
 
 impl From<RingError> for Failure {
@@ -144,8 +145,7 @@ fn classify(miss: &Miss) -> (RingProgress, Reason) {
         Miss::TooOften => (RingProgress::TooOften, Reason::TooOften),
         Miss::Revoked => (RingProgress::Revoked, Reason::Revoked),
         Miss::Unreachable { .. } => (RingProgress::Unreachable, Reason::Unreachable),
-        Miss::Unsaved => (RingProgress::Lost, Reason::BadHome),
-        Miss::Lost => (RingProgress::Lost, Reason::Unreachable),
+        Miss::Lost | Miss::Unsaved => (RingProgress::Lost, Reason::Unreachable),
         Miss::Ambiguous(_) => (RingProgress::Ambiguous, Reason::Ambiguous),
     }
 }

@@ -167,7 +167,8 @@ impl Session {
                 let rank = |status: &CallStatus| {
                     let call = &self.calls[&status.call];
                     // A rung call that was saved counts only once the peer is back in it.
-                    let is_dead = call.rung && status.phase == Phase::Returning;
+                    let is_dead =
+                        call.rung && call.view.is_none() && !self.rings.is_connecting(status.call);
                     (
                         !is_dead,
                         call.rung,

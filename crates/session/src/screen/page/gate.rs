@@ -96,8 +96,8 @@ impl PageGuard {
              Content-Type: {kind}{charset}\r\n\
              Content-Length: {}\r\n\
              Content-Security-Policy: default-src 'none'; script-src 'self'; style-src 'self'; \
-             img-src 'self'; connect-src ws{}://{}; base-uri 'none'; form-action 'none'; \
-             frame-ancestors 'none'\r\n\
+             img-src 'self'; connect-src ws{1}://{2} http{1}://{2}/icon.svg; base-uri 'none'; \
+             form-action 'none'; frame-ancestors 'none'\r\n\
              Cross-Origin-Opener-Policy: same-origin\r\n\
              Cross-Origin-Resource-Policy: same-origin\r\n\
              X-Content-Type-Options: nosniff\r\n\

@@ -19,6 +19,8 @@ const SLEEP: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct People {
     view: Option<Arc<View>>,
+    /// When this run first had a view.
+    since: Option<Time>,
     is_enrolled: bool,
     revoked: Vec<DeviceId>,
     known: BTreeMap<DeviceId, Person>,
@@ -57,6 +59,7 @@ impl People {
             self.known.entry(seat.device).or_insert(new).name.clone_from(&seat.name);
         }
         self.view = view.cloned().or(self.view.take());
+        self.since = self.since.or(view.map(|_| cx.now));
         for card in cx.peer.verified(status.call) {
             self.known
                 .entry(card.device)
@@ -104,6 +107,11 @@ impl People {
 
     pub fn lost_at(&self, device: &DeviceId) -> Option<Time> {
         self.known.get(device)?.lost_at
+    }
+
+    /// The latest that `device` can have fallen out of touch.
+    pub fn lost_by(&self, device: &DeviceId) -> Time {
+        self.lost_at(device).or(self.since).unwrap_or_default()
     }
 
     /// The verified callsign.

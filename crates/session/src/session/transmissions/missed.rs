@@ -43,8 +43,7 @@ impl Reach {
         let (me, is_first) = (cx.peer.device(), self.looked_at.replace(cx.now).is_none());
         let Some(view) = people.view() else { return };
         let listeners = cx.peer.listeners(cx.now, call);
-        let is_lately_lost =
-            |it: &DeviceId| people.lost_at(it).is_some_and(|at| cx.now - at < KEPT_FOR);
+        let is_lately_lost = |it: &DeviceId| cx.now - people.lost_by(it) < KEPT_FOR;
         let dropped =
             view.absent.iter().filter(|it| it.dropped).map(|it| it.device).filter(is_lately_lost);
         for device in
