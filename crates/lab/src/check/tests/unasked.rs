@@ -258,6 +258,19 @@ fn a_second_record_that_was_never_shown_is_not_held_once_the_first_call_has_ende
 }
 
 #[test]
+fn a_record_that_a_restart_does_not_show_is_held_unless_it_was_given_up_before() {
+    let is_free = |has_hung_up: bool| {
+        may_be_seated(|story| {
+            if has_hung_up {
+                phase(story, 2100, 1, Phase::Leaving);
+            }
+            story.restart(2200, 1);
+        })
+    };
+    assert!(is_free(true) && !is_free(false));
+}
+
+#[test]
 fn a_new_key_is_passed_over_only_in_a_seat_that_the_same_life_had_taken() {
     // Peer 1 is seated unasked in view 2 of a relative, and again in view 3.
     let after = |mut story: Story, takes_first: bool, second_life: u8| {

@@ -88,7 +88,9 @@ impl<'a> Consents<'a> {
         let (noted, before) = (self.notes[self.played], self.own());
         let Noted { call, note, at, .. } = noted;
         self.played += 1;
-        if before.is_some_and(|own| own != call) && is_found_hung_up(self.notes, &noted) {
+        if before.is_some_and(|own| own != call) && is_found_hung_up(self.notes, &noted)
+            || self.is_leftover(&noted)
+        {
             return;
         }
         self.holdings.advance(self.notes, self.played - 1);
@@ -140,6 +142,19 @@ impl<'a> Consents<'a> {
             _ => None,
         };
         self.standing.extend(consent.map(|(to, given_in)| Consent { to, given_in, ground: noted }));
+    }
+
+    /// Whether a restart has `found` a record that it does not show, of a call that the life before had given up.
+    fn is_leftover(&self, found: &Noted) -> bool {
+        let shows = |it: &Noted| {
+            (it.call, it.at) == (found.call, found.at) && matches!(it.note, Note::Live(_))
+        };
+        let was_held = || {
+            let earlier = self.case.cast[self.who].notes_until(found.at).iter().copied();
+            let last_life = Vec::from_iter(earlier.filter(|it| it.life + 1 == found.life));
+            held(&last_life).iter().any(|it| it.call == found.call)
+        };
+        matches!(found.note, Note::Restored(_)) && !self.notes.iter().any(shows) && !was_held()
     }
 
     fn spend(&mut self, is_spent: impl Fn(&Consent) -> bool) {
