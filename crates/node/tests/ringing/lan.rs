@@ -288,6 +288,7 @@ impl Lan {
                     device.peer.handle_saved(self.now, call, !device.is_disk_full);
                 }
                 Action::Forget(call) => _ = device.records.remove(&call),
+                Action::TryDisk => device.peer.handle_disk_tried(!device.is_disk_full),
                 Action::Play(_, speaker, frame) => {
                     let (last, gap) = device.heard.entry(speaker).or_insert((frame.sequence, 0));
                     *gap = frame.sequence.saturating_sub(*last + 1).max(*gap);
