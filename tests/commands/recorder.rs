@@ -58,6 +58,13 @@ fn recorded_call(ann: &Device, log: &Device, disk: &BadDisk) -> [Process; 2] {
     [anns, recorder]
 }
 
+/// Somebody for a message to go on for, while the recorder does not count as hearing it.
+fn listener(ann: &Device, bob: &Device) -> Process {
+    let mut bobs = Process::spawn(peer(bob, &["join", &ann.invite(&[]), "--speaker", "out.wav"]));
+    bobs.next("view");
+    bobs
+}
+
 fn trouble(recorder: &mut Process, condition: &str) -> String {
     let event = recorder.until("sound", |it| it["part"] == "recorder");
     assert_eq!(event["condition"], condition, "{event}");
@@ -129,9 +136,10 @@ fn a_crash_loses_under_a_second_even_while_syncs_hang() {
 
 #[test]
 fn a_full_disk_is_reported_and_what_was_said_meanwhile_is_written_once_there_is_room() {
-    let [ann, log] = ["Ann", "Log"].map(Device::new);
+    let [ann, bob, log] = ["Ann", "Bob", "Log"].map(Device::new);
     let disk = BadDisk::at(&log.home.with_file_name("disk"));
     let [_anns, mut recorder] = recorded_call(&ann, &log, &disk);
+    let _bobs = listener(&ann, &bob);
     disk.begin(Fault::Full);
     say_tune(&ann, "Ops");
     assert!(trouble(&mut recorder, "failed").contains("No space left"));
@@ -153,10 +161,35 @@ fn a_full_disk_is_reported_and_what_was_said_meanwhile_is_written_once_there_is_
 }
 
 #[test]
-fn what_the_disk_never_took_fails_the_exit_and_a_bad_folder_the_start() {
+fn a_message_that_only_a_recorder_hears_waits_while_its_disk_is_full() {
     let [ann, log] = ["Ann", "Log"].map(Device::new);
     let disk = BadDisk::at(&log.home.with_file_name("disk"));
     let [_anns, mut recorder] = recorded_call(&ann, &log, &disk);
+    let tune = ann.home.with_file_name("in.wav");
+    save_tune(&tune);
+    disk.begin(Fault::Full);
+    let mut say = ann.run(&["say", tune.to_str().unwrap()]);
+    for state in ["playing", "waiting"] {
+        say.until("message", |it| it["state"] == state);
+    }
+    disk.end(Fault::Full);
+    assert_eq!(say.exit(), 0);
+    recorder.until("sound", |it| it["part"] == "recorder" && it["condition"] == "working");
+    recorder.hears(&["Ann"]);
+    recorder.hears(&[]);
+    recorder.signal(Signal::SIGINT);
+    assert_eq!(recorder.exit(), 0);
+    let files = Vec::from_iter(talk_rows(&log).iter().map(recording));
+    let heard = Vec::from_iter(files.iter().flat_map(|file| notes(&decode(file), 8_000)));
+    assert!(TUNE.iter().all(|note| heard.contains(note)), "{heard:?}");
+}
+
+#[test]
+fn what_the_disk_never_took_fails_the_exit_and_a_bad_folder_the_start() {
+    let [ann, bob, log] = ["Ann", "Bob", "Log"].map(Device::new);
+    let disk = BadDisk::at(&log.home.with_file_name("disk"));
+    let [_anns, mut recorder] = recorded_call(&ann, &log, &disk);
+    let _bobs = listener(&ann, &bob);
     disk.begin(Fault::NoSync);
     say_tune(&ann, "Ops");
     trouble(&mut recorder, "failed");
