@@ -39,8 +39,14 @@ impl TerminalView {
         }
     }
 
-    /// Marks as read the texts that the board has shown.
+    /// Marks as read the texts that the board has shown, and keeps the text box's title true.
     pub(super) fn follow_board(&mut self) {
+        let mut boards = self.scene.iter().flat_map(|scene| &scene.notes.boards);
+        if let Sheet::Text(call, name, _) = &mut self.sheet
+            && let Some(board) = boards.find(|board| board.call == *call)
+        {
+            name.clone_from(&board.name);
+        }
         let seen = self.page.get_mut().seen.take();
         if let Some((seen, board)) = seen.zip(self.board().filter(|it| it.unread > 0)) {
             self.act(Gesture::Note(Some(board.call.clone()), NoteRequest::Read(seen)));
