@@ -203,7 +203,7 @@ fn a_crowd_that_waits_is_not_told_that_a_new_call_is_cut_off() {
     let mut team: Vec<_> = (0..6).map(|person| site.start(person, &["up"])).collect();
     for one in &mut team {
         one.until("view", seats(6));
-        assert!(!one.has_seen(|event| event["reason"] == "cut_off"));
+        assert!(!one.has_seen(|event| event["reason"] == "cut_off"), "{}", one.history());
     }
 }
 

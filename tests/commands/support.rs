@@ -211,7 +211,7 @@ impl Process {
         self.seen.iter().any(test)
     }
 
-    fn history(&self) -> String {
+    pub fn history(&self) -> String {
         let mut events: Vec<_> = self.seen.iter().collect();
         events.dedup_by(|one, other| one["event"] == "hearing" && other["event"] == "hearing");
         events.iter().map(|event| format!("\n{event}")).collect()
