@@ -31,7 +31,7 @@ fn contents(device: &Device) -> (Option<String>, bool, bool) {
 fn a_card_that_cannot_be_written_costs_the_last_holder_nothing() {
     let (ann, card) = crashed_with_an_alert();
     fs::create_dir(ann.home.join("card.new")).unwrap();
-    ann.run(&["init", &card, "--replace"]).fails(23, "bad_home");
+    ann.run(&["init", &card, "--replace", "--discard-notes"]).fails(23, "bad_home");
     assert_eq!(contents(&ann), (Some("Ann".into()), true, true));
 }
 
@@ -40,7 +40,8 @@ fn a_handover_that_is_broken_off_is_finished_before_the_home_is_used() {
     for obstacle in ["calls/notes.damaged", "desk.new"] {
         let (ann, card) = crashed_with_an_alert();
         fs::create_dir(ann.home.join(obstacle)).unwrap();
-        let message = ann.run(&["init", &card, "--replace"]).fails(23, "bad_home");
+        let message =
+            ann.run(&["init", &card, "--replace", "--discard-notes"]).fails(23, "bad_home");
         assert!(message.contains("has changed hands"), "{message}");
         assert!(Home::open(&ann.home).is_err());
         fs::remove_dir(ann.home.join(obstacle)).unwrap();
