@@ -1,5 +1,7 @@
 //! A key, pedal or shoulder microphone that works with no window: one to talk, and one for an alert.
 
+#[cfg(any(windows, test))]
+mod sides;
 #[cfg_attr(target_os = "linux", path = "buttons/linux.rs")]
 #[cfg_attr(windows, path = "buttons/windows.rs")]
 #[cfg_attr(not(any(target_os = "linux", windows)), path = "buttons/none.rs")]
@@ -51,6 +53,21 @@ enum Input {
     Up(Key, Duration),
     /// The device has gone, or some of its news has.
     Lost(String),
+}
+
+#[cfg(any(windows, test))]
+impl Input {
+    /// A key that 0.4.0 has saved names no side. It stays either key until it is picked again.
+    fn into_chosen(mut self, chosen: &BTreeMap<Role, Key>) -> Self {
+        if let Self::Down(key, _) | Self::Up(key, _) = &mut self {
+            let old = Key { code: sides::unsided(key.code), ..key.clone() };
+            let is_chosen = |key: &Key| chosen.values().any(|it| it == key);
+            if is_chosen(&old) && !is_chosen(key) {
+                *key = old;
+            }
+        }
+        self
+    }
 }
 
 pub struct Buttons {
@@ -137,6 +154,9 @@ impl Buttons {
                 let state = lock(&self.state);
                 (state.chosen.clone(), state.picking)
             };
+            #[cfg(windows)]
+            let input =
+                input.map(|it| if picking.is_some() { it } else { it.into_chosen(&chosen) });
             let is_ended = |role, key: &Key| match &input {
                 Some(Input::Up(up, _)) if up == key => true,
                 Some(Input::Lost(device)) if *device == key.device => true,
@@ -186,5 +206,20 @@ impl Buttons {
                 .for_each(|(_, since)| _ = since.get_or_insert_with(Instant::now));
         }
         state.present = found;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn left_ctrl_is_the_talk_key_only_if_that_was_saved_with_no_side() {
+        let key = |code| Key { device: "keyboard".into(), code };
+        for (saved, taken_for) in [(0xa3, 0xa2), (0x11, 0x11)] {
+            let chosen = BTreeMap::from([(Role::Talk, key(saved))]);
+            let input = Input::Down(key(0xa2), Duration::ZERO).into_chosen(&chosen);
+            assert!(matches!(input, Input::Down(it, _) if it == key(taken_for)));
+        }
     }
 }

@@ -15,10 +15,11 @@ use windows_sys::Win32::UI::Input::{
 };
 use windows_sys::Win32::UI::WindowsAndMessaging::{
     CreateWindowExW, DispatchMessageW, GIDC_ARRIVAL, HWND_MESSAGE, MSG, MWMO_INPUTAVAILABLE,
-    MsgWaitForMultipleObjectsEx, PM_REMOVE, PeekMessageW, QS_ALLINPUT, RI_KEY_BREAK, WM_INPUT,
-    WM_INPUT_DEVICE_CHANGE,
+    MsgWaitForMultipleObjectsEx, PM_REMOVE, PeekMessageW, QS_ALLINPUT, RI_KEY_BREAK, RI_KEY_E0,
+    WM_INPUT, WM_INPUT_DEVICE_CHANGE,
 };
 
+use super::sides::sided;
 use super::{Input, Key};
 
 pub const EXISTS: bool = true;
@@ -84,7 +85,9 @@ impl Inputs {
             match message.message {
                 WM_INPUT if is_key => {
                     let (keyboard, device) = (raw.data.keyboard, self.name_of(raw.header.hDevice));
-                    let key = Key { device, code: keyboard.VKey };
+                    let is_extended = u32::from(keyboard.Flags) & RI_KEY_E0 != 0;
+                    let code = sided(keyboard.VKey, keyboard.MakeCode, is_extended);
+                    let key = Key { device, code };
                     let is_up = u32::from(keyboard.Flags) & RI_KEY_BREAK != 0;
                     let at = Duration::from_millis(message.time.into());
                     Some(if is_up { Input::Up(key, at) } else { Input::Down(key, at) })
