@@ -1,12 +1,21 @@
-# A sentence in a second's outage is lost, and nobody is told
+# A sentence in a second's outage was lost, and nobody was told
 
-**Found by** a tester (a model), with real processes. **Open.**
+**Found by** a tester (a model), with real processes.
 
-**How it shows.** Cy's link was out for 0.9 s, in which Ann said one sentence. Cy got none of it. Ann read *Last heard by 2 of 2*, and there was no `not_heard` or `missed_talk`. With 1.6 s both were told.
+**How it showed.** Cy's link was out for 0.9 s, in which Ann said one sentence. Cy got none of it. Ann read *Last heard by 2 of 2*, and there was no `not_heard` or `missed_talk`. With 1.6 s both were told.
 
 **Cause.** A listener that hears well says nothing, and so does one that has had no frame. A member is missed only after more than a second.
 
-**What a fix takes.** Either every listener confirms every press, or a speaker's status carries its last frame's number, for each listener to compare. Both change what a full radio must carry,
-and need a comparison in the fault search. Neither has been tried.
+**Fix.** At 1 and 1.5 s after a press, and after each 10 s of a long one, the speaker sends a bitmap of the frames that it sent. A listener answers only if it lacks 15 in a row, or all.
+Both ends are then told as after a longer outage, and the button's last count is corrected. A receipt from every listener was the other way, and would take a packet from each for every press.
 
-**Test.** `a_listener_whose_link_is_out_for_all_of_a_short_press_is_not_counted`, marked.
+**Tests.** `whoever_has_lost_words_in_a_short_outage_says_so_afterwards_and_nobody_else`, and *a listener who loses words in a short outage is named, and no longer counted*, which fails on 0.4.0.
+
+**Cost.** Two new items on the wire. Each recap takes as many packets as one bundle of frames, and at most 16 more. `not_heard` comes 0.5 s later.
+The program asks for recaps and the lab's people do not, so the fault search has not played them on a full radio.
+
+**Still open.**
+
+- While the outage lasts, *Heard by* counts the listener for about a second: `a_listener_whose_link_is_out_for_all_of_a_short_press_is_not_counted` is marked. Only steady receipts could shorten that.
+- Of those who get the talk through another member, only 16 are asked. An overloaded uplink asks nobody.
+- `say` has exited before the answers to its last recap come.

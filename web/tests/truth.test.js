@@ -1,7 +1,7 @@
 // What the page says of votes, listeners and cards is so.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { copyFileSync, existsSync, readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -13,6 +13,7 @@ import {
   enrol,
   eventually,
   folder,
+  hold,
   LAPTOP,
   MUSTER,
   Peer,
@@ -130,6 +131,42 @@ test("a person's yes is still theirs after a restart", async (t) => {
   await ben.start("join");
   await sees(page, /said yes/);
   assert.match(await page.innerText("#questions"), /You said yes/);
+});
+
+test("an answer to a knock stands after a restart, and is not asked for again", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--ask");
+  const agrees = async (/** @type {Peer} */ peer) => {
+    await eventually(`${peer.name} is asked`, () => peer.ask("vote").polls.length);
+    peer.ask("vote", "yes");
+  };
+  const [ben] = await Promise.all([ana.admit("Ben"), agrees(ana)]);
+  const [cy] = await Promise.all([ana.admit("Cy"), agrees(ana), agrees(ben)]);
+  const [page] = [await cy.page(), await ana.invite("Xi")];
+  await sees(page, /Let Xi/);
+  await vote(page, "Yes");
+  await eventually("it is counted", () => ana.ask("vote").polls[0]?.yes === 1);
+  await cy.stop("SIGKILL");
+  await sees(page, "Muster is not answering");
+  await cy.start("join");
+  await sees(page, /Let Xi/);
+  assert.match(await page.innerText("#questions"), /You said yes/);
+});
+
+test("a listener who loses words in a short outage is named, and no longer counted", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  await ana.admit("Ben", `--speaker=${ana.home}/ben.wav`);
+  const cy = await ana.admit("Cy", `--speaker=${ana.home}/cy.wav`);
+  const [page, port] = [await ana.page(), cy.ask("status").listen.split(":")[1]];
+  const rule = `type filter hook input priority 0; udp dport ${port} drop;`;
+  await hold(page);
+  await sees(page, "Heard by 2 of 2");
+  execFileSync("nft", [`table inet cut { chain in { ${rule} }; }`]);
+  await sleep(800);
+  await page.mouse.up();
+  execFileSync("nft", ["delete table inet cut"]);
+  await sees(page, /Cy.* may have missed what you said/);
+  await sees(page, "Last heard by 1 of 2");
+  await eventually("Cy is told", () => cy.ask("status").calls[0].missed_talk.length);
 });
 
 test("a tile keeps the callsign of a speaker who has left", async (t) => {

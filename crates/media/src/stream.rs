@@ -109,6 +109,10 @@ impl Stream {
         fresh
     }
 
+    pub fn has_played(&self, sequence: u32) -> bool {
+        self.played.has_seen(sequence.into())
+    }
+
     /// Takes the word of a bundle whose frames up to `newest` have opened, and returns the first
     /// frame of an urgent press that has not been announced.
     pub fn announce(&mut self, newest: u32, talk: TalkNotice) -> Option<u32> {

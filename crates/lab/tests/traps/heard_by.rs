@@ -66,3 +66,32 @@ fn a_listener_whose_link_is_out_for_all_of_a_short_press_is_not_counted() {
         assert_eq!(call.status(0).unwrap().heard_by, Some(1), "both are counted");
     });
 }
+
+/// Who tells peer 0 within 2 s that it has lost words.
+fn asked(call: &mut Incident, members: usize) -> Vec<usize> {
+    let mut missed = Vec::new();
+    for _ in 0..8 {
+        call.advance(250);
+        missed = call.command(0, |it, now, id| it.ask_who_missed(now, id, Default::default()));
+    }
+    (0..members).filter(|peer| missed.contains(&call.device(*peer))).collect()
+}
+
+#[test]
+fn whoever_has_lost_words_in_a_short_outage_says_so_afterwards_and_nobody_else() {
+    let radio =
+        "radio = [{ name = 'camp', members = '0-19', kbit = 24000, multicast_kbit = 6000 }]";
+    for (members, settings) in [(3, ""), (20, "network.loss_percent = 3"), (20, radio)] {
+        // All of a press, its start, its middle and its end.
+        for (before, after) in [(0, 0), (0, 1_000), (1_000, 1_000), (1_000, 0)] {
+            let mut call = Incident::with_settings(members, settings);
+            let (others, last) = (format!("0-{}", members - 2), (members - 1).to_string());
+            call.talk(&format!("0-{last}"), false).advance(6_000);
+            call.talk("0", true).advance(1_000).talk("0", false);
+            assert!(asked(&mut call, members).is_empty());
+            call.talk("0", true).advance(before).split(&[&others, &last]).advance(600);
+            call.talk("0", after > 0).advance(100).heal().advance(after).talk("0", false);
+            assert_eq!(asked(&mut call, members), [members - 1], "{settings} {before} {after}");
+        }
+    }
+}

@@ -13,6 +13,7 @@ use super::Listening;
 use crate::frame::{KeyId, PERIOD};
 use crate::media::MediaContext;
 use crate::packet::{Item, ListenerReport};
+use crate::recap::Recap;
 use crate::routes::THRONG;
 use crate::stream::Stream;
 
@@ -50,6 +51,16 @@ impl Listening {
             let (now, stream) = (cx.now, self.streams.get_mut(&speaker));
             let report = stream.map(|stream| stream.report(now, !stream.is_talking(now)));
             cx.send(&speaker, &Item::Report(report.unwrap_or(NOTHING)));
+        }
+    }
+
+    /// Answers a speaker who says what it has sent, if we have lost words of that.
+    pub fn handle_recap(&self, cx: &mut MediaContext, speaker: Incarnation, recap: &Recap) {
+        let stream = self.streams.get(&speaker).or(self.ended.get(&speaker));
+        let is_played = |sequence| stream.is_some_and(|it| it.has_played(sequence));
+        let was_for_us = cx.keys.is_member(&speaker) && cx.keys.seated_since() <= recap.view;
+        if was_for_us && !self.on_hook && recap.is_missed(is_played) {
+            cx.send(&speaker, &Item::Missed(recap.first));
         }
     }
 

@@ -96,6 +96,14 @@ impl Peer {
         self.earshots(now, call).any(|(_, earshot)| earshot.is_half_heard)
     }
 
+    /// Who has lost words that were spoken in `call` `since` then, in an outage too short to show among
+    /// the listeners. They are asked only while this is called: do so four times a second, until
+    /// 2 s after the last frame.
+    pub fn ask_who_missed(&mut self, now: Time, call: CallId, since: Time) -> Vec<DeviceId> {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+        speaking.flat_map(|held| held.media.ask_who_missed(now, &mut held.links, since)).collect()
+    }
+
     /// Which of [`RUNGS`] the network has room for in `call`: the bytes that the next frame of speech
     /// should have. Whoever asks must do so for every frame, and is held back only on the lowest.
     pub fn rung(&mut self, now: Time, call: CallId) -> usize {

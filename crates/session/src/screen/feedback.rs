@@ -34,6 +34,9 @@ impl Feedback {
             (self.unheard_since, self.last) = (None, Some((now, Heard { by: 0, ..heard })));
             return (self.last.map(|(_, heard)| heard), false);
         }
+        if let Some(((_, last), call)) = self.last.as_mut().zip(state) {
+            last.by = last.by.min(last.of.saturating_sub(members_who_missed(call)));
+        }
         self.follow(now, talking.then_some(heard))
     }
 
@@ -48,6 +51,13 @@ impl Feedback {
         self.alarmed = overdue;
         (self.last.filter(|(at, _)| now < *at + RECALL).map(|(_, heard)| heard), alarm)
     }
+}
+
+/// How many have turned out to have missed this device's last transmission.
+fn members_who_missed(call: &CallState) -> usize {
+    let last = call.notes.transmissions.iter().rfind(|talk| talk.mine);
+    let missed = last.into_iter().flat_map(|talk| &talk.missed_by);
+    missed.filter(|it| call.view.devices.contains(&it.device)).count()
 }
 
 #[cfg(test)]

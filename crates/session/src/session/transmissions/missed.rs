@@ -16,6 +16,8 @@ use crate::session::{ControlRequest, Session, Subscriber};
 const LOOK: Duration = Duration::from_millis(250);
 /// A member is found to be out of touch up to this long after it is.
 const HINDSIGHT: Duration = Duration::from_millis(1_500);
+/// By then one whose outage was shorter has been asked twice what it has lost, and has answered.
+const SETTLED: Duration = Duration::from_secs(2);
 
 /// How far one transmission of our own has got.
 #[derive(Default)]
@@ -40,7 +42,7 @@ impl Reach {
     }
 
     fn look(&mut self, cx: &Context, call: CallId, people: &People, is_talking: bool) {
-        let (me, is_first) = (cx.peer.device(), self.looked_at.replace(cx.now).is_none());
+        let (me, is_first) = (cx.peer.device(), self.looked_at.is_none());
         let Some(view) = people.view() else { return };
         let listeners = cx.peer.listeners(cx.now, call);
         let is_lately_lost = |it: &DeviceId| cx.now - people.lost_by(it) < KEPT_FOR;
@@ -109,8 +111,13 @@ impl Session {
                     continue;
                 };
                 if reach.looked_at.is_none_or(|at| cx.now - at >= LOOK) {
-                    reach.look(cx, call, people, reach.looked_at.is_none() || silence < LOOK);
-                    reach.is_settled = silence >= HINDSIGHT;
+                    if reach.looked_at.is_none_or(|at| at < it.last + HINDSIGHT) {
+                        reach.look(cx, call, people, reach.looked_at.is_none() || silence < LOOK);
+                    }
+                    let lost = cx.peer.ask_who_missed(cx.now, call, it.began).into_iter();
+                    let lost = lost.filter(|it| reach.expected.contains(it));
+                    reach.missed.extend(lost.map(|it| (it, true)));
+                    (reach.looked_at, reach.is_settled) = (Some(cx.now), silence >= SETTLED);
                 }
                 if !reach.is_settled {
                     due = due.into_iter().chain(reach.looked_at.map(|at| at + LOOK)).min();

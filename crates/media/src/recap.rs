@@ -1,0 +1,142 @@
+//! Who has lost words in an outage too short to be missed for.
+//!
+//! A listener that has had no frame is as silent as one that hears well. So a speaker says afterwards
+//! which frames it sent, and only those answer who lack a run of them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use muster_base::{DeviceId, Time, ms, wire};
+use muster_link::Cargo;
+use muster_membership::ViewNumber;
+use serde::{Deserialize, Serialize};
+
+use crate::media::MediaContext;
+use crate::packet::Item;
+
+/// How long after its last frame a stretch is told of. Whoever is still away by then has been missed.
+const TOLD_AFTER: [Duration; 2] = [ms(1_000), ms(1_500)];
+const KEPT_FOR: Duration = ms(5_000);
+/// The most frames in a stretch. A listener remembers nearly twice as many.
+const LONGEST: u32 = 512;
+/// So many frames in a row can hold a word.
+const WORD: usize = 15;
+/// A recap takes at most so many packets more than a bundle did.
+const MORE_PACKETS: usize = 16;
+
+/// The frames that a speaker has sent to all who were seated in a view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recap {
+    pub view: ViewNumber,
+    pub first: u32,
+    /// Bit `i` is set if frame `first + i` was sent.
+    sent: Vec<u8>,
+}
+
+/// Our latest talk.
+#[derive(Default)]
+pub struct Recaps {
+    stretches: VecDeque<Stretch>,
+    /// How many listeners got the last bundle in a packet of their own.
+    pub unicasts: usize,
+}
+
+struct Stretch {
+    recap: Recap,
+    last_at: Time,
+    times_told: usize,
+    missed_by: BTreeSet<DeviceId>,
+}
+
+impl Recap {
+    /// Whether a word's worth in a row has not been played, or nothing has.
+    pub fn is_missed(&self, is_played: impl Fn(u32) -> bool) -> bool {
+        let is_sent =
+            |at: &u32| self.sent.get(*at as usize / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);
+        let sent = (0..LONGEST).filter(is_sent);
+        let played = Vec::from_iter(sent.map(|at| is_played(self.first.saturating_add(at))));
+        played.split(|it| *it).any(|hole| hole.len() >= played.len().clamp(1, WORD))
+    }
+}
+
+impl Recaps {
+    /// Takes a frame that is for all who are seated in `view`.
+    pub fn note(&mut self, now: Time, view: ViewNumber, sequence: u32) {
+        let takes = |it: &Stretch| {
+            now - it.last_at < TOLD_AFTER[0] && sequence.wrapping_sub(it.recap.first) < LONGEST
+        };
+        if !self.stretches.back().is_some_and(takes) {
+            self.stretches.retain(|it| now - it.last_at < KEPT_FOR);
+            self.stretches.push_back(Stretch {
+                recap: Recap { view, first: sequence, sent: Vec::new() },
+                last_at: now,
+                times_told: 0,
+                missed_by: BTreeSet::new(),
+            });
+        }
+        let Some(Stretch { recap, last_at, .. }) = self.stretches.back_mut() else { return };
+        let at = sequence.wrapping_sub(recap.first) as usize;
+        recap.sent.resize(recap.sent.len().max(at / 8 + 1), 0);
+        recap.sent[at / 8] |= 1 << (at % 8);
+        *last_at = now;
+    }
+
+    /// Sends those that are due.
+    pub fn tell(&mut self, cx: &mut MediaContext) {
+        let Some(view) = cx.keys.seated_in().filter(|_| !cx.is_overloaded()).cloned() else {
+            return;
+        };
+        for stretch in &mut self.stretches {
+            let due = TOLD_AFTER.iter().filter(|it| cx.now - stretch.last_at >= **it).count();
+            if std::mem::replace(&mut stretch.times_told, due) == due {
+                continue;
+            }
+            let packet = wire::encode(&Item::Recap(stretch.recap.clone()));
+            let peers = cx.keys.audience(&view).of(&view).map(|(_, seat)| seat.incarnation);
+            let (near, far): (Vec<_>, Vec<_>) = peers
+                .filter(|it| cx.links.health(it).is_some_and(|link| link.present_since.is_some()))
+                .partition(|it| cx.links.in_earshot(cx.now, it));
+            if !near.is_empty() {
+                cx.links.multicast(cx.now, Cargo::Media, &packet);
+            }
+            for peer in far.iter().take(self.unicasts + MORE_PACKETS) {
+                cx.links.pass_media(cx.now, peer, &packet);
+            }
+        }
+    }
+
+    /// Takes a listener's answer to the recap that begins at frame `first`.
+    pub fn handle_missed(&mut self, listener: DeviceId, first: u32) {
+        for stretch in self.stretches.iter_mut().filter(|it| it.recap.first == first) {
+            stretch.missed_by.insert(listener);
+        }
+    }
+
+    /// Who has lately said that it lacks words of a stretch that went on after `since`.
+    pub fn missed_by(&self, since: Time) -> impl Iterator<Item = DeviceId> {
+        let stretches = self.stretches.iter().filter(move |it| it.last_at >= since);
+        stretches.flat_map(|it| it.missed_by.iter().copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn recap(frames: impl Iterator<Item = u32>) -> Recap {
+        let mut recaps = Recaps::default();
+        frames.for_each(|it| recaps.note(Time::default(), ViewNumber(1), it));
+        recaps.stretches.remove(0).unwrap().recap
+    }
+
+    #[test]
+    fn a_lost_word_is_missed_but_neither_a_pause_nor_scattered_loss_is() {
+        let pause = 120..160;
+        let talk = recap((100..200).filter(|it| !pause.contains(it)));
+        assert!(!talk.is_missed(|it| !pause.contains(&it) && it % 5 != 0));
+        for lost in [100..115, 170..185, 185..200, 110..165] {
+            assert!(talk.is_missed(|it| !lost.contains(&it)), "{lost:?}");
+        }
+        assert!(recap(7..12).is_missed(|_| false));
+    }
+}
