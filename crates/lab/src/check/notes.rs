@@ -12,13 +12,10 @@ use muster_node::{CallId, NoteId};
 use super::chain::Commit;
 use super::findings::Findings;
 use super::witness::{CastIndex, Memoed};
-use super::{Case, MS, Micros};
+use super::{Case, Micros};
 use crate::record::Deed;
 use crate::record::entry::Note;
 use crate::record::memo::{Memo, Wording};
-
-/// How long a member who keeps its seat may take to learn of a view.
-const LAG: Micros = 3_000 * MS;
 
 /// All that the people of one call wrote.
 struct Post<'a> {
@@ -102,7 +99,7 @@ impl<'a> Post<'a> {
         seated.copied().filter(|other| *other != who).collect()
     }
 
-    /// Whom the views seated, and had seen hang up, that were in force at this `memo` unknown to the peer.
+    /// Whom the view in force at this `memo` seated, and had seen hang up, if the peer did not know it.
     fn unbeknown(
         &self,
         who: CastIndex,
@@ -110,10 +107,9 @@ impl<'a> Post<'a> {
         call: CallId,
     ) -> (BTreeSet<CastIndex>, BTreeSet<CastIndex>) {
         let number = |view: Option<&Commit>| view.map_or(0, |it| it.id.number);
-        let [first, last] =
-            [memo.at - LAG, memo.at].map(|at| number(self.case.chain.last(call, at)));
-        let unknown = first.max(number(self.newest(who, memo, call)) + 1)..=last;
-        let views = unknown.filter_map(|it| self.case.chain.get(call, it));
+        let known = number(self.newest(who, memo, call));
+        let views =
+            self.case.chain.last(call, memo.at).filter(|it| it.id.number > known).into_iter();
         let left = views.clone().flat_map(|it| &it.view.absent).filter(|it| !it.dropped);
         let left = left.filter_map(|it| self.case.cast.who(&it.device)).collect();
         (views.flat_map(|it| it.seats.keys().copied()).collect(), left)

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use muster_node::NoteId;
 
 use super::{Post, Written};
+use crate::check::MS;
 use crate::check::findings::Findings;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
 use crate::record::Deed;
@@ -61,11 +62,9 @@ fn check_lives(post: &Post, who: CastIndex, findings: &mut Findings) {
                     if wording.is_text
                         && is_early
                         && !witness.part.full().touches(0..it.at + 1)
-                        && !witness
-                            .part
-                            .deeds
-                            .iter()
-                            .any(|(at, deed)| *at <= it.at && hangs(deed)) =>
+                        && !witness.part.deeds.iter().any(|(at, deed)| {
+                            *at + 10_000 * MS <= it.at + CLOCK_ERROR && hangs(deed)
+                        }) =>
                 {
                     (Promise::Disk, "showed", "before its sync")
                 }
