@@ -192,3 +192,59 @@ fn a_roll_call_lists_the_dropped_and_loses_no_name() {
     shows(struck(1, 0), Promise::Integrity, "listed the roll of");
     shows(struck(5, 3), Promise::Integrity, "listed the roll of");
 }
+
+/// Peer 3 writes in a dead spot, a second after 4 has hung up and 5 has come back from a hang-up.
+static STALE: LazyLock<Outcome> = LazyLock::new(|| {
+    run("
+        duration_s = 36
+        peers = 7
+        network.delay_ms = 10
+        call = [{ name = 'ops', members = '0-3,5-6' }]
+        step = [
+            { at_s = 0.1, do = 'split', sides = ['3', '0-2,4-6'] },
+            { at_s = 4.0, do = 'join', who = 4 },
+            { at_s = 4.0, do = 'leave', who = 5 },
+            { at_s = 8.0, do = 'leave', who = 4 },
+            { at_s = 8.0, do = 'join', who = 5 },
+            { at_s = 9.0, do = 'text', who = 3 },
+            { at_s = 11.0, do = 'join', who = 4 },
+            { at_s = 13.0, do = 'heal' },
+        ]")
+});
+
+#[test]
+fn a_text_from_an_old_view_is_judged_by_the_one_view_in_force() {
+    let good = forged_in(&STALE, 3, |memo| vec![memo]);
+    assert_eq!(good.exit_status(), 0, "{good}");
+    let to_the_leaver = forged_in(&STALE, 3, |mut memo| {
+        if let Memo::Sealed(_, openers) = &mut memo {
+            openers.push(STALE.log.devices[4]);
+        }
+        vec![memo]
+    });
+    shows(to_the_leaver, Promise::Secrecy, "peer 4 could open it, who had no seat when");
+    let lost = forged_in(&STALE, 5, |_| Vec::new());
+    shows(lost, Promise::Progress, "peer 5 did not get peer 3's text");
+    let uncounted = forged_in(&STALE, 3, |memo| match memo {
+        Memo::Counted(got, of) => vec![Memo::Counted(got.min(of - 1), of - 1)],
+        other => vec![other],
+    });
+    shows(uncounted, Promise::Integrity, "as 4 of 4");
+}
+
+#[test]
+fn a_slow_disk_excuses_no_early_text_until_it_has_hung() {
+    let slow = run("
+        duration_s = 14
+        peers = 3
+        call = [{ name = 'ops', members = '0-2' }]
+        step = [
+            { at_s = 0.1, do = 'alert', who = 0 },
+            { at_s = 4.0, do = 'disk', who = 2, sync_ms = 5000 },
+            { at_s = 4.1, do = 'text', who = 0 },
+        ]");
+    let good = forged_in(&slow, 2, |memo| vec![memo]);
+    assert_eq!(good.exit_status(), 0, "{good}");
+    let early = forged_in(&slow, 2, |it| Vec::from_iter(Some(it).filter(|it| *it != Memo::Synced)));
+    shows(early, Promise::Disk, "showed peer 0's text");
+}
