@@ -5,6 +5,7 @@ use std::process::Stdio;
 
 use serde_json::json;
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::sound::{TUNE, pcm, peer, recorded_notes, save_tune, tune};
 use crate::support::{Device, Process, eventually};
 
@@ -178,4 +179,28 @@ fn a_message_does_not_go_back_for_somebody_who_had_left_before_that_part() {
     let _bobs = bob.join(&ticket);
     assert_eq!(message.exit(), 0);
     assert!(frames_heard(&bob) < 500 + FRAMES - (left_at + 100));
+}
+
+#[test]
+fn a_message_does_not_go_back_for_a_newcomer_whose_view_is_not_saved_yet() {
+    let [ann, bob, cat, dee, eve] = ["Ann", "Bob", "Cat", "Dee", "Eve"].map(Device::new);
+    let mut dees = Process::spawn(peer(&dee, &["call", "--audio", "none"]));
+    let ticket = dees.ticket();
+    let mut eves = Process::spawn(peer(&eve, &["join", &ticket, "--audio", "none"]));
+    eves.next("view");
+    let disk = BadDisk::at(&ann.home.join("calls"));
+    let mut anns = Process::spawn(disk.under(peer(&ann, &["join", &ticket])));
+    anns.next("view");
+    let _cats = cat.join(&ticket);
+    let mut message = begin_to_say(&ann, &[]);
+    message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(5)).unwrap();
+    eventually(|| (frames_heard(&cat) > 100).then_some(()));
+    let before = frames_heard(&cat);
+    cat.ask(&["leave"]);
+    until_it_is(&mut message, "waiting");
+    anns.view_of(&["Dee", "Eve", "Ann"]);
+    disk.begin(Fault::SlowToAppend);
+    let _bobs = bob.join(&ticket);
+    assert_eq!(message.exit(), 0);
+    assert!(before + frames_heard(&bob) <= 400 + FRAMES);
 }

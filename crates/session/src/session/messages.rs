@@ -47,6 +47,8 @@ struct Queued {
 struct Stretch {
     /// Its first frame that all who are seated in `view` could have heard.
     from: usize,
+    /// The furthest that it has got.
+    to: usize,
     /// That of its last frame.
     view: Arc<View>,
     has_lost_listeners: bool,
@@ -152,7 +154,9 @@ impl Session {
     /// The call of the message `at` that place in the queue, if somebody there would hear it now.
     fn audible_call(&mut self, cx: &Context, at: usize) -> Option<CallId> {
         let id = self.audience.waiter(self.messages.queue[at].until)?.call;
-        let view = self.calls.get(&id).filter(|call| call.is_shown())?.view.clone()?;
+        self.calls.get(&id).filter(|call| call.is_shown() && call.view.is_some())?;
+        // A newcomer listens before its view is saved and reported.
+        let view = cx.peer.newest_views().find(|view| view.call() == id)?;
         if !cx.peer.has_consent(id) {
             self.refuse_messages(id);
             return None;
@@ -178,13 +182,17 @@ impl Session {
 impl Queued {
     /// Once listeners are back, goes back over what they may have lost. A newcomer hears none of that.
     fn follow_listeners(&mut self, view: Arc<View>, is_heard: bool) {
+        self.stretch.iter_mut().for_each(|it| it.to = it.to.max(self.said));
         if !is_heard {
             return self.stretch.iter_mut().for_each(|it| it.has_lost_listeners = true);
         }
         let has_newcomer = |old: &Arc<View>| {
             !Arc::ptr_eq(old, &view) && view.seats.iter().any(|it| old.seat(&it.device).is_none())
         };
-        self.stretch.take_if(|it| has_newcomer(&it.view));
+        let to = self.stretch.as_ref().map_or(self.said, |it| it.to);
+        if self.stretch.take_if(|it| has_newcomer(&it.view)).is_some() {
+            self.said = to;
+        }
         if let Some(Stretch { from, .. }) = self.stretch.take_if(|it| it.has_lost_listeners) {
             let back = self.said.saturating_sub(HINDSIGHT).max(from);
             if self.went_back_to.replace(back) != Some(back) {
@@ -192,7 +200,7 @@ impl Queued {
             }
         }
         let from = self.stretch.as_ref().map_or(self.said, |it| it.from);
-        self.stretch = Some(Stretch { from, view, has_lost_listeners: false });
+        self.stretch = Some(Stretch { from, to, view, has_lost_listeners: false });
     }
 
     fn report(&self, call: CallId) -> Report {
