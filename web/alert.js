@@ -7,13 +7,15 @@ import { find, findButton } from "./draw.js";
 
 /** How long the peer may take to show it before the person is told that it has not. */
 const PATIENCE_MS = 700;
+const KEY = "unraised";
 
 const warning = find(document, "#unraised");
 /** The calls in which the person has raised an alert that the peer may lack. @type {Set<string | null>} */
-const unraised = new Set();
-/** Whether the line has broken since. */
-let isLost = false;
+const unraised = new Set(JSON.parse(sessionStorage.getItem(KEY) ?? "[]"));
+/** Whether the line has broken since, or the page has been loaded again. */
+let isLost = true;
 let timer = 0;
+warning.hidden = unraised.size === 0;
 
 /** @param {HTMLElement} parent @param {Send} send @param {{id: string, name: string}} [call] */
 export function wireAlert(parent, send, call) {
@@ -32,7 +34,7 @@ export function followAlert(act) {
   const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
   if (request === "cancel_alert") settle(true);
   if (request !== "alert" && request !== "urgent") return;
-  unraised.add(call);
+  sessionStorage.setItem(KEY, JSON.stringify([...unraised.add(call)]));
   clearTimeout(timer);
   timer = window.setTimeout(() => warning.toggleAttribute("hidden", false), PATIENCE_MS);
 }
@@ -54,5 +56,7 @@ export function pursueAlerts({ calls, notes }, send) {
 function settle(isSaved) {
   clearTimeout(timer);
   warning.hidden = true;
-  if (isSaved) unraised.clear();
+  if (!isSaved) return;
+  unraised.clear();
+  sessionStorage.removeItem(KEY);
 }

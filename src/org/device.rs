@@ -5,8 +5,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use muster_node::{
-    Card, Clearance, Entry, Held, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store,
-    read_setting,
+    Card, Clearance, DeviceId, Entry, Held, Home, HomeError, Kept, Name, Notice, Notices,
+    PaperError, Store, read_setting,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{Cardholder, Disowned, OrgReport};
@@ -49,10 +49,19 @@ pub fn init(
 
 /// Refuses a card that would cut off an alert that stands, or notes that nobody else has.
 fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
-    let Ok(home) = Home::open(path) else { return Ok(()) };
-    let (me, mut store) = (home.identity().device(), Store::new(home.calls()?));
+    let home = Home::open(path);
+    let me = match &home {
+        Ok(home) => Some(home.identity().device()),
+        Err(HomeError::DamagedCard(_) | HomeError::DamagedIdentity(_)) => last_writer(path, card)?,
+        Err(_) => None,
+    };
+    let Some(me) = me else { return Ok(()) };
+    let mut store = Store::new(match &home {
+        Ok(home) => home.calls()?,
+        Err(_) => Home::calls_of(path)?,
+    });
     let (board, records) = (store.peek_notes(me), store.load()?);
-    let old = home.card().map_or(&[][..], Card::channels);
+    let old = home.as_ref().ok().and_then(Home::card).map_or(&[][..], Card::channels);
     let is_lost = |held: &&Held| {
         let origin = held.note.origin;
         let mut given_up = old.iter().filter(|it| !card.channels().contains(it));
@@ -74,6 +83,17 @@ fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
              others and cancel any alert, or add --discard-notes"
         )))
     })
+}
+
+/// Whose a damaged home's notes are: the device that last wrote one under the name that it last used.
+fn last_writer(home: &Path, card: &Card) -> Result<Option<DeviceId>, Failure> {
+    let board = Store::new(Home::calls_of(home)?).peek_notes(card.credential().device);
+    let name = last_name(home);
+    Ok(board.all().rfind(|it| Some(&it.note.name) == name.as_ref()).map(|it| it.note.author))
+}
+
+fn last_name(home: &Path) -> Option<Name> {
+    read_setting(home, NAME).ok()??.parse().ok()
 }
 
 /// The card in `text`, unless the home at `path` knows it to be revoked.
@@ -137,14 +157,14 @@ fn make_way(
     Ok(if replace && same_holder.is_none() { Clearance::Everything } else { Clearance::Calls })
 }
 
-/// With its card damaged, a home tells whose it is by the name that it last used and by its calls.
-/// The calls alone would not do: they seat that person's colleagues too.
+/// With its card damaged, a home tells whose it is by the name that it last used, and by its calls
+/// or notes. The calls alone would not do: they seat that person's colleagues too.
 fn mend(home: &Path, card: &Card, replace: bool) -> Result<Clearance, Failure> {
     let Entry { name, device, .. } = &**card.credential();
-    let last = read_setting(home, NAME).ok().flatten().and_then(|it| it.parse::<Name>().ok());
     let calls = Store::new(Home::calls_of(home)?).load()?;
-    let is_named = last.is_some_and(|last| last.folded() == name.folded());
-    if is_named && calls.iter().any(|record| record.seats(device)) {
+    let is_named = last_name(home).is_some_and(|last| last.folded() == name.folded());
+    let is_seated = calls.iter().any(|record| record.seats(device));
+    if is_named && (is_seated || last_writer(home, card)? == Some(*device)) {
         return Ok(Clearance::Channels);
     }
     let clearance = make_way(home, None, card, replace)?;
