@@ -1,5 +1,6 @@
 //! Alerts, texts and roll calls.
 
+mod copies;
 mod kept;
 
 use nix::sys::signal::Signal;

@@ -212,6 +212,17 @@ fn the_notes_bars_and_notices_of_format_5_still_hold() {
 }
 
 #[test]
+fn a_roll_call_of_format_5_keeps_its_missing() {
+    let [ann, bob] = ["Ann", "Bob"].map(|name| saved_in(NOTES, name));
+    let (mut anns, address) = ann.up(&[]);
+    let _bobs = bob.up(&["--via", &address]);
+    anns.until("refused", |event| event["reason"] == "cut_off");
+    ann.ask(&["regroup"]);
+    let status = ann.words(&["status"]);
+    assert!(status.contains("1 of 2 have answered"), "{status}");
+}
+
+#[test]
 fn a_backup_of_format_1_is_restored() {
     // That release's backup is its register, byte for byte.
     let backup = format!("{SAVED}/Ann/organisation/register");

@@ -37,6 +37,19 @@ test("a text after a click on Send arrives whole, and a draft stays with its cha
   assert.equal(await texts("MED"), "half a thought");
   await confirm(page, "Back");
 
+  await texts("LOG");
+  await box(page).fill("only for LOG");
+  ana.child?.kill("SIGSTOP");
+  for (const key of ["Enter", "Escape"]) await page.keyboard.press(key);
+  ana.child?.kill("SIGCONT");
+  await eventually("the third", () => all(ben, "texts").length === 3);
+  assert.equal(await texts("MED"), "half a thought");
+  await ana.stop("SIGKILL");
+  await page.locator("#desk").waitFor({ state: "hidden" });
+  await ana.up(ben);
+  assert.equal(await texts("MED"), "half a thought");
+  await confirm(page, "Back");
+
   await button(page, "This device").tap();
   await confirm(page, "End shift");
   await confirm(page, "End shift");

@@ -7,6 +7,7 @@ mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Digest, Name, Origin, Time};
 use muster_consensus::{View, ViewNumber};
@@ -66,8 +67,12 @@ pub struct Held {
     /// The seat in which we knew it to be older than its author's bar. Once that is lost we may have
     /// been behind, and have had it from the author afterwards.
     pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
-    /// Of our own text: the view that named its readers, until that is known not to have been out of date.
+    /// Of a text: the view that named its readers, until that is known not to have been out of date.
     pub(crate) written_in: Option<(CallId, ViewNumber)>,
+    /// How old its giver said that it was.
+    pub(crate) age_at_coming: Duration,
+    /// Our person has answered it in this run, and its author is not known to have that.
+    pub(crate) owes_answer: bool,
 }
 
 /// What is saved with a note.
@@ -150,9 +155,21 @@ impl Board {
         self.held.values()
     }
 
-    /// Our own texts, alerts and cancels that nobody else is known to have saved.
+    /// Our own texts, alerts and cancels that nobody else is known to have saved, and the notes whose
+    /// authors lack our answer.
     pub fn unsent(&self) -> impl Iterator<Item = &Held> + Clone {
-        self.all().filter(|held| self.is_unsent(held))
+        self.all().filter(|held| self.is_unsent(held) || held.owes_answer && held.stands())
+    }
+
+    /// Those in a call to whom any of that is on its way, or the end of a roll call that nobody has.
+    pub fn first_readers(&self, origin: Origin) -> impl Iterator<Item = &DeviceId> {
+        let is_ours = |held: &Held| held.note.author == self.me;
+        let ends = self.all().filter(move |it| is_ours(it) && it.note.body == Body::End);
+        let all = self.unsent().chain(ends.filter(|it| it.got().is_empty()));
+        all.filter(move |it| it.note.origin == origin).flat_map(move |it| match is_ours(it) {
+            true => Vec::from_iter(it.owed()),
+            false => vec![&it.note.author],
+        })
     }
 
     /// Notes what a call is known as. That is saved with its notes.
@@ -185,6 +202,7 @@ impl Board {
         let (note, stands) = (held.note.clone(), held.stands());
         self.mark(now, id, |marks| marks.answered = true);
         if stands {
+            self.get_mut(id).into_iter().for_each(|held| held.owes_answer = true);
             self.save_now(id);
             self.tell(note.origin, News::Answered(note, self.me, name.clone()));
         }
@@ -341,7 +359,9 @@ impl Board {
         (held.note.author == self.me && held.got().is_empty())
             && match held.note.body {
                 Body::Alert(_) => held.stands(),
-                Body::Text(_) => !held.owed().is_empty(),
+                Body::Text(_) => {
+                    !held.owed().is_empty() || held.absent().next().is_some() && !held.is_cleared()
+                }
                 Body::End => {
                     !held.owed().is_empty()
                         && held.note.ends.first().is_some_and(is_alert)
@@ -406,7 +426,14 @@ impl Held {
             has_left: false,
             vouched_in: None,
             written_in: None,
+            age_at_coming: Duration::ZERO,
+            owes_answer: false,
         }
+    }
+
+    /// How long ago it was written, less its time on the network.
+    pub(crate) fn age(&self, now: Time) -> Duration {
+        (now - self.came_at).saturating_add(self.age_at_coming)
     }
 
     /// Whether `me`, in `view`, can say that it is from before its author's bar.

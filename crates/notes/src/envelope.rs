@@ -51,6 +51,8 @@ pub(crate) struct Gloss {
     pub predates_bar: bool,
     /// See [`crate::board::MoreMarks`].
     pub struck: Devices,
+    /// The view of this call that named a text's readers, if that may have been out of date; and its age.
+    pub written: Option<(ViewNumber, Duration)>,
 }
 
 /// A set of devices. Those that the envelope's view seats take a bit each.
@@ -103,11 +105,18 @@ impl Audience {
 }
 
 impl Word {
-    pub fn give(view: &View, note: &crate::Note, held: Option<&Held>, me: &DeviceId) -> Self {
+    pub fn give(
+        now: Time,
+        view: &View,
+        note: &crate::Note,
+        held: Option<&Held>,
+        me: &DeviceId,
+    ) -> Self {
         let gloss = held.map(|it| Gloss {
             stands: it.stands(),
             predates_bar: it.predates_bar(view, me),
             struck: it.marks.more.struck.clone(),
+            written: it.written_in.filter(|of| of.0 == view.call()).map(|of| (of.1, it.age(now))),
         });
         Self::Give(
             Box::new(note.map(|devices| Packed::new(view, devices))),

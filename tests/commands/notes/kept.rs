@@ -10,7 +10,7 @@ use crate::page::{Page, scene};
 use crate::support::{Device, Process, authority, call_of, enrolled, eventually};
 
 /// Two who are up on one channel.
-fn pair() -> ([Device; 2], [Process; 2]) {
+pub fn pair() -> ([Device; 2], [Process; 2]) {
     let [ann, bob] = enrolled([("Ann", "A-1", "OPS"), ("Bob", "B-2", "OPS")]);
     let (mut anns, address) = ann.up(&[]);
     let (mut bobs, _) = bob.up(&["--via", &address]);
@@ -19,7 +19,7 @@ fn pair() -> ([Device; 2], [Process; 2]) {
     ([ann, bob], [anns, bobs])
 }
 
-fn seats(peer: &mut Process, members: usize) {
+pub fn seats(peer: &mut Process, members: usize) {
     peer.until("view", |it| it["members"].as_array().unwrap().len() == members);
 }
 
@@ -269,4 +269,82 @@ fn an_old_acknowledgement_holds_back_no_new_alert_and_a_copy_keeps_its_date() {
     (0..2).for_each(|_| drop(cys.next("hearing")));
     ann.ask(&["join", &ticket]);
     assert_eq!(alert(&mut cys, "raised")["time"], raised["time"]);
+}
+
+#[test]
+fn an_alert_goes_on_naming_a_reader_who_drops_out_without_acknowledging() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [mut ann, _bob, cy] = call_of(&devices);
+    devices[0].ask(&["alert"]);
+    let dee = Device::new("Dee");
+    let mut dees = dee.join(&devices[0].invite(&[]));
+    eventually(|| (state(&devices[0], "alerts")[0]["got"] == 3).then_some(()));
+    dees.hears(&["Ann", "Bob", "Cy"]);
+    for (lost, left) in [(dees, 3), (cy, 2)] {
+        drop(lost);
+        eventually(|| (state(&devices[0], "members").len() == left).then_some(()));
+    }
+    ann.view_of(&["Ann", "Bob"]);
+    let missing = state(&devices[0], "alerts")[0]["unanswered"].clone();
+    assert_eq!([&missing[0]["name"], &missing[1]["name"]], ["Cy", "Dee"]);
+}
+
+#[test]
+fn a_hang_up_says_that_an_answer_has_not_left() {
+    let ([ann, bob], [mut anns, mut bobs]) = pair();
+    ann.ask(&["alert"]);
+    ann.ask(&["roll-call"]);
+    bobs.next("roll_call");
+    bob.ask(&["acknowledge"]);
+    alert(&mut anns, "acknowledged");
+    eventually(|| (bob.ask(&["status"])["unsent"]["answer"] != true).then_some(()));
+    drop(anns);
+    bob.ask(&["roll-call", "--answer"]);
+    assert!(bob.words(&["leave"]).contains("Nobody else has your answer"));
+}
+
+#[test]
+fn a_text_whose_readers_have_all_dropped_out_is_unsent() {
+    let ([ann, _bob], [mut anns, bobs]) = pair();
+    drop(bobs);
+    anns.phase("cut_off");
+    ann.ask(&["regroup"]);
+    seats(&mut anns, 1);
+    assert_eq!(ann.ask(&["text", "handover"])["of"], 1);
+    assert_eq!(ann.ask(&["status"])["unsent"]["texts"], 1);
+}
+
+#[test]
+fn a_damaged_card_costs_no_note() {
+    let ann = Device::enrolled("Ann", "A-1", "OPS");
+    let (anns, _) = ann.up(&[]);
+    ann.run(&["alert"]).exit();
+    drop(anns);
+    let card = |device: &Device| std::fs::read_to_string(device.home.join("card")).unwrap();
+    let (own, other) = (card(&ann), card(&Device::enrolled("Cy", "C-3", "")));
+    std::fs::write(ann.home.join("card"), &own[..own.len() / 2]).unwrap();
+    let refusal = ann.run(&["init", "--replace", &other]).fails(3, "not_possible");
+    assert!(refusal.contains("alert still stands"), "{refusal}");
+    ann.ask(&["init", &own]);
+    let _anns = ann.up(&[]);
+    assert!(ann.words(&["status"]).contains("ALERT"));
+}
+
+#[test]
+fn a_newcomers_roll_call_lists_no_recorder_that_had_dropped_out() {
+    muster_known::issue("A dead recorder can be listed as missing", "it is listed", || {
+        let devices = ["Ann", "Bob"].map(Device::new);
+        let ([mut ann, _bob], [recorder, dee]) =
+            (call_of(&devices), ["Rec", "Dee"].map(Device::new));
+        let (ticket, folder) = (devices[0].invite(&[]), recorder.home.with_file_name("sound"));
+        let words = ["join", &ticket, "--listen=127.0.0.1:0", "--record", folder.to_str().unwrap()];
+        let mut records = Process::spawn(recorder.command(&words));
+        records.next("view");
+        seats(&mut ann, 3);
+        drop(records);
+        seats(&mut ann, 2);
+        let _dees = dee.join(&ticket);
+        dee.ask(&["roll-call"]);
+        assert!(state(&dee, "roll_calls")[0]["unanswered"][2].is_null(), "it is listed");
+    });
 }

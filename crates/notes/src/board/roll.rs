@@ -52,7 +52,19 @@ impl Board {
             return;
         }
         self.vouch(view);
-        let company = Company::after(self.companies.remove(&origin), view);
+        let before = self.companies.remove(&origin);
+        for id in Vec::from_iter(self.standing(origin, &Body::ALERT).map(|it| it.note.id())) {
+            let people = before.iter().flat_map(Company::people);
+            let gone = people.filter(|(device, _)| view.seat(device).is_none());
+            self.mark(now, id, |marks| {
+                let was_meant = |it: &DeviceId| marks.owed.contains(it) || marks.got.contains(it);
+                for (device, line) in gone.filter(|(it, _)| was_meant(it)) {
+                    marks.more.roll.entry(device).or_insert(line);
+                }
+                note_leavers(&mut marks.more.roll, view);
+            });
+        }
+        let company = Company::after(before, view);
         for id in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.id())) {
             let me = self.me;
             self.mark(now, id, |marks| company.call_over(&mut marks.more.roll, me));
@@ -113,9 +125,11 @@ impl Board {
     /// The roll of a note that we have just signed. A roll call that is called again keeps its missing.
     pub(super) fn first_roll(&self, note: &Note) -> Roll {
         let Some(company) = self.companies.get(&note.origin) else { return Roll::new() };
+        let dropped = company.dropped().filter(|(device, _)| *device != self.me);
         match note.body {
-            Body::Text(_) | Body::Alert(_) => {
-                company.dropped().filter(|(device, _)| *device != self.me).collect()
+            Body::Text(_) => dropped.collect(),
+            Body::Alert(_) => {
+                dropped.chain(company.people().filter(|it| note.is_for(&it.0))).collect()
             }
             Body::RollCall => {
                 let earlier = note.ends.first().and_then(|id| self.get(*id));
@@ -131,7 +145,7 @@ impl Board {
 
 impl Held {
     /// Of our own roll call: every person who has had a seat, or been missing, while it stood. Of our
-    /// own text or alert: those who had dropped out when it was written.
+    /// own text or alert: those who had dropped out when it was written. An alert's also keeps its readers.
     pub fn roll(&self) -> &BTreeMap<DeviceId, RollLine> {
         &self.marks.more.roll
     }
@@ -175,11 +189,16 @@ impl Company {
         for (device, line) in self.people().filter(|(device, _)| *device != me) {
             roll.entry(device).or_insert(line).has_left = false;
         }
-        roll.retain(|device, line| {
-            line.has_left |= self.view.absentee(device).is_some_and(|it| !it.dropped)
-                || self.view.barred.contains(device);
-            !self.machines.contains(device)
-        });
+        note_leavers(roll, &self.view);
+        roll.retain(|device, _| !self.machines.contains(device));
+    }
+}
+
+fn note_leavers(roll: &mut Roll, view: &View) {
+    for (device, line) in roll {
+        line.has_left &= view.seat(device).is_none();
+        line.has_left |=
+            view.absentee(device).is_some_and(|it| !it.dropped) || view.barred.contains(device);
     }
 }
 

@@ -26,13 +26,19 @@ impl Board {
         Ok(self.sign_with(now, Writer { stamp: first.stamp, ..writer }, first.salt, ends, body))
     }
 
-    /// An author's standing alerts that have been cancelled in another call.
+    /// An author's standing alerts that have been cancelled in another call. A copy that has taken the
+    /// place of a separate alert stands for that one too, and so stays.
     pub fn cancelled_elsewhere(&self, author: DeviceId) -> Vec<Arc<Note>> {
         let own = self.all().filter(|it| it.note.author == author);
         let cancels = own.clone().filter(|it| it.note.body == Body::End);
         let cancelled =
             cancels.flat_map(|it| &it.note.ends).filter_map(|id: &NoteId| self.get(*id));
         let standing = own.filter(|it| it.is_standing_alert()).map(|it| &it.note);
-        standing.filter(|note| cancelled.clone().any(|it| it.note.is_twin(note))).cloned().collect()
+        let is_cancelled = |id: &NoteId| match self.get(*id) {
+            Some(held) => cancelled.clone().any(|it| it.note.is_twin(&held.note)),
+            None => self.has_had(*id),
+        };
+        let is_over = |it: &&Arc<Note>| is_cancelled(&it.id()) && it.ends.iter().all(is_cancelled);
+        standing.filter(is_over).cloned().collect()
     }
 }

@@ -1,5 +1,5 @@
-//! A text from a dead spot names the readers of an old list. Once its author is back, it asks a member
-//! who stayed who had a seat at the time. Only the text's age travels, so no two clocks are compared.
+//! A text from a dead spot names the readers of an old list. Whoever brings it back asks a member who
+//! stayed who had a seat at the time. Only the text's age travels, so no two clocks are compared.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,7 +20,7 @@ const DOUBT: Duration = ms(1_000);
 const TRIES: u32 = 3;
 
 impl Courier {
-    /// Asks about our texts from before we were dropped. Gives those that wait for the reply, since a
+    /// Asks about the texts from before we were dropped. Gives those that wait for the reply, since a
     /// reader may have hung up.
     pub(super) fn date_texts(
         &mut self,
@@ -38,8 +38,13 @@ impl Courier {
             let Some((_, number)) = old_view(held) else { continue };
             let may_have_left =
                 |it: &DeviceId| view.seat(it).map_or(!view.dropped(it), |seat| seat.since > number);
+            let is_doubted = |it: &DeviceId| may_have_left(it) && members.contains_key(it);
+            // Only its author adds a reader, so nobody else need ask before it would pass it on.
+            if held.note.author != self.me.0 && !held.owed().iter().any(is_doubted) {
+                continue;
+            }
             waiting.extend(held.owed().iter().any(may_have_left).then(|| held.note.id()));
-            words.push(Word::Dates(held.note.id(), number, cx.now - held.came_at));
+            words.push(Word::Dates(held.note.id(), number, held.age(cx.now)));
             undated.push(held.note.id());
         }
         let (tries, asks_at) = self.dating;
@@ -111,17 +116,22 @@ impl Courier {
         mut seated: Devices,
         left: &Devices,
     ) {
-        let is_timely = |held: &&mut Held| (cx.now - held.came_at).saturating_sub(age) <= DOUBT;
+        let is_timely = |held: &&mut Held| held.age(cx.now).saturating_sub(age) <= DOUBT;
         let Some(held) = cx.board.get_mut(id).filter(is_timely) else { return };
         if held.written_in.take().is_some() {
+            let is_ours = held.note.author == self.me.0;
             seated.retain(|it| {
-                cx.repeats && *it != self.me.0 && !held.is_meant_for(it) && (cx.may_hear)(it)
+                is_ours
+                    && cx.repeats
+                    && *it != self.me.0
+                    && !held.is_meant_for(it)
+                    && (cx.may_hear)(it)
             });
             let left = &(held.owed() & left);
             let is_news = !seated.is_empty() || !left.is_empty();
             cx.board.strike(cx.now, id, left);
             cx.board.mark(cx.now, id, |marks| marks.owed.extend(seated));
-            if is_news {
+            if is_news && is_ours {
                 cx.board.tell_count(id);
             }
         }

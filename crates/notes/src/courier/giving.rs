@@ -364,19 +364,19 @@ impl Courier {
             cx.board.tell(cx.origin, news);
         }
         let words = Vec::from_iter(
-            notes.iter().map(|it| Word::give(view, it, cx.board.get(it.id()), &self.me.0)),
+            notes.iter().map(|it| Word::give(cx.now, view, it, cx.board.get(it.id()), &self.me.0)),
         );
         self.send_within(cx, audience.number, to, delivery, &words)
     }
 
     /// Tells each author which of its notes stand here, and our person's answers, until it knows.
     fn report(&mut self, cx: &mut Scope, members: &Members) {
-        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        let (mut reports, mut told) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for held in cx.board.notes(cx.origin).filter(|held| held.stands()) {
             let Some(&(seat, present)) = members.get(&held.note.author) else { continue };
             let (id, answered) = (held.note.id(), held.is_answered());
             match (self.contact(seat).noted.get(&id), present) {
-                (Some(known), _) if *known >= answered => {}
+                (Some(known), _) if *known >= answered => told.push(id),
                 (_, None) => self.wake_by(cx.now + WATCH),
                 // An author that has restarted gives it to all, which costs less.
                 (None, Some(since)) if !answered && cx.now < since + REPORT_WAIT => {
@@ -384,6 +384,9 @@ impl Courier {
                 }
                 _ => reports.entry(seat.device).or_default().push((id, answered)),
             }
+        }
+        for id in told {
+            cx.board.get_mut(id).into_iter().for_each(|held| held.owes_answer = false);
         }
         // All may answer many alerts at once, so each report rests for a turn of every seat.
         let mut reports = Vec::from_iter(reports);

@@ -250,7 +250,11 @@ impl Courier {
                     return;
                 }
                 let vouched_in = tenure(letter.view, &me).filter(|_| is_shut_out);
-                cx.board.get_mut(id).into_iter().for_each(|held| held.vouched_in = vouched_in);
+                if let Some(held) = cx.board.get_mut(id) {
+                    held.vouched_in = vouched_in;
+                    held.written_in = gloss.written.map(|(view, _)| (letter.view.call(), view));
+                    held.age_at_coming = gloss.written.unwrap_or_default().1;
+                }
                 for twin in cx.board.cancelled_elsewhere(author) {
                     cx.board.end(cx.now, twin.id());
                 }

@@ -78,11 +78,15 @@ pub struct Unsent {
     pub texts: usize,
     pub alert: bool,
     pub cancel: bool,
+    /// Its answer to an alert or a roll call, whose sender is not known to have it.
+    #[serde(default)]
+    pub answer: bool,
 }
 
 impl Unsent {
     pub fn of<'a>(notes: impl Iterator<Item = &'a Held>) -> Self {
         notes.fold(Self::default(), |sum, held| match held.note.body {
+            _ if held.is_answered() => Self { answer: true, ..sum },
             Body::Alert(_) => Self { alert: true, ..sum },
             Body::End => Self { cancel: true, ..sum },
             _ => Self { texts: sum.texts + 1, ..sum },

@@ -296,6 +296,7 @@ fn is_news(report: &Report) -> bool {
                 | Report::Log { .. }
                 | Report::NoticeLost
                 | Report::Unsaved { .. }
+                | Report::Unsent { .. }
                 | Report::NoAnswer { .. }
                 | Report::TurnedAway { .. }
                 | Report::Twin { .. }

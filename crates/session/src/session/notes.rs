@@ -52,8 +52,8 @@ pub struct Notes {
     pub(super) is_flushing: bool,
     /// The hang-ups that wait for notes to leave, and when each was asked for.
     partings: BTreeMap<Origin, Time>,
-    /// Whether the person has raised an alert in this run.
-    has_raised: bool,
+    /// Whether the person has raised an alert in this run, or been in a call where theirs stood.
+    is_alert_current: bool,
     /// Since when no person could get this device's alert.
     stranded_since: Option<Time>,
     /// When the siren last sounded, and when the last alert came.

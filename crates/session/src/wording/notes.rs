@@ -155,10 +155,11 @@ pub fn contact(line: &Unanswered) -> String {
 }
 
 /// What would be lost, if anything.
-pub fn unsent(Unsent { texts, alert, cancel }: Unsent) -> Option<String> {
+pub fn unsent(Unsent { texts, alert, cancel, answer }: Unsent) -> Option<String> {
     let parts = [
         alert.then(|| "your alert".into()),
         cancel.then(|| "the cancel of your alert".into()),
+        answer.then(|| "your answer to an alert or a roll call".into()),
         (texts > 0).then(|| format!("{texts} of your texts")),
     ];
     let parts = Vec::from_iter(parts.into_iter().flatten());

@@ -183,3 +183,54 @@ fn what_the_expelled_write_to_a_companion_reaches_nobody_else() {
     assert_eq!(Vec::from_iter((0..3).map(|it| held(&mut call, it, |_| Some(())).len())), [0; 3]);
     call.finish();
 }
+
+#[test]
+fn a_companion_who_is_back_first_gives_a_text_to_the_dropped_and_to_no_leaver() {
+    let mut call = Incident::with_members(9);
+    call.split(&["3,5", "0-2,4,6-8"]).advance(4_000).make("4", "leave").make("6", "kill");
+    call.advance(4_000).make("3", "text").advance(500).make("4", "join").restart("6", "intact");
+    call.advance(2_000).split(&["3", "0-2,4-8"]).becomes_call_of("0-2,4-8", 5_000).advance(12_000);
+    assert_eq!(
+        Vec::from_iter((0..9).map(|it| texts(&mut call, it).len())),
+        [1, 1, 1, 1, 0, 1, 1, 1, 1]
+    );
+    call.finish();
+}
+
+const FORGETS: &str = "A device that has lost its memory can misplace a text";
+
+#[test]
+fn a_full_disk_is_shown_a_text_once_through_a_restart() {
+    muster_known::issue(FORGETS, "shown again", || {
+        let mut call = Incident::with_members(3);
+        call.step("do = 'disk', who = 2, full = true").make("0", "text");
+        call.within(1_000, |call| texts(call, 2).len() == 1);
+        let id = held(&mut call, 2, |it| Some(it.note.id()))[0];
+        call.operate(2, |peer, now| peer.answer_note(now, id));
+        call.advance(3_000).make("2", "kill").step("do = 'disk', who = 2, full = false");
+        call.restart("2", "intact").advance(3_000);
+        assert!(!held(&mut call, 2, |it| Some(it.is_answered())).contains(&false), "shown again");
+    });
+}
+
+#[test]
+fn a_text_from_a_dead_spot_misses_a_leaver_though_its_sender_restarts() {
+    muster_known::issue(FORGETS, "the leaver has it", || {
+        let mut call = Incident::with_members(5);
+        call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000);
+        call.make("3", "text").advance(500).restart("3", "intact").make("4", "join");
+        call.advance(2_000).heal().becomes_call_of("0-4", 8_000).advance(5_000);
+        assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
+    });
+}
+
+#[test]
+fn an_old_disks_texts_keep_their_order_while_no_holder_is_in_reach() {
+    muster_known::issue(FORGETS, "out of order", || {
+        let mut call = Incident::with_members(5);
+        call.split(&["0-1", "2-4"]).make("1", "snapshot").make("1", "text").advance(300);
+        call.make("0", "kill").restart("1", "old").heal().advance(4_000).make("1", "text");
+        call.advance(500).restart("0", "intact").within(9_000, |call| texts(call, 2).len() == 2);
+        assert_eq!(texts(&mut call, 2)[0], texts(&mut call, 0)[0], "out of order");
+    });
+}

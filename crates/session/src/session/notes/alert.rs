@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Body, CallId, Context, Held, Note, NoteError, Origin};
+use muster_node::{Body, CallId, Context, DeviceId, Held, Note, NoteError, Origin};
 
 use super::stamp;
 use crate::session::Session;
@@ -22,9 +22,10 @@ impl Session {
         first: impl Into<Option<CallId>>,
         is_pressed: bool,
     ) -> Result<Vec<(CallId, Arc<Note>)>, NoteError> {
-        self.notes.has_raised = true;
+        self.notes.is_alert_current = true;
         let (now, alert) = (cx.now, Body::alert(self.standby.positions.own(cx.now), is_pressed));
         let first = first.into();
+        let earlier = Vec::from_iter(self.own_alerts(cx).iter().map(|it| it.note.clone()));
         let raise = |call| {
             Some((call, cx.peer.write_note(now, call, (alert.clone(), stamp()), None).ok()?))
         };
@@ -35,13 +36,15 @@ impl Session {
                 cx.peer.write_outside(NOWHERE, stamp(), |board, by| board.write(now, by, alert));
             return Ok(vec![(NOWHERE, kept?)]);
         };
-        let mut raised = vec![(call, note.clone())];
-        if first != Some(call)
-            || !cx.peer.board().get(note.id()).is_some_and(|it| self.is_in_reach(it))
-        {
-            raised.extend(self.copy_alert(cx, &note, &[call.origin()]));
-        }
-        Ok(raised)
+        let is_in_reach = first == Some(call)
+            && cx.peer.board().get(note.id()).is_some_and(|it| self.in_reach(it).next().is_some());
+        // Whoever has acknowledged the one that it replaces must do so afresh, in whichever call.
+        let replaced = earlier.iter().filter(|it| note.ends.contains(&it.id()));
+        let copies = earlier.iter().filter(|it| replaced.clone().any(|old| old.is_twin(it)));
+        let is_due = |origin| {
+            origin != note.origin && (!is_in_reach || copies.clone().any(|it| it.origin == origin))
+        };
+        Ok([vec![(call, note.clone())], self.copy_alert(cx, &note, is_due)].concat())
     }
 
     /// Takes the latest alert to every call, if it is stranded.
@@ -50,18 +53,20 @@ impl Session {
         let latest = own.last().map(|it| it.note.clone());
         own.retain(|it| latest.as_ref().is_some_and(|latest| it.note.is_twin(latest)));
         let has_call = own.iter().any(|it| self.shown_call(it.note.origin).is_some());
+        self.notes.is_alert_current |= has_call;
         // It was delivered, and its person has since hung up and stopped Muster.
-        let is_bygone =
-            !has_call && !self.notes.has_raised && own.iter().any(|it| !it.got().is_empty());
+        let is_bygone = !self.notes.is_alert_current && own.iter().any(|it| !it.got().is_empty());
+        // Somebody can be in touch and yet take no note, as when hanging up.
+        let has_arrived = |held: &Held| self.in_reach(held).any(|it| held.got().contains(it));
         let is_settled =
-            is_bygone || own.iter().any(|it| !it.answers().is_empty() || self.is_in_reach(it));
+            is_bygone || own.iter().any(|it| !it.answers().is_empty() || has_arrived(it));
         let Some(latest) = latest.filter(|_| !is_settled) else {
             self.notes.stranded_since = None;
             return;
         };
         if !has_call || cx.now - *self.notes.stranded_since.get_or_insert(cx.now) >= STRANDED {
             let reached = Vec::from_iter(own.iter().map(|it| it.note.origin));
-            self.copy_alert(cx, &latest, &reached);
+            self.copy_alert(cx, &latest, |origin| !reached.contains(&origin));
         }
     }
 
@@ -90,26 +95,25 @@ impl Session {
         self.calls.iter().filter(|(_, call)| call.is_shown()).map(|(id, _)| *id)
     }
 
-    /// Raises it in every call but those that it has `reached`, or that have just ended.
+    /// Raises it in every call where it `is_due`, but those that have just ended.
     fn copy_alert(
         &self,
         cx: &mut Context,
         alert: &Note,
-        reached: &[Origin],
+        is_due: impl Fn(Origin) -> bool,
     ) -> Vec<(CallId, Arc<Note>)> {
-        let others = self.calls_to_alert().filter(|id| !reached.contains(&id.origin()));
+        let others = self.calls_to_alert().filter(|id| is_due(id.origin()));
         others
             .filter_map(|call| Some((call, cx.peer.copy_alert(cx.now, call, alert).ok()?)))
             .collect()
     }
 
-    /// Whether it goes to a person who is in touch. A rung call does not count, since it ends by itself.
-    fn is_in_reach(&self, alert: &Held) -> bool {
+    /// The people in touch to whom it goes. A rung call does not count, since it ends by itself.
+    fn in_reach<'a>(&'a self, alert: &'a Held) -> impl Iterator<Item = &'a DeviceId> {
         let origin = alert.note.origin;
-        self.shown_call(origin).is_some_and(|id| !self.calls[&id].rung)
-            && self.notes.people.get(&origin).is_some_and(|people| {
-                let mut persons = people.persons();
-                persons.any(|it| people.is_present(it) && alert.is_meant_for(it))
-            })
+        let call = self.shown_call(origin).filter(|id| !self.calls[id].rung);
+        call.and(self.notes.people.get(&origin)).into_iter().flat_map(|people| {
+            people.persons().filter(|it| people.is_present(it) && alert.is_meant_for(it))
+        })
     }
 }

@@ -20,7 +20,7 @@ impl Session {
         let since = self.notes.partings.remove(&origin).unwrap_or(cx.now);
         let unsent = cx.peer.board().unsent().filter(|it| it.note.origin == origin);
         let people = self.notes.people.get(&origin);
-        let mut readers = unsent.clone().flat_map(|it| it.owed());
+        let mut readers = cx.peer.board().first_readers(origin);
         if cx.now - since < LINGER
             && readers.any(|it| people.is_some_and(|people| people.is_in_touch(it)))
         {

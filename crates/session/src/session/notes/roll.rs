@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::{Body, Context, DeviceId, Held, Origin, Position, RollLine, Sighting};
+use muster_node::{Context, DeviceId, Held, Origin, Position, RollLine, Sighting};
 
 use super::stamp;
 use super::state::Namer;
@@ -10,10 +10,9 @@ use crate::report::Unanswered;
 use crate::session::Session;
 
 impl Session {
-    /// Keeps with each roll call what is known of its missing, so that it outlasts a restart.
+    /// Keeps with each roll what is known of its missing, so that it outlasts a restart.
     pub(super) fn review_rolls(&self, cx: &mut Context) {
-        let rolls =
-            cx.peer.board().all().filter(|it| it.stands() && it.note.body == Body::RollCall);
+        let rolls = cx.peer.board().all().filter(|it| it.stands() && it.note.author == self.device);
         let sightings = |held: &Held| {
             let sight = |(device, line): (&DeviceId, _)| {
                 (*device, self.sighting(held.note.origin, device, Some(line)))

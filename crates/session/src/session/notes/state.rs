@@ -24,7 +24,7 @@ impl Session {
         let named = RefCell::new(BTreeMap::new());
         let name = &|device: &DeviceId, said: Option<&Name>| -> Somebody {
             let new = || self.somebody(origin, device, said);
-            named.borrow_mut().entry(*device).or_insert_with(new).clone()
+            named.borrow_mut().entry((*device, said.is_some())).or_insert_with(new).clone()
         };
         let mut state = NotesState {
             transmissions: self.transmissions.latest(call, self.device, name),

@@ -1,0 +1,116 @@
+//! One alert in several calls.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use super::kept::{pair, seats};
+use super::{alert, state};
+use crate::support::{Device, Process, call_of, eventually};
+
+/// Somebody whose call `ann` joins as well.
+fn elsewhere(ann: &Device) -> (Device, Process) {
+    let cy = Device::new("Cy");
+    let (cys, ticket) = cy.call(&["--call", "LOG"]);
+    ann.ask(&["join", "--add", &ticket]);
+    (cy, cys)
+}
+
+fn deliver_an_alert(ann: &Device) {
+    ann.ask(&["alert"]);
+    eventually(|| (state(ann, "alerts")[0]["got"] == 1).then_some(()));
+    // Its write takes the receipt to the disk too.
+    ann.ask(&["text", "help"]);
+}
+
+#[test]
+fn an_alert_that_was_delivered_before_a_hang_up_and_a_restart_alarms_no_new_call() {
+    let ([ann, _bob], [anns, _bobs]) = pair();
+    deliver_an_alert(&ann);
+    ann.ask(&["leave"]);
+    drop(anns);
+    let _anns = ann.up(&[]);
+    let (cy, mut cys) = elsewhere(&ann);
+    ann.ask(&["text", "good morning"]);
+    cys.next("text");
+    assert_eq!(state(&cy, "alerts"), [""; 0]);
+}
+
+#[test]
+fn an_alert_that_has_stood_through_a_restart_follows_its_sender_out_of_its_call() {
+    let ([ann, _bob], [anns, _bobs]) = pair();
+    deliver_an_alert(&ann);
+    drop(anns);
+    let (mut anns, _) = ann.up(&[]);
+    anns.phase("live");
+    ann.ask(&["leave"]);
+    alert(&mut elsewhere(&ann).1, "raised");
+}
+
+#[test]
+fn a_cancelled_alert_that_an_old_disk_has_taken_elsewhere_ends_there_once_it_meets_the_cancel() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    deliver_an_alert(&ann);
+    let file = ann.home.join("calls/notes");
+    let old = fs::read(&file).unwrap();
+    ann.ask(&["alert", "--cancel"]);
+    alert(&mut bobs, "cancelled");
+    drop(anns);
+    fs::write(file, old).unwrap();
+    bobs.signal(Signal::SIGSTOP);
+    let _anns = ann.up(&[]);
+    let (_cy, mut cys) = elsewhere(&ann);
+    alert(&mut cys, "raised");
+    bobs.signal(Signal::SIGCONT);
+    alert(&mut cys, "cancelled");
+    assert!([ann, bob].iter().all(|it| !it.words(&["status"]).contains("ALERT")));
+}
+
+#[test]
+fn an_alert_does_not_stay_with_somebody_who_is_hanging_up_on_a_frozen_call() {
+    let devices = ["Ann", "Dee", "Eve"].map(Device::new);
+    let ([mut anns, dees, eves], ann, bob) = (call_of(&devices), &devices[0], Device::new("Bob"));
+    let _bobs = bob.up(&[]);
+    bob.ask(&["join", &ann.invite(&[])]);
+    seats(&mut anns, 4);
+    let (_cy, mut cys) = elsewhere(ann);
+    drop((dees, eves));
+    anns.phase("cut_off");
+    bob.ask(&["leave"]);
+    ann.ask(&["alert", "Ann's call"]);
+    alert(&mut cys, "raised");
+}
+
+#[test]
+fn an_alert_is_raised_again_wherever_it_has_gone() {
+    let ([ann, _bob], [mut anns, mut bobs]) = pair();
+    let (cy, mut cys) = elsewhere(&ann);
+    bobs.signal(Signal::SIGSTOP);
+    ann.ask(&["alert", "OPS"]);
+    alert(&mut cys, "raised");
+    cy.ask(&["acknowledge"]);
+    alert(&mut anns, "acknowledged");
+    bobs.signal(Signal::SIGCONT);
+    alert(&mut bobs, "raised");
+    // Sooner, it would be the same alert.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    ann.ask(&["alert", "OPS"]);
+    alert(&mut cys, "raised");
+}
+
+#[test]
+fn a_cancel_spares_a_separate_alert_whose_place_a_copy_has_taken() {
+    let ([ann, _bob], [_anns, bobs]) = pair();
+    let (cy, mut cys) = elsewhere(&ann);
+    cys.hears(&["Ann"]);
+    ann.ask(&["alert", "LOG"]);
+    drop(bobs);
+    ann.ask(&["alert", "OPS"]);
+    (0..2).for_each(|_| drop(alert(&mut cys, "raised")));
+    ann.ask(&["alert", "OPS", "--cancel"]);
+    ann.ask(&["text", "still here", "--call", "LOG"]);
+    cys.next("text");
+    assert_eq!(state(&cy, "alerts").len(), 1);
+    ann.ask(&["alert", "--cancel"]);
+    alert(&mut cys, "cancelled");
+}
