@@ -22,5 +22,10 @@ That let `RENÉ` ring RENE, as the tester of that fix found. A known callsign th
 **Found by** a developer (a model), from reading. Missed rings outlast a restart, and the peer's memory of its callers did not. So Ring back could again ring a namesake.
 The session now gives the peer those callsigns before each ring: `ringing_back_after_a_restart_rings_nobody_who_has_the_callsign_for_a_name`.
 
-**Still open.** A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
+## At enrolment
+
+Only the office knows both people. `enrol` now refuses a new callsign that would also ring somebody else on the roster: `nobody_is_given_a_callsign_that_is_another_s_name`.
+The cost is that a roster with a callsign MIKE and another person named Mike must be edited. A callsign that has been issued is left alone, since a new one takes a new card and key.
+
+**Still open** for those: callsigns from before 0.5.0, and those whose namesake is enrolled later. A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
 is the same as if the word were only a name. Only giving up rings by one word would end that. `a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name` is marked.

@@ -5,7 +5,10 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use muster_node::{Card, Channel, Credential, Entry, Folder, MAX_MEMBERS, PaperError, Register};
+use muster_node::{
+    Card, Channel, Credential, Entry, Folder, MAX_MEMBERS, Name, PaperError, Person, Register,
+    handles,
+};
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{
     CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Overfull, Why,
@@ -13,7 +16,7 @@ use muster_session::org::news::{
 
 use super::handed::{Drawn, Handed};
 use super::office::Office;
-use super::parallel::{beside, try_in_parallel};
+use super::parallel::{beside, in_parallel, try_in_parallel};
 use super::{files, roster, sheet};
 
 const SHEET: &str = "cards.html";
@@ -40,6 +43,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         || (by_callsign(register), Handed::read(folder), Drawn::read(folder)),
         || roster::parse(&text, register.channels()),
     );
+    let people = people.and_then(|people| check_namesakes(&people, &given).map(|()| people));
     let people = people.map_err(|problem| {
         Reason::BadRoster
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
@@ -144,6 +148,23 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     // Freeing these takes a tenth of a large run, and nobody need wait for it.
     std::thread::spawn(move || drop((people, cards, given, handed, drawn)));
     Ok(OrgReport::Enrolled(report))
+}
+
+/// Refuses a new callsign that also rings somebody else. No device has the roster, to tell the two apart.
+fn check_namesakes(people: &[Person], given: &HashMap<String, Vec<Entry>>) -> Result<(), String> {
+    let new = people.iter().filter(|it| !given.contains_key(&it.callsign.folded()));
+    let new = HashMap::<_, _>::from_iter(new.map(|it| (Name::plain(it.callsign.as_str()), it)));
+    let problems = in_parallel(people, |other| {
+        let names = handles(&other.callsign, &other.name).into_iter().skip(1);
+        let Person { callsign, name, .. } =
+            names.filter_map(|it| new.get(&it)).find(|it| it.name != other.name)?;
+        Some(format!(
+            "{name}'s callsign \"{callsign}\" also rings {}: give it a number",
+            other.name
+        ))
+    });
+    let problems = Vec::from_iter(problems.into_iter().flatten());
+    if problems.is_empty() { Ok(()) } else { Err(problems.join("\n  ")) }
 }
 
 fn head_counts(cards: &[Card]) -> BTreeMap<&Channel, usize> {

@@ -404,3 +404,14 @@ fn who_is_owed_a_card_is_still_named_after_a_run_that_failed() {
     fs::remove_dir(office.out.join("cards.html")).unwrap();
     assert_eq!(each(&office.enrol(gained)["changed"], "callsign"), ["A1"]);
 }
+
+#[test]
+fn nobody_is_given_a_callsign_that_is_another_s_name() {
+    let roster = "name,callsign,channels\nCharlie Fox,FOX,\nCharlie Fox,FOX-2,\n";
+    let office = Office::new(roster);
+    let file = office.file("roster.csv", format!("{roster}Di Cole,CHARLIE,\n"));
+    let enrol = ["org", "enrol", "--roster", &file, "--out", &office.path("cards")];
+    let mut refused = office.device.run(&enrol);
+    assert!(refused.next("error")["message"].as_str().unwrap().contains("also rings Charlie Fox"));
+    assert!(refused.exit() != 0 && !Path::new(&office.card("CHARLIE")).exists());
+}

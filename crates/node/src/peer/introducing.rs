@@ -68,7 +68,7 @@ impl Introducing {
         let gate = CallId(session::prefix(card.secret().derive("muster introductions", &())));
         let mut links = Links::new(random.fork());
         links.set_gates(&[gate]);
-        let handles = ringing::handles(card.credential());
+        let handles = ringing::handles(&card.credential().callsign, &card.credential().name);
         let names = handles.iter().map(|handle| name_tag(&card, handle)).collect();
         let question = Lookup { names, ..Lookup::default() };
         let (directory, clients, requests, parcels, carriage, offered, apart, interest, stirred) =

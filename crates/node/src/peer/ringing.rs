@@ -17,7 +17,7 @@ use muster_link::Links;
 use muster_membership::{CallStatus, Membership, Ticket};
 use muster_org::Card;
 
-pub(super) use self::naming::handles;
+pub use self::naming::handles;
 use self::phone::Phone;
 pub use self::ring::{Direction, Miss, Ring, RingError, RingId, RingState};
 use super::{Action, Peer};

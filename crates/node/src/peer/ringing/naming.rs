@@ -39,7 +39,10 @@ impl Known {
 }
 
 pub fn fit(who: &Credential, typed: &Name, known: Known) -> Option<Fit> {
-    match handles(who).iter().position(|handle| *handle == Name::plain(typed.as_str()))? {
+    match handles(&who.callsign, &who.name)
+        .iter()
+        .position(|handle| *handle == Name::plain(typed.as_str()))?
+    {
         _ if who.callsign.folded() == typed.folded() => Some(Fit::Callsign),
         _ if known == Known::ToTheLetter => None,
         1.. if known == Known::Nearly => None,
@@ -50,10 +53,10 @@ pub fn fit(who: &Credential, typed: &Name, known: Known) -> Option<Fit> {
 
 /// All that rings somebody, in plain form: the callsign, the name, both as the screens show them,
 /// and then each run of the name's words, and the first with the last.
-pub fn handles(who: &Credential) -> Vec<String> {
-    let [callsign, name] = [&who.callsign, &who.name].map(|it| Name::plain(it.as_str()));
-    let mut handles =
-        vec![callsign, name.clone(), Name::plain(&format!("{} {}", who.name, who.callsign))];
+pub fn handles(callsign: &Name, name: &Name) -> Vec<String> {
+    let both = Name::plain(&format!("{name} {callsign}"));
+    let [callsign, name] = [callsign, name].map(|it| Name::plain(it.as_str()));
+    let mut handles = vec![callsign, name.clone(), both];
     let words: Vec<_> = name.split(' ').take(MAX_WORDS).collect();
     let ends = format!("{} {}", words[0], name.rsplit(' ').next().unwrap_or_default());
     let runs = (1..=MAX_WORDS).flat_map(|length| words.windows(length));

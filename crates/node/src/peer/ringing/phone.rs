@@ -359,7 +359,7 @@ impl Phone {
 
 fn doorbell(card: &Card, random: &mut Random) -> Lines {
     let mut lines = Lines::new(Incoming, card.clone(), random.fork());
-    let handles = handles(card.credential());
+    let handles = handles(&card.credential().callsign, &card.credential().name);
     lines.links.set_gates(&Vec::from_iter(handles.iter().map(|handle| gate(card, handle))));
     lines
 }
