@@ -10,7 +10,7 @@ use std::time::Duration;
 use hound::{SampleFormat, WavSpec, WavWriter};
 
 use crate::resample::Resampler;
-use crate::wav::{Format, OPENING, is_opening, not_a_wav};
+use crate::wav::{Format, OPENING, is_id3, is_opening, not_a_wav};
 use crate::{BLOCK, BLOCK_TIME, Block, RATE, to_pcm};
 
 /// The sample rates that can be read and written.
@@ -92,12 +92,16 @@ impl Reader {
         let (mut parts, mut seconds) = (vec![(self.format.rate, Vec::new())], 0.0);
         while let Some((rate, part)) = parts.last_mut() {
             let tenth = *rate as usize / 10;
-            // Only the next WAV shows where one ends whose writer never knew its length.
-            if self.input.limit() > u32::MAX.into() {
-                let ahead =
-                    self.input.get_mut().peek(self.format.size(tenth) as usize + OPENING)?;
-                let end = ahead.windows(OPENING).position(is_opening);
-                end.inspect(|at| self.input.set_limit(*at as u64));
+            let (size, left) = (self.format.size(tenth), self.input.limit());
+            let is_cut_short = |lacking| (size..u32::MAX.into()).contains(&lacking);
+            // Only the next file shows where one ends that is cut short, or has no length.
+            let begins = |it: &[u8]| is_opening(it) || left > u32::MAX.into() && is_id3(it);
+            let ahead = self.input.get_mut().peek(size.min(left) as usize + OPENING)?;
+            if let Some(end) = ahead.windows(OPENING).position(begins) {
+                if is_cut_short(left - end as u64) {
+                    return Err(cut_short());
+                }
+                self.input.set_limit(end as u64);
             }
             let samples = self.format.read_mono(&mut self.input, tenth)?;
             seconds += samples.len() as f64 / f64::from(*rate);
@@ -106,12 +110,14 @@ impl Reader {
                 return Err(io::Error::new(io::ErrorKind::FileTooLarge, problem));
             } else if !samples.is_empty() {
                 part.extend(samples);
-            } else if (self.format.size(tenth)..u32::MAX.into()).contains(&self.input.limit()) {
-                return Err(io::Error::other("it is cut short: its header promises more sound"));
-            } else if self.go_on()? {
-                parts.push((self.format.rate, Vec::new()));
+            } else if is_cut_short(self.input.limit()) {
+                return Err(cut_short());
             } else {
-                break;
+                self.format.check_trailer(self.input.get_mut().peek(self.format.reach())?)?;
+                if !self.go_on()? {
+                    break;
+                }
+                parts.push((self.format.rate, Vec::new()));
             }
         }
         parts.retain(|(_, part)| !part.is_empty());
@@ -135,6 +141,10 @@ impl Reader {
         (self.format, self.input, self.is_at_end) = (format, input, false);
         Ok(true)
     }
+}
+
+fn cut_short() -> io::Error {
+    io::Error::other("it is cut short: its header promises more sound")
 }
 
 fn block_length(rate: u32) -> usize {

@@ -10,6 +10,8 @@ const EXTENSIBLE: u16 = 0xfffe;
 const MAX_CHANNELS: u16 = 64;
 /// The bytes that may follow a WAV's end, as tags that its header does not count do.
 const MAX_TRAILER: usize = 1 << 20;
+/// Of those, so many may be of no tag that gives its length. An ID3v1 tag has 128.
+const MAX_STRAY: usize = 256;
 /// `RIFF`, a length, and `WAVE`.
 pub const OPENING: usize = 12;
 /// Some writers count the first bytes of a file into its length, which leaves them out.
@@ -57,7 +59,25 @@ impl Format {
                 io::copy(&mut stream.take(rest), &mut io::sink())?;
             }
         }
-        Err(io::Error::other("what follows a WAV must be another"))
+        Err(not_another())
+    }
+
+    /// How many bytes after the sound [`Self::check_trailer`] needs.
+    pub fn reach(&self) -> usize {
+        (self.tags as usize).min(64 * MAX_TRAILER) + MAX_TRAILER
+    }
+
+    /// Refuses what follows the sound, if more than tags would be passed over.
+    pub fn check_trailer(&self, bytes: &[u8]) -> io::Result<()> {
+        let has_tags = !bytes.windows(OPENING).take(2).any(is_opening);
+        let mut at = if has_tags { (self.tags as usize).saturating_sub(MISCOUNTED) } else { 0 };
+        let mut strays = 0;
+        while bytes.get(at..at + OPENING).is_some_and(|it| !is_opening(it)) {
+            let tag = tag_length(&bytes[at..]).filter(|it| *it <= bytes.len() - at);
+            strays += usize::from(tag.is_none() && bytes[at] != 0);
+            at += tag.unwrap_or(1);
+        }
+        if strays > MAX_STRAY { Err(not_another()) } else { Ok(()) }
     }
 
     fn find_sound(stream: &mut impl Read) -> io::Result<(Self, u64)> {
@@ -129,6 +149,25 @@ impl Format {
 
 pub fn is_opening(bytes: &[u8]) -> bool {
     matches!(&bytes[..4], b"RIFF" | b"RF64") && bytes.ends_with(b"WAVE")
+}
+
+/// As most MP3s begin.
+pub fn is_id3(bytes: &[u8]) -> bool {
+    matches!(bytes, [b'I', b'D', b'3', 2..=4, 0, 0, ..])
+}
+
+/// That of the ID3 tag or the chunk with which `bytes` begin, which are at least [`OPENING`].
+fn tag_length(bytes: &[u8]) -> Option<usize> {
+    let (name, length) = (&bytes[..4], u32::from_le_bytes(bytes.as_chunks().0[1]) as usize);
+    if is_id3(bytes) {
+        return Some(10 + bytes[6..10].iter().fold(0, |sum, it| sum << 7 | usize::from(*it)));
+    }
+    let is_name = name.iter().all(|it| it.is_ascii_alphanumeric() || b" _".contains(it));
+    (is_name && name != b"RIFX").then_some(length.saturating_add(8))
+}
+
+fn not_another() -> io::Error {
+    io::Error::other("what follows a WAV must be another")
 }
 
 /// A writer that was cut short, or wrote to a pipe, may leave a huge number for a length.

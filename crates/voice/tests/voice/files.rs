@@ -217,3 +217,19 @@ fn sides_in_opposite_phase_are_not_silence() {
     let both = Vec::from_iter(note(440.0, 8_000).into_iter().flat_map(|it| [it, -it]));
     assert_is_the_note(&whole(wav(1, 16, 2, 8_000, &pcm(&both)), 1).unwrap());
 }
+
+#[test]
+fn no_sound_after_a_message_s_first_wav_is_passed_over() {
+    let sound = pcm(&note(440.0, 8_000));
+    let one = wav(1, 16, 1, 8_000, &sound);
+    let piped = [&one[..52], &[0xff; 4], &sound].concat();
+    let id3 = b"ID3\x04\0\0\0\0\0\x02ab".as_slice();
+    let cause = |parts: &[&[u8]]| whole(parts.concat(), 9).map(drop).unwrap_err().to_string();
+    for (first, opening) in [(&one, id3), (&piped, id3), (&one, b"RIFX\0\0\x3e\xa4WAVE")] {
+        assert_eq!(cause(&[first, opening, &sound]), "what follows a WAV must be another");
+    }
+    assert!(cause(&[&one[..9_000], &one]).starts_with("it is cut short"));
+    let twice =
+        whole([&one[..one.len() - 2], &one, id3, b"TAG", &[b' '; 125]].concat(), 9).unwrap();
+    twice.chunks(twice.len().div_ceil(2)).for_each(assert_is_the_note);
+}

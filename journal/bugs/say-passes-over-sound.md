@@ -1,0 +1,13 @@
+# `say` passed over what followed a WAV
+
+**Found by** a tester (a model), with real processes.
+
+**How it showed.** `cat a.wav b.mp3 | muster say -` said only the first, and exited with 0. So with a big-endian WAV, and with any WAV after one that was cut short.
+
+**Cause.** Up to a megabyte of anything was taken for tags. A WAV that was cut short swallowed the next one's header.
+
+**Fix.** Beyond the tags that a WAV counts, and those that give their own length, over 256 bytes are refused. A WAV ends where the next begins, and one of unknown length also at an ID3 tag.
+
+**Test.** `no_sound_after_a_message_s_first_wav_is_passed_over`.
+
+**Cost.** A WAV with a long APE tag is refused. After a WAV of unknown length, other formats are still played as noise.
