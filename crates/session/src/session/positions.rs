@@ -281,10 +281,17 @@ impl Session {
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
         let position = self.standby.positions.of_alert(now, note);
         let title = self.calls.get(&call).map_or("", |call| call.title());
-        let xml = cot::event(marker, &note.author, &callsign, title, position, Timestamp::now());
+        let xml = cot::event(
+            marker,
+            (&note.author, note.origin),
+            &callsign,
+            title,
+            position,
+            Timestamp::now(),
+        );
         let own =
             self.listen.parse().map_or(Ipv6Addr::UNSPECIFIED.into(), |it: SocketAddr| it.ip());
-        map.show(map::Event { device: note.author, marker, xml, own });
+        map.show(map::Event { device: note.author, origin: note.origin, marker, xml, own });
     }
 }
 

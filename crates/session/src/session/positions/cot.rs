@@ -2,7 +2,7 @@
 
 use html_escape::{encode_double_quoted_attribute as attribute, encode_text};
 use jiff::{SignedDuration, Timestamp};
-use muster_node::{DeviceId, Position};
+use muster_node::{DeviceId, Origin, Position};
 
 /// What CoT gives for a height or an error that is not known.
 const UNKNOWN: f32 = 9_999_999.0;
@@ -20,13 +20,15 @@ pub enum Marker {
 
 pub fn event(
     marker: Marker,
-    device: &DeviceId,
+    (device, origin): (&DeviceId, Origin),
     callsign: &str,
     call: &str,
     position: Option<Position>,
     now: Timestamp,
 ) -> String {
     let uid = format!("muster-{device:.16}");
+    // A person's alert in one call may stand while that in another is cancelled.
+    let alert = format!("{uid}-{origin}-9-1-1");
     let age = SignedDuration::from_secs(position.map_or(0, |it| it.age.into()));
     let (position, call) = match position {
         Some(old) if old.age >= OLD => (
@@ -42,17 +44,15 @@ pub fn event(
             (uid, "a-f-G-U-C", format!(r#"<contact callsign="{name}"/><remarks>{call}</remarks>"#))
         }
         Marker::Alert => (
-            format!("{uid}-9-1-1"),
+            alert,
             "b-a-o-tbl",
             format!(
                 r#"<link uid="{uid}" type="a-f-G-U-C" relation="p-p"/><contact callsign="{name}-Alert"/><emergency type="911 Alert">{text}</emergency><remarks>{call}</remarks>"#
             ),
         ),
-        Marker::Cancelled => (
-            format!("{uid}-9-1-1"),
-            "b-a-o-can",
-            format!(r#"<emergency cancel="true">{text}</emergency>"#),
-        ),
+        Marker::Cancelled => {
+            (alert, "b-a-o-can", format!(r#"<emergency cancel="true">{text}</emergency>"#))
+        }
     };
     let (lat, lon) = position.map(|it| (it.latitude, it.longitude)).unwrap_or_default();
     let [hae, ce] = [|it: Position| it.height, |it: Position| it.accuracy]
@@ -68,16 +68,24 @@ pub fn event(
 mod tests {
     use super::*;
 
+    fn in_call(call: u8) -> (&'static DeviceId, Origin) {
+        (&DeviceId([1; 32]), muster_node::CallId([call; 16]).origin())
+    }
+
+    #[test]
+    fn a_cancel_ends_only_the_alert_of_its_own_call() {
+        let uid = |marker, call| {
+            let xml = event(marker, in_call(call), "A1", "MED", None, Timestamp::UNIX_EPOCH);
+            xml.split(' ').find(|it| it.starts_with("uid=")).unwrap().to_owned()
+        };
+        assert_eq!(uid(Marker::Alert, 1), uid(Marker::Cancelled, 1));
+        assert_ne!(uid(Marker::Alert, 2), uid(Marker::Cancelled, 1));
+    }
+
     #[test]
     fn a_name_stays_text() {
-        let event = event(
-            Marker::Alert,
-            &DeviceId([1; 32]),
-            "A\"<b>&",
-            "</remarks>",
-            None,
-            Timestamp::UNIX_EPOCH,
-        );
+        let event =
+            event(Marker::Alert, in_call(1), "A\"<b>&", "</remarks>", None, Timestamp::UNIX_EPOCH);
         assert!(event.contains(r#"callsign="A&quot;&lt;b&gt;&amp;-Alert""#), "{event}");
         assert!(
             event.contains(r#"stale="1970-01-01T00:05:00.000Z""#)
@@ -91,7 +99,7 @@ mod tests {
             let fix =
                 Position { latitude: 1.0, longitude: 2.0, height: None, accuracy: Some(4.0), age };
             let now = Timestamp::UNIX_EPOCH + SignedDuration::from_hours(1);
-            event(Marker::Alert, &DeviceId([1; 32]), "A1", "MED", Some(fix), now)
+            event(Marker::Alert, in_call(1), "A1", "MED", Some(fix), now)
         };
         let times = r#"time="1970-01-01T01:00:00.000Z" start="1970-01-01T00:40:00.000Z" stale="1970-01-01T01:05"#;
         for part in [times, "MED. The position is 20m old.", r#"ce="9999999.0""#] {

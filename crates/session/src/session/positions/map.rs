@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use muster_node::{DeviceId, Interface, interfaces};
+use muster_node::{DeviceId, Interface, Origin, interfaces};
 use socket2::{Domain, Socket, Type};
 
 use super::REMIND;
@@ -21,6 +21,7 @@ const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Event {
     pub device: DeviceId,
+    pub origin: Origin,
     pub marker: Marker,
     pub xml: String,
     /// The address that the peer listens on. Multicast goes to the networks of that.
@@ -98,7 +99,8 @@ impl Address {
             let now = Instant::now();
             for event in first.into_iter().chain(queue.try_iter()) {
                 // Alerts go first.
-                let thing = (event.marker == Marker::Person, event.device);
+                let is_person = event.marker == Marker::Person;
+                let thing = (is_person, event.device, (!is_person).then_some(event.origin));
                 pending.insert(thing, Pending { event, made: now, due: now });
             }
             let mut is_reached = true;
@@ -183,6 +185,7 @@ mod tests {
     fn event(marker: Marker, xml: &str) -> Event {
         Event {
             device: DeviceId([1; 32]),
+            origin: muster_node::CallId([1; 16]).origin(),
             marker,
             xml: xml.into(),
             own: Ipv4Addr::LOCALHOST.into(),
