@@ -23,6 +23,8 @@ const LONGEST: u32 = 512;
 const WORD: usize = 15;
 /// A recap takes at most so many packets more than a bundle did.
 const MORE_PACKETS: usize = 16;
+/// The most answers that wait to be taken.
+const MAX_MISSED: usize = 2_048;
 
 /// The frames that a speaker has sent to all who were seated in a view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +39,7 @@ pub struct Recap {
 #[derive(Default)]
 pub struct Recaps {
     stretches: VecDeque<Stretch>,
+    missed: BTreeSet<(DeviceId, u32)>,
     /// How many listeners got the last bundle in a packet of their own.
     pub unicasts: usize,
 }
@@ -45,17 +48,17 @@ struct Stretch {
     recap: Recap,
     last_at: Time,
     times_told: usize,
-    missed_by: BTreeSet<DeviceId>,
 }
 
 impl Recap {
-    /// Whether a word's worth in a row has not been played, or nothing has.
-    pub fn is_missed(&self, is_played: impl Fn(u32) -> bool) -> bool {
+    /// The first frame of a word's worth in a row that has not been played, or of all if none has.
+    pub fn first_lost(&self, is_played: impl Fn(u32) -> bool) -> Option<u32> {
         let is_sent =
             |at: &u32| self.sent.get(*at as usize / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);
         let sent = (0..LONGEST).filter(is_sent);
-        let played = Vec::from_iter(sent.map(|at| is_played(self.first.saturating_add(at))));
-        played.split(|it| *it).any(|hole| hole.len() >= played.len().clamp(1, WORD))
+        let sent = Vec::from_iter(sent.map(|at| self.first.saturating_add(at)));
+        let mut holes = sent.split(|frame| is_played(*frame));
+        holes.find(|hole| hole.len() >= sent.len().clamp(1, WORD)).map(|hole| hole[0])
     }
 }
 
@@ -71,7 +74,6 @@ impl Recaps {
                 recap: Recap { view, first: sequence, sent: Vec::new() },
                 last_at: now,
                 times_told: 0,
-                missed_by: BTreeSet::new(),
             });
         }
         let Some(Stretch { recap, last_at, .. }) = self.stretches.back_mut() else { return };
@@ -105,17 +107,16 @@ impl Recaps {
         }
     }
 
-    /// Takes a listener's answer to the recap that begins at frame `first`.
-    pub fn handle_missed(&mut self, listener: DeviceId, first: u32) {
-        for stretch in self.stretches.iter_mut().filter(|it| it.recap.first == first) {
-            stretch.missed_by.insert(listener);
+    /// Takes a listener's word that it has lost this frame, and words with it.
+    pub fn handle_missed(&mut self, listener: DeviceId, frame: u32) {
+        if self.missed.len() < MAX_MISSED {
+            self.missed.insert((listener, frame));
         }
     }
 
-    /// Who has lately said that it lacks words of a stretch that went on after `since`.
-    pub fn missed_by(&self, since: Time) -> impl Iterator<Item = DeviceId> {
-        let stretches = self.stretches.iter().filter(move |it| it.last_at >= since);
-        stretches.flat_map(|it| it.missed_by.iter().copied())
+    /// Gives what they have said since the last call.
+    pub fn take_missed(&mut self) -> BTreeSet<(DeviceId, u32)> {
+        std::mem::take(&mut self.missed)
     }
 }
 
@@ -133,10 +134,10 @@ mod tests {
     fn a_lost_word_is_missed_but_neither_a_pause_nor_scattered_loss_is() {
         let pause = 120..160;
         let talk = recap((100..200).filter(|it| !pause.contains(it)));
-        assert!(!talk.is_missed(|it| !pause.contains(&it) && it % 5 != 0));
+        assert_eq!(talk.first_lost(|it| !pause.contains(&it) && it % 5 != 0), None);
         for lost in [100..115, 170..185, 185..200, 110..165] {
-            assert!(talk.is_missed(|it| !lost.contains(&it)), "{lost:?}");
+            assert_eq!(talk.first_lost(|it| !lost.contains(&it)), Some(lost.start));
         }
-        assert!(recap(7..12).is_missed(|_| false));
+        assert_eq!(recap(7..12).first_lost(|_| false), Some(7));
     }
 }

@@ -44,6 +44,11 @@ impl Clip {
         self.0.len()
     }
 
+    /// The numbers of its frames, in order.
+    pub fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|(number, _)| *number)
+    }
+
     /// All its sound.
     pub fn samples(self: Arc<Self>) -> impl Iterator<Item = f32> {
         let mut player = Player::new(self);

@@ -22,6 +22,8 @@ const RECOVERY: Duration = ms(400);
 const CLEAR: Duration = ms(500);
 /// Talk that has waited so long for the frequency, or for the transmitter, is no longer worth airing.
 const STALE: Duration = ms(30_000);
+/// Talk that is thrown away is noted once in this time.
+const NOTE_EVERY: Duration = ms(200);
 
 /// Give [`Self::air`] each block that the call plays, and [`Self::hear`] each that the radio gives.
 pub struct Duplex {
@@ -38,6 +40,8 @@ pub struct Duplex {
     /// The transmitter has timed out, and the call has not been silent since.
     is_locked_out: bool,
     has_dropped: bool,
+    /// When the call played blocks that were thrown away, and the last such time that was noted.
+    unaired: (Vec<Time>, Time),
     deaf_until: Time,
     voice: Squelch,
     /// The radio's last blocks, each with its time of capture.
@@ -106,6 +110,7 @@ impl Duplex {
             key: None,
             is_locked_out: false,
             has_dropped: false,
+            unaired: Default::default(),
             deaf_until: Time::default(),
             voice: Squelch::default(),
             delayed: VecDeque::new(),
@@ -135,7 +140,7 @@ impl Duplex {
         if is_keyed {
             self.deaf_until = now + RECOVERY;
         }
-        let mut aired = None;
+        let (mut aired, mut lost) = (None, Vec::new());
         if let Some(key) = &mut self.key {
             key.up = is_keyed.then(|| key.up.unwrap_or(now));
             key.first_up = key.first_up.or(key.up);
@@ -146,6 +151,7 @@ impl Duplex {
             if held >= self.limit && !must_rest {
                 while self.waiting.front().is_some_and(|next| key.goes_on_with(next)) {
                     key.take(&mut self.waiting);
+                    lost.extend(key.reached);
                 }
                 (self.key, self.is_locked_out) = (None, self.waiting.is_empty());
                 self.events.push_back(RadioEvent::TimedOut);
@@ -155,9 +161,18 @@ impl Duplex {
                 self.key = None;
             }
         }
-        if aired.is_none() && self.waiting.pop_front_if(|(at, _)| now - *at > STALE).is_some() {
+        if aired.is_none()
+            && let Some((at, _)) = self.waiting.pop_front_if(|(at, _)| now - *at > STALE)
+        {
+            lost.push(at);
             self.events.extend((!self.has_dropped).then_some(RadioEvent::Dropped));
             self.has_dropped = true;
+        }
+        for at in lost.into_iter().chain(self.is_locked_out.then_some(now)) {
+            if at >= self.unaired.1 + NOTE_EVERY {
+                self.unaired.0.push(at);
+                self.unaired.1 = at;
+            }
         }
         self.has_dropped &= !self.waiting.is_empty();
         self.note_state();
@@ -210,6 +225,11 @@ impl Duplex {
         self.note_state();
         let (captured, block) = due.unwrap_or((captured, SILENCE));
         (captured, if is_sent { block } else { SILENCE }, is_sent)
+    }
+
+    /// Times at which the call has played talk that will not be aired.
+    pub fn take_unaired(&mut self) -> Vec<Time> {
+        std::mem::take(&mut self.unaired.0)
     }
 
     /// The next thing that has happened.

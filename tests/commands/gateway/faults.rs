@@ -234,3 +234,16 @@ fn two_peers_on_bare_pipes_do_not_loop_through_radios_that_amplify() {
         assert!(last_sound < 1_000, "it still goes round");
     });
 }
+
+#[test]
+fn a_speaker_is_told_of_talk_that_a_busy_frequency_has_kept_off_the_air() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (mut anns, ticket) = ops(&ann);
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    until_listeners_are(&ann, 1);
+    (0..30).for_each(|_| gateway.receive_tune());
+    gateway.becomes("receiving");
+    say_tune(&ann, "Ops");
+    gateway.becomes("dropped");
+    assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Radio");
+}

@@ -72,7 +72,7 @@ fn asked(call: &mut Incident, members: usize) -> Vec<usize> {
     let mut missed = Vec::new();
     for _ in 0..8 {
         call.advance(250);
-        missed = call.command(0, |it, now, id| it.ask_who_missed(now, id, Default::default()));
+        missed.extend(call.command(0, muster_node::Peer::ask_who_missed).iter().map(|it| it.0));
     }
     (0..members).filter(|peer| missed.contains(&call.device(*peer))).collect()
 }

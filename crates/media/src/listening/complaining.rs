@@ -59,8 +59,11 @@ impl Listening {
         let stream = self.streams.get(&speaker).or(self.ended.get(&speaker));
         let is_played = |sequence| stream.is_some_and(|it| it.has_played(sequence));
         let was_for_us = cx.keys.is_member(&speaker) && cx.keys.seated_since() <= recap.view;
-        if was_for_us && !self.on_hook && recap.is_missed(is_played) {
-            cx.send(&speaker, &Item::Missed(recap.first));
+        if was_for_us
+            && !self.on_hook
+            && let Some(frame) = recap.first_lost(is_played)
+        {
+            cx.send(&speaker, &Item::Missed(frame));
         }
     }
 

@@ -96,12 +96,19 @@ impl Peer {
         self.earshots(now, call).any(|(_, earshot)| earshot.is_half_heard)
     }
 
-    /// Who has lost words that were spoken in `call` `since` then, in an outage too short to show among
-    /// the listeners. They are asked only while this is called: do so four times a second, until
-    /// 2 s after the last frame.
-    pub fn ask_who_missed(&mut self, now: Time, call: CallId, since: Time) -> Vec<DeviceId> {
+    /// Who has newly said that it lost words of `call` though it counted as a listener, each with one
+    /// of those frames. Listeners are asked only by this: call it four times a second, until 2 s after
+    /// the last frame.
+    pub fn ask_who_missed(&mut self, now: Time, call: CallId) -> Vec<(DeviceId, u32)> {
         let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
-        speaking.flat_map(|held| held.media.ask_who_missed(now, &mut held.links, since)).collect()
+        speaking.flat_map(|held| held.media.ask_who_missed(now, &mut held.links)).collect()
+    }
+
+    /// Tells `speaker`, in one packet, that its words at this frame reached nobody through this device.
+    pub fn tell_missed(&mut self, now: Time, call: CallId, speaker: &DeviceId, frame: u32) {
+        for held in self.calls.branches_mut().filter(|held| held.heard_as() == Some(call)) {
+            held.media.tell_missed(now, &mut held.links, speaker, frame);
+        }
     }
 
     /// Which of [`RUNGS`] the network has room for in `call`: the bytes that the next frame of speech

@@ -71,6 +71,10 @@ impl Radio {
         if let FarSide::Rig(keyer) = &self.far_side {
             keyer.hold(duplex.wants_key() && !is_mute);
         }
+        let unaired = duplex.take_unaired();
+        if let Some(session) = sound.session.get().filter(|_| !unaired.is_empty()) {
+            session.post(move |session, cx| session.tell_of_unaired(cx, &unaired));
+        }
         tell(sound, duplex);
         block
     }

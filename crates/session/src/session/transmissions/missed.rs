@@ -105,18 +105,24 @@ impl Session {
             let Some(people) = self.notes.people.get(&call.origin()) else { continue };
             let Transmissions { all, debts, .. } = &mut self.transmissions;
             let mut missed = Vec::new();
+            let lost = self.sound.as_ref().map(|_| cx.peer.ask_who_missed(cx.now, call));
             for (number, it) in all.iter_mut().filter(|(_, it)| it.origin == call.origin()) {
                 let (length, silence) = (it.length(), cx.now - it.last);
-                let Some(reach) = it.reach.as_mut().filter(|reach| !reach.is_settled) else {
+                let Some(reach) = it.reach.as_mut() else { continue };
+                let known = reach.missed_by().count();
+                for (device, frame) in lost.iter().flatten() {
+                    if reach.expected.contains(device) && it.clip.numbers().any(|it| it == *frame) {
+                        reach.missed.insert(*device, true);
+                    }
+                }
+                if reach.is_settled {
+                    missed.extend((reach.missed_by().count() > known).then_some(*number));
                     continue;
-                };
+                }
                 if reach.looked_at.is_none_or(|at| cx.now - at >= LOOK) {
                     if reach.looked_at.is_none_or(|at| at < it.last + HINDSIGHT) {
                         reach.look(cx, call, people, reach.looked_at.is_none() || silence < LOOK);
                     }
-                    let lost = cx.peer.ask_who_missed(cx.now, call, it.began).into_iter();
-                    let lost = lost.filter(|it| reach.expected.contains(it));
-                    reach.missed.extend(lost.map(|it| (it, true)));
                     (reach.looked_at, reach.is_settled) = (Some(cx.now), silence >= SETTLED);
                 }
                 if !reach.is_settled {
@@ -139,6 +145,17 @@ impl Session {
         self.transmissions.debts.retain(|_, (.., at)| cx.now - *at < KEPT_FOR);
         let waits = (!self.transmissions.debts.is_empty()).then_some(cx.now + 4 * LOOK);
         due.into_iter().chain(waits).min()
+    }
+
+    /// Tells those who were played at these `times` that the radio has not aired them.
+    pub fn tell_of_unaired(&mut self, cx: &mut Context, times: &[Time]) {
+        for it in self.transmissions.all.values().filter(|it| it.reach.is_none()) {
+            if times.iter().any(|at| (it.began..=it.last + LOOK).contains(at))
+                && let Some((call, frame)) = self.call_of(it.origin).zip(it.clip.numbers().next())
+            {
+                cx.peer.tell_missed(cx.now, call, &it.speaker, frame);
+            }
+        }
     }
 
     /// Those who have missed the same share one note. It says only that we spoke.
