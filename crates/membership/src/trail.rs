@@ -6,6 +6,7 @@
 mod stretch;
 mod tracker;
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use muster_base::{CallId, DeviceId, wire};
@@ -79,14 +80,23 @@ impl Trail {
     }
 
     /// The end of `branch`, if `asker` may see it. One who has no place in our `view` sees only a
-    /// closing that it signed, or the merge of a branch that listed it.
-    pub fn end_of(&self, branch: CallId, asker: &DeviceId, view: &View) -> Option<&Stretch> {
+    /// closing that it signed, the merge of a branch that listed it, or the way to its own expulsion.
+    pub fn end_of(
+        &self,
+        archive: &Archive,
+        branch: CallId,
+        asker: &DeviceId,
+        view: &View,
+    ) -> Option<Cow<'_, Stretch>> {
         let stretch = self.stretches.iter().find(|it| it.charter().call == branch)?;
         let mut roll = stretch.deed().into_iter().flat_map(|deed| &deed.closing.roll);
         let belongs = view.seat(asker).is_some() || view.dropped(asker);
         let is_unknown = view.absentee(asker).is_none() && !view.barred.contains(asker);
         let is_behind = stretch.deed().is_none() && is_unknown && self.merged.contains(asker);
-        (belongs || is_behind || roll.any(|entry| entry.seat.device == *asker)).then_some(stretch)
+        match belongs || is_behind || roll.any(|entry| entry.seat.device == *asker) {
+            true => Some(Cow::Borrowed(stretch)),
+            false => stretch.deed().and(stretch.until_bar_of(archive, asker)).map(Cow::Owned),
+        }
     }
 
     /// The way on from view `have` of `branch`, through as many closings as `asker` may see and one
@@ -98,12 +108,13 @@ impl Trail {
         asker: &DeviceId,
         view: &View,
     ) -> Option<Vec<Stage>> {
-        let stretch = self.end_of(branch, asker, view)?;
+        let stretch = self.end_of(archive, branch, asker, view)?;
         let first = stretch.from(have).or_else(|| stretch.approach(archive, have))?;
         let mut bytes = wire::encode(&first).len();
         let later = self.closings().skip_while(|it| it.charter().call != branch).skip(1);
         let later = later.filter(|_| first.deed.is_some()).map_while(|it| {
-            let stage = self.end_of(it.charter().call, asker, view)?.from(ViewNumber(1))?;
+            let stage =
+                self.end_of(archive, it.charter().call, asker, view)?.from(ViewNumber(1))?;
             bytes += wire::encode(&stage).len();
             (bytes < 2 * BATCH_BYTES).then_some(stage)
         });

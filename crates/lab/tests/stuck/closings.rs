@@ -1,8 +1,9 @@
 //! Another life of a member's device, such as a spare or an old tablet, holds nobody up.
 
 use muster_lab::sim::Incident;
-use muster_node::{Peer, Person};
+use muster_node::{Ending, Event, Peer, Person};
 
+use crate::merges::expel;
 use crate::seeds::for_seeds;
 
 /// Only the leader has kept its address, and it cannot found the successor.
@@ -29,4 +30,29 @@ fn a_hang_up_on_an_old_tablet_does_not_unseat_the_spare() {
     call.listen().restart("3", "intact").advance(10_000);
     assert_eq!((call.view_number(0), call.calls(3)), (view, Vec::new()));
     assert!(call.gap(4, 0) <= 500 && call.gap(0, 4) <= 500);
+}
+
+/// Whether one of five learns that it was expelled while away, with so many closings `before` and `after` that.
+pub fn learns_of_its_expulsion(seed: u64, before: usize, after: usize) -> bool {
+    let (mut call, _) = crate::disks::call_of(5, seed);
+    let (away, rest) = [(4, "0-3"), (0, "1-4")][seed as usize % 2];
+    let black_out = |call: &mut Incident, times| {
+        for _ in 0..times {
+            call.restart(rest, "intact").advance(500).becomes_call_of(rest, 5_000).advance(1_000);
+        }
+    };
+    black_out(call.split(&[rest, &away.to_string()]).advance(4_000), before);
+    expel(&mut call, 1..4, away);
+    black_out(call.advance(1_000), after);
+    let events = call.advance(20_000).heal().advance(5_000).take_events();
+    let is_told = |it: &(_, Event)| it.0 == away && matches!(it.1, Event::Ended(Ending::Expelled));
+    events.iter().any(is_told) && call.calls(away).is_empty()
+}
+
+#[test]
+fn one_who_was_away_learns_of_an_expulsion_before_or_after_a_closing() {
+    for_seeds(0..8, |seed| {
+        let (before, after) = [(0, 1), (0, 2), (1, 0), (2, 0)][seed as usize / 2 % 4];
+        assert!(learns_of_its_expulsion(seed, before, after));
+    });
 }

@@ -17,7 +17,7 @@ fn three_beside_four(seed: u64) -> Incident {
     call
 }
 
-fn expel(call: &mut Incident, voters: impl IntoIterator<Item = usize>, subject: usize) {
+pub fn expel(call: &mut Incident, voters: impl IntoIterator<Item = usize>, subject: usize) {
     let subject = call.device(subject);
     for voter in voters {
         call.command(voter, |peer, now, id| peer.expel(now, id, subject)).unwrap();

@@ -42,3 +42,10 @@ fn a_crowd_that_dies_does_not_freeze_a_call_that_has_just_formed() {
         assert!(call.is_call_of("0-2"), "the call is frozen");
     });
 }
+
+#[test]
+fn one_who_was_away_learns_of_an_expulsion_between_two_closings() {
+    muster_known::issue(STUCK, "it is not told", || {
+        assert!(crate::closings::learns_of_its_expulsion(0, 1, 1), "it is not told");
+    });
+}

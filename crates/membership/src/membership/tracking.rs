@@ -61,10 +61,22 @@ impl Membership {
                 || !self.shuts_out(&straggler.0)
                     && pass.is_some_and(|(post, pass)| post.admits(pass, &straggler.0))
         };
-        let shown = self.trail.end_of(gate, &straggler.0, view);
-        let shown = shown.filter(|it| it.deed().is_some() || may_enter());
+        let shown = self.trail.end_of(
+            &self.keeper.archive,
+            gate,
+            &straggler.0,
+            self.last_place(view, &straggler.0).unwrap_or(view),
+        );
+        let shown = shown.filter(|_| self.trail.closes(gate) || may_enter());
         shown.is_some_and(|it| met || request.is_signed(it.charter()))
             && self.meet_as_stranger(now, net, straggler, from)
+    }
+
+    /// The last view that had a place for `device`, if `view` bars it and we can show the way from view 1.
+    fn last_place(&self, view: &View, device: &DeviceId) -> Option<&View> {
+        let history =
+            self.history.as_ref().filter(|it| it.first().0 == 1 && view.barred.contains(device))?;
+        Some(history.at(ViewNumber(history.departure(device)?.0 - 1))?)
     }
 
     /// The other end of a link between a straggler and a signer is in another call. Under its own name,
@@ -96,9 +108,22 @@ impl Membership {
         have: ViewNumber,
     ) {
         let device = self.stragglers.get(&asker.1).unwrap_or(&asker.0);
-        let way = self.trail.way_from(&self.keeper.archive, (call, have), device, view);
+        let last_place = self.last_place(view, device);
+        let way = match last_place.zip(self.history.as_ref()).filter(|_| call == self.call) {
+            Some((last, history)) => history.at(have).map(|known| {
+                vec![Stage { legs: history.plan(&[], known, None, last.number.next()), deed: None }]
+            }),
+            None => self.trail.way_from(
+                &self.keeper.archive,
+                (call, have),
+                device,
+                last_place.unwrap_or(view),
+            ),
+        };
         let message = match way {
-            Some(way) if self.trail.closes(call) => Message::Close(Close::Way(call, way)),
+            Some(way) if self.trail.closes(call) || call == self.call => {
+                Message::Close(Close::Way(call, way))
+            }
             // A vote to merge is a view of the asker's own branch.
             Some(mut way) => Message::Legs(way.remove(0).legs, Vec::new()),
             None => return,
@@ -179,11 +204,11 @@ impl Membership {
             Some(view.clone())
         });
         let Some(reached) = proven.last().filter(|it| *it != start) else { return };
-        if reached.call() != call {
+        if reached.barred.contains(&self.me.0) {
+            return self.end(Ending::Expelled);
+        } else if reached.call() != call {
             self.trace(Trace::Rare("trail"));
-            if reached.barred.contains(&self.me.0) {
-                return self.end(Ending::Expelled);
-            } else if !self.intent.wants_in() {
+            if !self.intent.wants_in() {
                 return self.end(Ending::Left);
             }
             self.seeker.start_over();

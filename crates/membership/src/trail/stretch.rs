@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use muster_base::wire;
-use muster_consensus::SignedClosing;
+use muster_base::{DeviceId, wire};
+use muster_consensus::{Act, Change, SignedClosing};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
@@ -77,6 +77,37 @@ impl Stretch {
         let passed = (have.0.checked_sub(self.after.0)? as usize).min(self.steps.len());
         let rest = Chain { after: have, base: None, steps: self.steps[passed..].to_vec() };
         Some(Stage { legs: vec![Leg::Chain(rest)], deed: self.deed.clone() })
+    }
+
+    /// The part that ends with the expulsion of `device`, if that had a place in the call until then.
+    pub fn until_bar_of(&self, archive: &Archive, device: &DeviceId) -> Option<Self> {
+        let end = self.steps.iter().position(|it| it.step.expelled().any(|it| it == *device))?;
+        let steps = self.steps[..=end].to_vec();
+        let start = archive.closed(self.charter.call).zip(self.after.0.checked_sub(1));
+        let start = start.and_then(|(pages, before)| pages.read(ViewNumber(before), 1));
+        let mut has_place =
+            start.map(|it| it.view().seat(device).is_some() || it.view().dropped(device));
+        for change in steps.iter().flat_map(|it| &it.step.changes) {
+            has_place = match change {
+                Change::Seat(request, _) if request.claim.device == *device => Some(true),
+                Change::Act(it) if matches!(it.act, Act::Leave(_)) && it.device == *device => {
+                    Some(false)
+                }
+                // It does not say whom it strikes.
+                Change::Act(it) if matches!(it.act, Act::Strike(..)) => Some(false),
+                // View 1 is not kept, but a person can name only somebody whom their call knows.
+                Change::Expel(it) if it.question.subject == *device && self.after.0 == 1 => {
+                    has_place.or(Some(!it.question.upholds()))
+                }
+                _ => has_place,
+            };
+        }
+        has_place?.then(|| Self {
+            steps,
+            deed: None,
+            charter: self.charter.clone(),
+            after: self.after,
+        })
     }
 
     /// Part of the way from view `have` to where it begins.

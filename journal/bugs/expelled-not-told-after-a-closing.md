@@ -1,0 +1,15 @@
+# One who was expelled while away was never told, once the call had closed
+
+**Found by** a tester (a model), with real processes.
+
+**How it showed.** After an expulsion and a blackout, the absent member came back, stayed cut off, and was offered a regroup.
+
+**Cause.** The trail was shown only to those whom the successor lists, and to the signers.
+
+**Fix.** The expelled are shown it as far as their expulsion, in the closed call or in the successor. One who had hung up before that is shown nothing.
+
+**Test.** `one_who_was_away_learns_of_an_expulsion_before_or_after_a_closing`, in `stuck`, failed on every seed.
+
+**Cost.** A closed call's first view is not kept. So a device that people expelled by name, and that only an earlier branch had seated, can read the lists up to its expulsion.
+
+**Still open.** Nobody can show the way if a closing lies on each side of the expulsion, or if that is older than the steps that a record keeps. The first has a marked test in `stuck/open.rs`.
