@@ -2,9 +2,10 @@
 
 use muster_lab::sim::Incident;
 use muster_node::Opening::{Alone, WithCompany};
-use muster_node::{Event, Peer, Phase};
+use muster_node::Refusal::CutOff;
+use muster_node::{Event, Peer, Phase, Trace, WIRE_VERSION};
 
-use crate::{MED, for_seeds, gather, site};
+use crate::{MED, follow, for_seeds, gather, open, site};
 
 /// Whether each of the first `people` is live in a call that lists them all, and all hear each other.
 fn are_together(site: &mut Incident, people: usize) -> bool {
@@ -115,4 +116,44 @@ fn one_whose_disk_could_open_no_call_is_told_and_opens_it_once_there_is_room() {
     assert!(site.take_events().iter().any(|it| matches!(it, (0, Event::Writable(false)))));
     assert!(!site.status(0).unwrap().writable && site.members(0).is_empty());
     site.step("do = 'disk', who = 0, full = false").within(2_000, |site| site.members(0) == [0]);
+}
+
+/// Peer 0 has opened a call beside another, which is slow to seat it.
+#[test]
+fn a_call_of_one_that_is_giving_way_is_not_taken_for_a_frozen_one() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(4, seed);
+        gather(site.split(&["0", "1,2", "3"]), "1,2");
+        open(&mut site, 0);
+        site.join_channel("3", MED, WithCompany).advance(3_000).take_traces();
+        site.step("do = 'disk', who = '1,2', sync_ms = 3000").split(&["0-2", "3"]);
+        site.within(10_000, |it| {
+            it.take_traces().iter().any(|it| matches!(it.1, Trace::Scouts(_)))
+        });
+        site.split(&["1,2", "3"]).join_channel("3", MED, WithCompany).advance(1_500);
+        assert!(!site.take_events().iter().any(|it| matches!(it, (3, Event::Refused(CutOff)))));
+    });
+}
+
+/// Peer 0 holds the record of a frozen call, and asks for a seat in a regroup that has gone out of reach.
+/// Its two branches answer by turns, and each seed lets another of those answers through to peer 4.
+#[test]
+fn a_member_who_is_following_an_offer_is_no_company_to_open_a_call_with() {
+    const ANSWER: u8 = WIRE_VERSION << 4 | 3;
+    for_seeds(0..24, |seed| {
+        let mut site = site(5, seed);
+        gather(&mut site, "0-3");
+        site.talk("0", false)
+            .make("0,2,3", "kill")
+            .advance(5_000)
+            .command(1, Peer::regroup)
+            .unwrap();
+        site.restart("0", "intact").show_lan("0", 0).join_channel("0", MED, WithCompany);
+        follow(&mut site, 0);
+        let mut answers = 0..;
+        site.split(&["0,4", "1"]).drop_datagrams(move |from, to, bytes| {
+            (from, to, bytes[0]) == (0, 4, ANSWER) && answers.next() != Some(seed % 4)
+        });
+        assert!(!site.join_channel("4", MED, WithCompany).advance(3_000).speaks(4));
+    });
 }

@@ -177,6 +177,7 @@ impl Membership {
         if let Some(news) = self.telling.show(now, reason) {
             self.emit(Event::Refused(news));
         }
+        self.note_telling(now);
     }
 
     fn reason(&mut self, now: Time, net: &dyn Net) -> Option<Refusal> {
