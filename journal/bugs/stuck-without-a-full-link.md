@@ -5,15 +5,15 @@
 
 ## Open
 
-The first three have marked tests in `stuck/open.rs`.
+The first two have marked tests in `stuck/open.rs`.
 
 | How it shows | Cause | What would mend it |
 | --- | --- | --- |
-| Somebody hangs up in a frozen call, and gives a ticket from before its last closing. They are led to and fro, and cannot regroup | The ticket's branch takes the place of the one whose record they hold | A Regroup from the held record. It was not tried |
 | A full disk joins a call of one, and nobody else can | It is seated so that the two can talk, and has no vote | A closing that withholds its seat until a third has one. It was not tried |
 | A crowd that dies freezes a call that is under half a second old | [Its members count as part of the crowd](../crowds-that-vanish.md) | A wait of 100 ms for each doubling |
 | A merge waits 15 s, on one seed | The winner has itself voted for a move that came to nothing, and withdraws that only then | Not traced further |
 | Newcomers who had hung up and forgotten the call were seated, and froze it, on one seed with a thin uplink | Their requests outlived the time for which a leaver waits | Not traced further |
+| Seed 7710000003528: a call of two needs a Regroup | One hung up on an old disk, caught up as far as a view of itself alone, and forgot the call as its last member | Asking once more for a later view. It was not tried |
 
 ## A fresh search
 

@@ -1,7 +1,7 @@
 //! Another life of a member's device, such as a spare or an old tablet, holds nobody up.
 
 use muster_lab::sim::Incident;
-use muster_node::{Ending, Event, Peer, Person};
+use muster_node::{Ending, Event, Peer, Person, Ticket};
 
 use crate::merges::expel;
 use crate::seeds::for_seeds;
@@ -54,5 +54,36 @@ fn one_who_was_away_learns_of_an_expulsion_before_or_after_a_closing() {
     for_seeds(0..8, |seed| {
         let (before, after) = [(0, 1), (0, 2), (1, 0), (2, 0)][seed as usize / 2 % 4];
         assert!(learns_of_its_expulsion(seed, before, after));
+    });
+}
+
+/// A call of two that has been closed once, and a ticket from before that.
+fn closed_pair(seed: u64) -> (Incident, Ticket) {
+    let (mut call, old) = crate::disks::call_of(2, seed);
+    call.restart("1", "intact").advance(500).becomes_call_of("0,1", 3_000).advance(16_000);
+    (call, old)
+}
+
+#[test]
+fn one_who_hangs_up_in_a_frozen_call_and_gives_an_old_ticket_can_regroup() {
+    let (mut call, old) = closed_pair(1);
+    call.make("1", "kill").advance(3_000).command(0, Peer::leave).unwrap();
+    call.advance(1_000).join("0", &old).advance(5_000);
+    let mut shown = call.calls(0).into_iter();
+    let regroups = |id| call.operate(0, |peer, now| peer.regroup(now, id)).is_ok();
+    assert!(shown.any(regroups), "the Regroup is refused");
+}
+
+#[test]
+fn two_who_hang_up_apart_and_give_an_old_ticket_are_in_their_call_again() {
+    for_seeds(0..8, |seed| {
+        let (mut call, old) = closed_pair(seed);
+        call.split(&["0", "1"]).advance(3_000);
+        (0..2).for_each(|person| call.command(person, Peer::leave).unwrap());
+        if seed % 2 == 1 {
+            call.advance(500).restart("0,1", "intact");
+        }
+        call.advance(1_000).join("0,1", &old).advance(seed / 2 * 500);
+        call.heal().advance(5_000).becomes_call_of("0,1", 5_000);
     });
 }

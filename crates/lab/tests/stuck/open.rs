@@ -1,24 +1,10 @@
 //! Ways to be stuck that are still open.
 
 use muster_lab::sim::Incident;
-use muster_node::Peer;
 
-use crate::disks::{call_of, set_disk};
+use crate::disks::set_disk;
 
 const STUCK: &str = "Calls stay stuck or apart";
-
-#[test]
-fn one_who_hangs_up_in_a_frozen_call_and_gives_an_old_ticket_can_regroup() {
-    muster_known::issue(STUCK, "the Regroup is refused", || {
-        let (mut call, old) = call_of(2, 1);
-        call.restart("1", "intact").advance(500).becomes_call_of("0,1", 3_000).advance(16_000);
-        call.make("1", "kill").advance(3_000).command(0, Peer::leave).unwrap();
-        call.advance(1_000).join("0", &old).advance(5_000);
-        let mut shown = call.calls(0).into_iter();
-        let regroups = |id| call.operate(0, |peer, now| peer.regroup(now, id)).is_ok();
-        assert!(shown.any(regroups), "the Regroup is refused");
-    });
-}
 
 #[test]
 fn a_call_of_one_that_has_seated_a_full_disk_admits_a_third() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Time, ms};
+use muster_base::{CallId, DeviceId, Time, ms};
 use muster_consensus::{Act, Objection};
 use muster_net::{Net, Past};
 
@@ -12,7 +12,7 @@ use crate::presence::Reach;
 use crate::tuning::{
     BEAT, FEW, GUEST_LIFE, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE,
 };
-use crate::{Ending, Event, Passage, View};
+use crate::{Ending, Event, Passage, Ticket, View};
 
 /// How long somebody who asks again has to be led to a successor, before their leave is taken back.
 const TAKE_BACK_AFTER: std::time::Duration = ms(900);
@@ -77,6 +77,18 @@ impl Membership {
             }
             Intent::Withdrawing { .. } => self.set_intent(Intent::In),
             Intent::In | Intent::Rejoining => {}
+        }
+    }
+
+    /// Whether this call has closed `branch`, has no quorum, and still counts on this device.
+    pub fn is_frozen_heir_of(&self, branch: CallId) -> bool {
+        self.trail.closes(branch) && self.is_listed_with_others() && !self.has_quorum()
+    }
+
+    /// Takes a hang-up back if `ticket` can only lead here. Those who have hung up show nobody the way.
+    pub fn take_old_ticket(&mut self, ticket: &Ticket) {
+        if self.is_frozen_heir_of(ticket.call()) {
+            self.want_in();
         }
     }
 

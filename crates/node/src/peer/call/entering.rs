@@ -62,8 +62,14 @@ impl Call {
     /// See [`crate::Peer::join`].
     pub fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
         let to = ticket.call();
+        let shown = self.own().filter(|it| it.is_shown() && !it.is_over()).map(Branch::id);
+        if let Some(own) = shown.and_then(|own| self.branch_mut(own)) {
+            own.membership.take_old_ticket(ticket);
+        }
         let own = self.own().filter(|it| it.is_shown() && it.membership.wants_in());
-        let own = own.map(|it| (it.id(), it.membership.is_off_hook() && it.membership.is_member()));
+        let stays =
+            |it: &Membership| it.is_off_hook() && it.is_member() || it.is_frozen_heir_of(to);
+        let own = own.map(|it| (it.id(), stays(&it.membership)));
         match own {
             Some((own, true)) if own != to => {
                 self.needs_ticket = None;
