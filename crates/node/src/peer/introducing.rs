@@ -123,11 +123,20 @@ impl Introducing {
         }
     }
 
+    fn note_reached(&mut self, now: Time, call: &muster_membership::Membership) {
+        let Some(channel) = call.channel() else { return };
+        let Some(secret) = self.card.channel_secret(channel) else { return };
+        for (device, branch) in call.in_reach(now) {
+            let (who, print) = (parcel::alias(&self.card, &device), call_print(secret, branch));
+            self.apart.handle_reached(now, who, print);
+        }
+    }
+
     fn set_interest(&mut self, now: Time, channels: Vec<Standing>, rung: Option<Name>) {
         let mut tags = BTreeMap::new();
         for (channel, call) in &channels {
             let Some(secret) = self.card.channel_secret(channel) else { continue };
-            let print = call.map(|call| session::prefix(secret.derive("muster call print", &call)));
+            let print = call.map(|call| call_print(secret, call));
             let listed = tags.entry(channel_tag(secret, channel)).or_insert(print);
             *listed = listed.or(print);
         }
@@ -239,6 +248,9 @@ impl Peer {
     /// Does what is due. True if that may have given a call more to do.
     pub(super) fn pursue_introductions(&mut self, now: Time) -> bool {
         let Some(it) = self.introducing.as_deref_mut() else { return false };
+        if it.apart.poll_review(now) {
+            self.calls.branches().for_each(|call| it.note_reached(now, &call.membership));
+        }
         let channels = self.calls.branches().filter_map(|call| {
             let goes_on = call.is_shown() && call.membership.has_quorum();
             Some((call.membership.channel()?, goes_on.then(|| call.id())))
@@ -286,14 +298,14 @@ impl Peer {
         news
     }
 
-    /// Whether an introducer hears people on the channel of `call` who stay outside it.
+    /// Whether an introducer hears people on the channel of `call` who stay outside it, and out of our reach.
     pub fn is_apart(&self, now: Time, call: CallId) -> bool {
         let is_apart = || {
             let (it, membership) =
                 (self.introducing.as_ref()?, &self.calls.branch(call)?.membership);
             let channel = membership.channel()?;
             let mut others =
-                it.apart.lasting(now, channel_tag(it.card.channel_secret(channel)?, channel));
+                it.apart.out_of_reach(now, channel_tag(it.card.channel_secret(channel)?, channel));
             let barred = membership.view().into_iter().flat_map(|view| view.barred.iter());
             others.find(|other| {
                 barred.clone().all(|device| parcel::alias(&it.card, device) != *other)
@@ -305,6 +317,10 @@ impl Peer {
 
 fn channel_tag(secret: &Secret, channel: &Channel) -> ListingTag {
     session::prefix(secret.derive("muster introduction", channel))
+}
+
+fn call_print(secret: &Secret, call: CallId) -> session::CallPrint {
+    session::prefix(secret.derive("muster call print", &call))
 }
 
 fn name_tag(card: &Card, handle: &str) -> ListingTag {

@@ -165,6 +165,30 @@ fn nobody_is_told_of_a_member_who_has_died_or_of_newcomers() {
 }
 
 #[test]
+fn nor_of_a_frozen_call_and_its_successor_that_reach_each_other() {
+    for seed in 0..3 {
+        let mut lan = sites(seed, 0, &["MED"]);
+        lan.nats.clear();
+        lan.within(10_000, |lan| together(lan, &TEAM));
+        let (near, far) = TEAM.split_at(3);
+        lan.cuts.extend(near.iter().flat_map(|a| far.iter().flat_map(|b| [(*a, *b), (*b, *a)])));
+        lan.advance(5_000);
+        for who in near {
+            let call = lan.calls(*who)[0];
+            lan.act(*who, |peer, now| peer.regroup(now, call)).unwrap();
+            lan.advance(500);
+        }
+        lan.within(40_000, |lan| TEAM.iter().all(|who| is_apart(lan, *who)));
+        lan.cuts.clear();
+        lan.advance(10_000);
+        for _ in 0..60 {
+            lan.advance(500);
+            assert!(!TEAM.iter().any(|who| is_apart(&lan, *who)), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_ring_crosses_two_nats() {
     for seed in 0..8 {
         let mut lan = sites(seed, 1, &[]);

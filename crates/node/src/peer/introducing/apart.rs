@@ -15,9 +15,16 @@ use super::session::{CallPrint, ListingTag, Sighting};
 const LASTING: Duration = ms(4_000);
 /// They are forgotten once they have not asked the introducer for this long.
 const STALE: Duration = ms(45_000);
+/// For so long after they have answered us they count as in reach. A frozen call merges with none.
+const IN_REACH: Duration = ms(15_000);
+/// How often we look who has.
+const REVIEW_EVERY: Duration = ms(1_000);
 
 #[derive(Default)]
-pub struct Apart(BTreeMap<(ListingTag, Others), Seen>);
+pub struct Apart {
+    seen: BTreeMap<(ListingTag, Others), Seen>,
+    reviews_at: Time,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Others {
@@ -29,6 +36,7 @@ struct Seen {
     first: Time,
     last: Time,
     who: Alias,
+    in_reach_until: Time,
 }
 
 impl Apart {
@@ -38,22 +46,49 @@ impl Apart {
             let key = (*channel, call.map_or(Others::Outside(*who), Others::In));
             let last =
                 Time::from_micros(now.as_micros().saturating_sub(u64::from(*age_ms) * 1_000));
-            let seen = self.0.entry(key).or_insert(Seen { first: now, last, who: *who });
+            let seen = self.seen.entry(key).or_insert(Seen {
+                first: now,
+                last,
+                who: *who,
+                in_reach_until: now,
+            });
             (seen.last, seen.who) = (seen.last.max(last), *who);
         }
-        self.0.retain(|_, seen| now - seen.last < STALE);
+        self.seen.retain(|_, seen| now - seen.last < STALE);
         sightings.iter().any(|it| self.lasting(now, it.channel).next().is_none())
     }
 
     /// Forgets the channels that no introducer names any more, and those whose call has changed here.
     pub fn retain(&mut self, is_kept: impl Fn(&ListingTag) -> bool) {
-        self.0.retain(|(channel, _), _| is_kept(channel));
+        self.seen.retain(|(channel, _), _| is_kept(channel));
     }
 
-    /// One of each group on `channel` that has stayed apart.
-    pub fn lasting(&self, now: Time, channel: ListingTag) -> impl Iterator<Item = Alias> {
-        let all = self.0.iter().filter(move |((other, _), _)| *other == channel).map(|(_, it)| it);
+    /// Whether it is time for [`Self::handle_reached`].
+    pub fn poll_review(&mut self, now: Time) -> bool {
+        let is_due = !self.seen.is_empty() && now >= self.reviews_at;
+        if is_due {
+            self.reviews_at = now + REVIEW_EVERY;
+        }
+        is_due
+    }
+
+    /// Notes that we hear `who`, of `call`, by ourselves.
+    pub fn handle_reached(&mut self, now: Time, who: Alias, call: CallPrint) {
+        for ((_, others), seen) in &mut self.seen {
+            if seen.who == who || *others == Others::In(call) {
+                seen.in_reach_until = now + IN_REACH;
+            }
+        }
+    }
+
+    /// One of each group on `channel` that has stayed apart, and does not answer us.
+    pub fn out_of_reach(&self, now: Time, channel: ListingTag) -> impl Iterator<Item = Alias> {
+        self.lasting(now, channel).filter(move |it| now >= it.in_reach_until).map(|it| it.who)
+    }
+
+    fn lasting(&self, now: Time, channel: ListingTag) -> impl Iterator<Item = &Seen> {
+        let all =
+            self.seen.iter().filter(move |((other, _), _)| *other == channel).map(|(_, it)| it);
         all.filter(move |it| it.last - it.first >= LASTING && now - it.last < STALE)
-            .map(|it| it.who)
     }
 }
