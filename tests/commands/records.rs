@@ -90,10 +90,8 @@ fn an_export_that_has_lost_its_last_view_does_not_verify() {
     eventually(|| ann.words(&["log"]).contains("Bob joined").then_some(()));
     let (export, file) = (ann.words(&["log", "--export"]), ann.home.with_file_name("export"));
     fs::write(&file, export.trim_end().rsplit_once('\n').unwrap().0).unwrap();
-    let status = ann.run(&["log", "--verify", file.to_str().unwrap()]).exit();
-    muster_known::issue(PARTIAL, "it passes for whole", || {
-        assert_ne!(status, 0, "it passes for whole")
-    });
+    let message = ann.run(&["log", "--verify", file.to_str().unwrap()]).fails(50, "bad_log");
+    assert!(message.contains("lacks 1 of its lines"), "{message}");
 }
 
 #[test]

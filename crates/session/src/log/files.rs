@@ -38,6 +38,9 @@ const MAX_READ: u64 = 64 << 20;
 #[derive(Serialize, Deserialize)]
 struct LogHeader {
     muster_log: u32,
+    /// At the top of an export, how many lines follow, less the headers. It shows a cut copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lines: Option<usize>,
 }
 
 /// The newest file, open for adding lines.
@@ -192,7 +195,8 @@ fn distilled(
         }
     }
     let mut text = Vec::new();
-    write_versions(&kept::distil(&reading.lines, doomed, held), stored, &mut text).map(|()| text)
+    let kept = kept::distil(&reading.lines, doomed, held);
+    write_versions(&kept, Source::Home, &mut text).map(|()| text)
 }
 
 /// The files that make up the log, by number, with those that are known to be lost.
@@ -317,16 +321,18 @@ impl Reading {
         let lines = bytes.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii).zip(1..);
         // In a home, a line that passes its check needs no header to vouch for it.
         let mut version = (source != Source::Export).then_some(VERSION);
+        let mut owed = 0_usize;
         for (text, number) in lines.filter(|(text, _)| !text.is_empty()) {
             match (serde_json::from_slice(text), version) {
-                (Ok(LogHeader { muster_log: known @ FIRST_VERSION..=VERSION }), _) => {
-                    version = Some(known)
+                (Ok(LogHeader { muster_log: known @ FIRST_VERSION..=VERSION, lines }), _) => {
+                    (version, owed) = (Some(known), owed.saturating_add(lines.unwrap_or(0)))
                 }
                 (Ok(_), _) => {
                     return Err(io::Error::other("it was written by another version of Muster"));
                 }
                 (Err(_), None) => break,
                 (Err(_), Some(version)) => {
+                    owed = owed.saturating_sub(1);
                     let whole =
                         source == Source::Export || version == FIRST_VERSION || passes_check(text);
                     match serde_json::from_slice(text).ok().filter(LogLine::has_hex_ids) {
@@ -337,6 +343,9 @@ impl Reading {
                     }
                 }
             }
+        }
+        if owed > 0 {
+            self.damaged.push(format!("{path:?} lacks {owed} of its lines of views and cards"));
         }
         if (bytes.len() as u64) < synced {
             return Err(io::Error::other("it has lost its end"));
@@ -360,26 +369,26 @@ fn without_torn_end(bytes: &[u8]) -> &[u8] {
 
 /// Writes `lines` as [`Reading::of_file`] reads them.
 pub fn export(lines: &[LogLine], out: &mut dyn Write) -> io::Result<()> {
-    write_versions(lines, text, out)
+    write_versions(lines, Source::Export, out)
 }
 
-/// Writes each line in the given `form`, under the header of its version.
-fn write_versions(
-    lines: &[LogLine],
-    form: fn(&LogLine) -> String,
-    out: &mut dyn Write,
-) -> io::Result<()> {
+/// Writes each line as `source` has it, under the header of its version.
+fn write_versions(lines: &[LogLine], source: Source, out: &mut dyn Write) -> io::Result<()> {
+    let (form, mut count): (fn(&LogLine) -> String, _) = match source {
+        Source::Export => (text, Some(lines.len())),
+        Source::Home | Source::Newest => (stored, None),
+    };
     if lines.is_empty() {
         write!(out, "{}", header(VERSION))?;
     }
     lines.chunk_by(|one, next| one.version == next.version).try_for_each(|alike| {
-        write!(out, "{}", header(alike[0].version))?;
+        write!(out, "{}", text(&LogHeader { muster_log: alike[0].version, lines: count.take() }))?;
         alike.iter().try_for_each(|line| write!(out, "{}", form(line)))
     })
 }
 
 fn header(muster_log: u32) -> String {
-    text(&LogHeader { muster_log })
+    text(&LogHeader { muster_log, lines: None })
 }
 
 /// A line as a home's files have it.

@@ -216,3 +216,16 @@ fn a_text_outlasts_its_file_and_the_log_says_that_files_have_gone() {
     let read = Reading::of_home(home.path()).unwrap();
     assert!(read.begins.is_some() && matches!(read.lines[0].entry, LogEntry::Text { .. }));
 }
+
+#[test]
+fn an_export_that_is_cut_anywhere_is_noticed() {
+    let lines =
+        [2, 3, 3, VERSION].map(|version| LogLine { entry: LogEntry::Ended, version, ..line(1) });
+    let (file, mut whole) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+    export(&lines, &mut whole).unwrap();
+    for length in 0..=whole.len() {
+        fs::write(&file, &whole[..length]).unwrap();
+        let passes = Reading::of_file(file.path()).is_ok_and(|it| it.damaged.is_empty());
+        assert_eq!(passes, length >= whole.trim_ascii_end().len(), "{length}");
+    }
+}
