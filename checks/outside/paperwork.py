@@ -191,6 +191,10 @@ def audit(scene: Scene) -> None:
         return reply.status, [(s["first"], s["code"]) for s in reply.last.get("stretches", [])]
 
     header, *lines = keeper.command("log", "--export", form=()).out.splitlines()
+    result = verify(lines[:-1])
+    scene.claim("log", "`--verify` refuses an export that lost its end", result[0] == 50, result)
+    # A forger leaves out the count of lines, so each refusal below rests on the chain.
+    header = json.dumps({"muster_log": json.loads(header)["muster_log"]})
     result = verify(lines)
     scene.claim("log", "an export verifies, to the safety code", result == (0, [(1, code)]), result)
     for n in range(1, len(lines) - 1):

@@ -144,7 +144,11 @@ fn the_log_tells_who_came_went_and_spoke_and_anybody_can_verify_it() {
     fs::write(&file, format!("\u{feff}{}\r\n", export.replace('\n', "\r\n"))).unwrap();
     assert_eq!(rows(&auditor, &["--verify", path]), audit);
 
-    let lines: Vec<_> = export.lines().collect();
+    // A forger leaves out the count of lines, so each refusal below rests on the chain.
+    let mut lines: Vec<_> = export.lines().collect();
+    lines[0] = r#"{"muster_log":4}"#;
+    fs::write(&file, lines[..6].join("\n")).unwrap();
+    assert_eq!(auditor.run(&["log", "--verify", path]).exit(), 0);
     let refused = |lines: &[&str]| {
         fs::write(&file, lines.join("\n")).unwrap();
         auditor.run(&["log", "--verify", path]).fails(50, "bad_log")
