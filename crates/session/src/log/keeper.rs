@@ -39,6 +39,8 @@ pub struct LogKeeper {
     /// Whether the writer was last told that there is any talk.
     told_of_talk: bool,
     cut_off: BTreeSet<CallId>,
+    /// The calls of which the writer has been given a view, and no end.
+    known: BTreeSet<CallId>,
     /// The calls whose views it learns of as they are made.
     live: BTreeSet<CallId>,
     /// The last review, and the last that ended a sleep.
@@ -83,6 +85,7 @@ impl LogKeeper {
             introduced: BTreeMap::new(),
             told_of_talk: false,
             cut_off: BTreeSet::new(),
+            known: BTreeSet::new(),
             live: BTreeSet::new(),
             reviewed_at: muster_node::now(),
             woke_at: None,
@@ -123,7 +126,8 @@ impl LogKeeper {
                 let seats_us = view.seat(&peer.device()).is_some_and(|it| it.since == view.number);
                 let late = !seats_us
                     && (!self.live.contains(&call) || self.has_slept(muster_node::now(), SLEEP));
-                self.note(time, call, LogNews::View { passage: passage.clone(), late });
+                let told = self.note(time, call, LogNews::View { passage: passage.clone(), late });
+                self.known.extend(told.then_some(call));
                 return;
             }
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
@@ -182,12 +186,18 @@ impl LogKeeper {
     /// The call is over for this device, whether or not the others have recorded that.
     pub fn end(&mut self, call: CallId) {
         self.cut_off.remove(&call);
+        self.known.remove(&call);
         self.live.remove(&call);
         self.vetted.retain(|(of, ..)| *of != call);
         self.end_talk(|(of, _), _| of == call);
         if !self.note(Moment::now(), call, LogNews::Entry(LogEntry::Ended)) {
             self.unended.push(call);
         }
+    }
+
+    /// Whether a row of `call` can be told without its speaker being [introduced](Self::introduce).
+    pub fn knows(&self, call: CallId) -> bool {
+        self.known.contains(&call)
     }
 
     /// Names a speaker who is about to be heard through a `view` that the log may never be told of.
@@ -231,6 +241,8 @@ impl LogKeeper {
         };
         let stretch = self.talking.entry(talker).or_insert_with(fresh);
         (stretch.last, stretch.frames) = (now, stretch.frames.with(&frame));
+        // A returner is on the air before the view that seats it is chosen.
+        stretch.frames.voice = stretch.frames.voice.or_else(voice);
         (stretch.time.time, &mut stretch.take)
     }
 

@@ -223,10 +223,13 @@ impl Session {
     /// The call under which to log a speaker who is heard in `id`: the one that seats them. During a
     /// merge that may be one which the person has yet to be moved to.
     fn logged_call(&mut self, cx: &Context, id: CallId, speaker: DeviceId) -> CallId {
-        if let Some(view) = self.view_of(id, &speaker).filter(|it| it.seat(&speaker).is_some()) {
-            return view.call();
+        let seats = self.view_of(id, &speaker).filter(|it| it.seat(&speaker).is_some()).cloned();
+        // At a move, a view is shown before the log is told of it.
+        if let Some(call) = seats.as_ref().map(|it| it.call()).filter(|it| self.log.knows(*it)) {
+            return call;
         }
-        let Some(view) = cx.peer.heard_through(id, &speaker) else { return id };
+        let view = seats.as_deref().or_else(|| cx.peer.heard_through(id, &speaker));
+        let Some(view) = view else { return id };
         self.log.introduce(view, speaker);
         view.call()
     }

@@ -98,6 +98,26 @@ fn an_urgent_press_that_is_heard_before_the_first_view_is_reported_with_it() {
     assert!(std::iter::from_fn(next).take(20).any(|it| matches!(*it, Report::Urgent { .. })));
 }
 
+/// As at a move, where the view is shown at once, and the steps that led to it come next.
+#[test]
+fn what_is_heard_before_the_log_is_told_of_its_call_has_a_row() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = start(Home::open(folder.path()).unwrap());
+    let heard = node.handle().call(|session, cx| {
+        let call = session.start_call(cx, None, false);
+        let view = cx.peer.newest_views().next().unwrap();
+        session.handle_event(cx, call, Event::View(view));
+        session.handle_event(cx, call, Event::Urgent(session.device, 1));
+    });
+    heard.unwrap();
+    let log = (0..4_500).find_map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        let log = std::fs::read_to_string(folder.path().join("log/00000001.jsonl"));
+        log.ok().filter(|it| it.contains(r#""entry":"link""#))
+    });
+    assert!(log.unwrap().contains(r#""entry":"urgent""#));
+}
+
 /// Moves from a call at stage `old`, with no view, to one at stage `new`. Gives whether that is shown, and muted.
 fn after_a_move(old: (CallStage, bool), new: (CallStage, bool)) -> (bool, bool) {
     let folder = tempfile::tempdir().unwrap();

@@ -222,6 +222,20 @@ fn talk_that_waited_through_a_stall_has_its_own_lengths() {
 }
 
 #[test]
+fn talk_that_begins_before_its_speaker_s_seat_is_chosen_bears_its_voice() {
+    let mut desk = Desk::new();
+    for sequence in 0..40 {
+        let incarnation = || (sequence > 2).then_some(Incarnation([1; 32]));
+        desk.log.handle_frame(at(0), (desk.call, DeviceId([7; 32])), sequence, incarnation);
+    }
+    let frames = entries(desk.stop().path()).into_iter().filter_map(|entry| match entry {
+        LogEntry::Spoke { frames, .. } => frames.map(|it| (it.voice, it.first, it.last)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(frames), [(Some(0x0101_0101), 0, 39)]);
+}
+
+#[test]
 fn a_speaker_who_restarts_at_once_begins_a_new_transmission() {
     let mut desk = Desk::new();
     for (life, sequence) in [1, 2].into_iter().flat_map(|life| (0..40).map(move |it| (life, it))) {

@@ -1,0 +1,14 @@
+# The form listed a returner's first talk twice
+
+**Found by** a tester (a model), in random runs of four real processes: 3 pairs in 229 rows. Its directed script did not show it.
+
+**How it showed.** A device came back from a stall and spoke at once. `ics309` had one row from its log and one from the others', with a remark that they might be copies.
+
+**Cause.** Copies of talk are matched by the speaker's incarnation and the frames' numbers. The log looked the incarnation up at the first frame only,
+when the speaker's own newest view did not seat it yet. Its row had none.
+
+**Fix.** The log looks again at each frame until it has one. Talk that ends before that view comes can still stand twice, with the remark.
+
+**Test.** `talk_that_begins_before_its_speaker_s_seat_is_chosen_bears_its_voice`.
+
+**Cost.** None.
