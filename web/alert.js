@@ -14,6 +14,8 @@ const warning = find(document, "#unraised");
 const unraised = new Set(JSON.parse(sessionStorage.getItem(KEY) ?? "[]"));
 /** Whether the line has broken since, or the page has been loaded again. */
 let isLost = true;
+/** Whether the peer has shown it, though unsaved. */
+let isShown = false;
 let timer = 0;
 warning.hidden = unraised.size === 0;
 
@@ -35,28 +37,31 @@ export function followAlert(act) {
   if (request === "cancel_alert") settle(true);
   if (request !== "alert" && request !== "urgent") return;
   sessionStorage.setItem(KEY, JSON.stringify([...unraised.add(call)]));
+  isShown = false;
   clearTimeout(timer);
   timer = window.setTimeout(() => warning.toggleAttribute("hidden", false), PATIENCE_MS);
 }
 
 export function loseAlerts() {
-  isLost = true;
+  [isLost, isShown] = [true, false];
 }
 
 /** Raises again what a broken line may have lost. @param {Scene} scene @param {Send} send */
-export function pursueAlerts({ calls, notes }, send) {
+export function pursueAlerts({ calls, notes, ending }, send) {
   for (const call of isLost ? [...unraised] : []) {
     send({ note: [calls.some(({ id }) => id === call) ? call : null, "alert"] });
   }
   isLost = false;
-  if (notes.raised !== null) settle(notes.raised);
+  // One that goes while the line is up has been cancelled somewhere else.
+  if (notes.raised !== null || isShown) settle(notes.raised ?? !ending);
+  isShown = notes.raised === false;
 }
 
-/** @param {boolean} isSaved */
-function settle(isSaved) {
+/** @param {boolean} isDone */
+function settle(isDone) {
   clearTimeout(timer);
   warning.hidden = true;
-  if (!isSaved) return;
+  if (!isDone) return;
   unraised.clear();
   sessionStorage.removeItem(KEY);
 }

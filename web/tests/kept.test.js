@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { mkdirSync, rmSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
@@ -128,6 +130,25 @@ test("an alert that a stalled peer never took outlasts a reload", async (t) => {
   await ana.stop("SIGKILL");
   await page.goto((await ana.up(ben)).ask("page").address);
   await eventually("the alert", () => ben.ask("status").calls[0].alerts.length);
+});
+
+test("an unsaved alert that is cancelled elsewhere is not raised again", async (t) => {
+  const { ana, ben } = await team(t);
+  const [page, file] = [await ana.page(), join(ana.home, "calls/notes")];
+  mkdirSync(file);
+  await button(page, /^Alert$/).tap();
+  await confirm(page, "Raise the alert");
+  await sees(page, "Delivered to 2 of 2");
+  assert.throws(() => ana.ask("alert", "--cancel"), { status: 23 });
+  await button(page, "Cancel alert").waitFor({ state: "hidden" });
+  rmSync(file, { recursive: true });
+  ana.ask("text", "the disk works");
+  await ana.stop("SIGKILL");
+  await seats(await ana.up(ben), 3);
+  await button(page, "Texts").tap();
+  await page.keyboard.type("back\n");
+  await eventually("both texts", () => ana.ask("status").calls[0].texts.length === 2);
+  assert.deepEqual(ana.ask("status").calls[0].alerts, []);
 });
 
 test("a hang-up says what has not left", async (t) => {

@@ -299,6 +299,7 @@ fn a_hang_up_says_that_an_answer_has_not_left() {
     alert(&mut anns, "acknowledged");
     eventually(|| (bob.ask(&["status"])["unsent"]["answer"] != true).then_some(()));
     drop(anns);
+    bobs.phase("cut_off");
     bob.ask(&["roll-call", "--answer"]);
     assert!(bob.words(&["leave"]).contains("Nobody else has your answer"));
 }

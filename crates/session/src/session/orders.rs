@@ -101,6 +101,9 @@ impl Session {
                 self.fallback = None;
                 self.calls.entry(call).and_modify(|call| call.stage = CallStage::Wanted);
                 self.hang_up(cx, call);
+                if let Some(report) = self.left_unsent(cx, call) {
+                    sink.send(report);
+                }
                 let carded = cx.peer.card().map_or(&[][..], |card| card.channels());
                 let channel = status.channel.as_ref().filter(|it| carded.contains(it));
                 if let Some(report) = channel.and_then(|on| self.stay_out(on, false)) {

@@ -18,7 +18,6 @@ impl Session {
             return Some(cx.now);
         }
         let since = self.notes.partings.remove(&origin).unwrap_or(cx.now);
-        let unsent = cx.peer.board().unsent().filter(|it| it.note.origin == origin);
         let people = self.notes.people.get(&origin);
         let mut readers = cx.peer.board().first_readers(origin);
         if cx.now - since < LINGER
@@ -28,11 +27,17 @@ impl Session {
             self.mute(id);
             return None;
         }
-        let notes = Unsent::of(unsent);
-        if notes != Unsent::default() {
-            self.audience.tell(id, Report::Unsent { notes, call: id.to_string() });
+        if let Some(report) = self.left_unsent(cx, id) {
+            self.audience.tell(id, report);
         }
         Some(since)
+    }
+
+    /// What a hang-up leaves behind, unless it still waits for that.
+    pub(in crate::session) fn left_unsent(&self, cx: &Context, id: CallId) -> Option<Report> {
+        let notes = Unsent::of(cx.peer.board().unsent().filter(|it| it.note.origin == id.origin()));
+        (notes != Unsent::default() && !self.notes.partings.contains_key(&id.origin()))
+            .then(|| Report::Unsent { notes, call: id.to_string() })
     }
 
     /// The person has asked for the call again.
