@@ -69,6 +69,8 @@ pub struct Held {
     pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
     /// Of a text: the view that named its readers, until that is known not to have been out of date.
     pub(crate) written_in: Option<(CallId, ViewNumber)>,
+    /// A reader has had no newer view either.
+    pub(crate) was_taken_in_its_view: bool,
     /// How old its giver said that it was.
     pub(crate) age_at_coming: Duration,
     /// Our person has answered it in this run, and its author is not known to have that.
@@ -102,6 +104,8 @@ pub(crate) struct MoreMarks {
     /// Those to whom nobody may pass it: a text's readers who had hung up when it was written, unknown
     /// to its author, and the members whom an alert's author shuts out.
     pub struck: Devices,
+    /// It is older than its author's bar, whatever becomes of our seat.
+    pub predates_bar: bool,
 }
 
 /// What has happened to a note.
@@ -426,6 +430,7 @@ impl Held {
             has_left: false,
             vouched_in: None,
             written_in: None,
+            was_taken_in_its_view: false,
             age_at_coming: Duration::ZERO,
             owes_answer: false,
         }
@@ -438,7 +443,8 @@ impl Held {
 
     /// Whether `me`, in `view`, can say that it is from before its author's bar.
     pub(crate) fn predates_bar(&self, view: &View, me: &DeviceId) -> bool {
-        self.vouched_in.is_some() && self.vouched_in == tenure(view, me)
+        self.marks.more.predates_bar
+            || self.vouched_in.is_some() && self.vouched_in == tenure(view, me)
     }
 
     /// Whether it names `device` as a reader, and rightly.

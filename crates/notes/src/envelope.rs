@@ -38,9 +38,9 @@ pub(crate) enum Word {
     Lacking(NoteId, Packed),
     /// The sender would give this note. The reply is that one has it, or wants it.
     Offers(NoteId),
-    /// The sender wrote this text in that view, so long ago, and asks who had a seat then.
-    Dates(NoteId, ViewNumber, Duration),
-    /// The reply, with those who had hung up.
+    /// This text was written in that view, between these two times ago. Who had a seat then?
+    Dates(NoteId, ViewNumber, [Duration; 2]),
+    /// The reply, with those who had hung up. It holds if the text is not yet older than `age`.
     Dated { id: NoteId, age: Duration, seated: Packed, left: Packed },
 }
 

@@ -231,7 +231,7 @@ impl Board {
         self.save_by(now + LAZE, id);
     }
 
-    pub(super) fn save_by(&mut self, due: Time, id: NoteId) {
+    pub(crate) fn save_by(&mut self, due: Time, id: NoteId) {
         self.saving.changed.insert(id);
         self.saving.due_at = Some(self.saving.due_at.map_or(due, |other| other.min(due)));
     }

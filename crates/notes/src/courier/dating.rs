@@ -8,75 +8,84 @@ use muster_base::{DeviceId, ms};
 use muster_consensus::{View, ViewNumber};
 use muster_net::Delivery;
 
-use super::giving::Members;
+use super::giving::{Members, in_touch};
 use super::{Courier, Scope};
 use crate::envelope::{Packed, Word};
 use crate::note::Devices;
 use crate::{Held, NoteId};
 
-/// A reply counts only if it comes within this time, and only what held throughout it is told.
-const DOUBT: Duration = ms(1_000);
+/// A reply counts only if it comes within a time, and only what held throughout that is told. An author
+/// first tries the shorter one, besides two round trips.
+const DOUBT: [Duration; 2] = [ms(100), ms(1_000)];
 /// Once it has been asked so often, a text goes as it was signed.
-const TRIES: u32 = 3;
+const TRIES: u32 = 4;
 
 impl Courier {
-    /// Asks about the texts from before we were dropped. Gives those that wait for the reply, since a
-    /// reader may have hung up.
+    /// Asks about the texts whose lists may have been old. Gives those that wait for the reply: a reader
+    /// may have hung up, or a newcomer be owed an earlier one.
     pub(super) fn date_texts(
         &mut self,
         cx: &mut Scope,
         view: &View,
         members: &Members,
     ) -> BTreeSet<NoteId> {
-        let (mut words, mut waiting) = (Vec::new(), BTreeSet::new());
+        let (mut undated, mut waiting, mut may_overtake) = (Vec::new(), BTreeSet::new(), false);
         let Some(own) = view.seat(&self.me.0) else { return waiting };
-        let old_view = |held: &Held| {
-            held.written_in.filter(|(call, number)| *call == view.call() && *number < own.since)
-        };
-        let mut undated = Vec::new();
-        for held in cx.board.notes(cx.origin).rev() {
-            let Some((_, number)) = old_view(held) else { continue };
-            let may_have_left =
-                |it: &DeviceId| view.seat(it).map_or(!view.dropped(it), |seat| seat.since > number);
-            let is_doubted = |it: &DeviceId| may_have_left(it) && members.contains_key(it);
-            // Only its author adds a reader, so nobody else need ask before it would pass it on.
-            if held.note.author != self.me.0 && !held.owed().iter().any(is_doubted) {
+        for held in cx.board.notes(cx.origin) {
+            let Some((_, number)) = held.written_in.filter(|it| it.0 == view.call()) else {
                 continue;
+            };
+            let (id, is_ours) = (held.note.id(), held.note.author == self.me.0);
+            let may_have_left = held.owed().iter().any(|it| match view.seat(it) {
+                Some(seat) => seat.since > number,
+                None => is_ours && !view.dropped(it),
+            });
+            waiting.extend((is_ours && may_overtake).then_some(id));
+            // Only its author adds a reader, so nobody else need ask before it would pass it on.
+            let was_dropped = number < own.since && (is_ours || may_have_left);
+            if was_dropped || is_ours && number < view.number && !held.was_taken_in_its_view {
+                waiting.extend(may_have_left.then_some(id));
+                may_overtake |= is_ours && members.keys().any(|it| !held.is_meant_for(it));
+                undated.push((id, number, held.age(cx.now), is_ours));
             }
-            waiting.extend(held.owed().iter().any(may_have_left).then(|| held.note.id()));
-            words.push(Word::Dates(held.note.id(), number, held.age(cx.now)));
-            undated.push(held.note.id());
         }
         let (tries, asks_at) = self.dating;
         if undated.is_empty() || tries == TRIES && cx.now >= asks_at {
-            undated.into_iter().for_each(|id| {
+            undated.into_iter().for_each(|(id, ..)| {
                 cx.board.get_mut(id).into_iter().for_each(|it| it.written_in = None)
             });
             self.dating = Default::default();
             return BTreeSet::new();
         }
         if cx.now >= asks_at {
-            let mut seats = view.seats.iter().filter_map(|seat| members.get(&seat.device));
-            let Some((senior, _)) = seats.find(|(_, present)| present.is_some()) else {
-                self.wake_by(cx.now + DOUBT / 10);
+            let Some(senior) =
+                in_touch(members).min_by_key(|it| (it.since, view.index(&it.device)))
+            else {
+                self.wake_by(cx.now + DOUBT[0]);
                 return waiting;
             };
-            self.dating = (tries + 1, cx.now + DOUBT);
+            let trip = cx.net.health(&senior.incarnation).map(|link| link.round_trip);
+            let short = trip.filter(|_| tries == 0 && undated.iter().all(|(.., is_ours)| *is_ours));
+            let doubt = short.map_or(DOUBT[1], |trip| DOUBT[0] + 2 * trip);
+            self.dating = (tries + 1, cx.now + doubt);
+            let ask =
+                |(id, number, age, _)| Word::Dates(id, number, [age, doubt.saturating_add(age)]);
+            let words = Vec::from_iter(undated.into_iter().rev().map(ask));
             self.send(cx, &[senior], Delivery::Reliable, &words);
         }
         self.wake_by(self.dating.1);
         waiting
     }
 
-    /// Who had a seat `age` ago, and who had hung up. It names nobody unless we have kept our own since,
-    /// and were ahead of the view `known` to the author. We too may have been behind, so a seat counts
-    /// only if it has lasted until now.
+    /// Who had a seat from `age` ago until `least` ago, and who had hung up. It names nobody unless we
+    /// have kept our own since, and were ahead of the view `known` to the author. We too may have been
+    /// behind, so a member counts only if every view since has seated it.
     pub(super) fn tell_date(
         &self,
         cx: &Scope,
         id: NoteId,
         known: ViewNumber,
-        age: Duration,
+        [least, age]: [Duration; 2],
     ) -> Option<Word> {
         let newest = &self.key()?.view;
         let own = |view: &View| view.seat(&self.me.0).map(|seat| seat.since);
@@ -85,21 +94,20 @@ impl Courier {
             (own(view) == own(newest) && view.number > known).then_some(view)
         };
         let (mut seated, mut left) = (Devices::new(), Devices::new());
-        if let Some((first, last)) = view_at(age.saturating_add(DOUBT)).zip(view_at(age)) {
+        if let Some((first, last)) = view_at(age).zip(view_at(least)) {
             let has_left =
                 |view: &View, it: &DeviceId| view.absentee(it).is_some_and(|it| !it.dropped);
-            let stays = first
-                .seats
-                .iter()
-                .filter(|it| newest.seat(&it.device).is_some_and(|seat| seat.since == it.since));
+            let later = self.audiences.iter().filter(|it| it.view.number > first.number);
+            let has_all = later.clone().count() == (newest.number.0 - first.number.0) as usize;
+            let stays = first.seats.iter().filter(|seat| {
+                newest.seat(&seat.device).is_some_and(|it| it.since == seat.since)
+                    || has_all && later.clone().all(|it| it.view.seat(&seat.device).is_some())
+            });
             seated.extend(stays.map(|seat| seat.device));
-            left.extend(
-                first
-                    .absent
-                    .iter()
-                    .map(|it| it.device)
-                    .filter(|it| has_left(first, it) && has_left(last, it)),
-            );
+            let named = self.audience(known);
+            left.extend(first.absent.iter().map(|it| it.device));
+            left.retain(|it| has_left(first, it) && has_left(last, it));
+            left.retain(|it| named.is_none_or(|named| named.view.seat(it).is_some()));
         }
         Some(Word::Dated {
             id,
@@ -116,7 +124,7 @@ impl Courier {
         mut seated: Devices,
         left: &Devices,
     ) {
-        let is_timely = |held: &&mut Held| held.age(cx.now).saturating_sub(age) <= DOUBT;
+        let is_timely = |held: &&mut Held| held.age(cx.now) <= age;
         let Some(held) = cx.board.get_mut(id).filter(is_timely) else { return };
         if held.written_in.take().is_some() {
             let is_ours = held.note.author == self.me.0;
@@ -134,6 +142,19 @@ impl Courier {
             if is_news && is_ours {
                 cx.board.tell_count(id);
             }
+            if is_ours && !left.is_empty() {
+                self.call_back(cx, id);
+            }
         }
+    }
+
+    /// Readers may have had the text before it was dated, and would pass it to those who are now struck.
+    fn call_back(&mut self, cx: &mut Scope, id: NoteId) -> Option<usize> {
+        let (view, held) = (self.key()?.view.clone(), cx.board.get(id)?);
+        let readers =
+            view.seats.iter().filter(|it| held.is_for(&it.device) && (cx.may_hear)(&it.device));
+        let readers = Vec::from_iter(readers.map(|seat| &**seat));
+        let word = Word::Lacking(id, Packed::new(&view, held.owed()));
+        Some(self.send(cx, &readers, Delivery::Reliable, &[word]))
     }
 }

@@ -90,6 +90,7 @@ impl Courier {
         self.repeat_standing(cx, &members);
         self.strike_shut_out(cx, view);
         self.owe_endings(cx, &members);
+        self.settle_vouches(cx, view, &members);
         let debts = self.debts(cx, view, &members);
         for lane in [URGENT, ORDINARY] {
             self.fly(cx, view, &members, lane, &debts[lane]);
@@ -469,7 +470,7 @@ fn weight(note: &Note) -> usize {
     NOTE_BYTES + note.body.length()
 }
 
-fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {
+pub(super) fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {
     members.values().filter(|(_, present)| present.is_some()).map(|(seat, _)| *seat)
 }
 

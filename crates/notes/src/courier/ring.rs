@@ -19,6 +19,8 @@ const STAGGER: Duration = ms(10);
 const PASSING: [Duration; 2] = [ms(200), ms(2_000)];
 /// Whoever has not taken a note after so many tries cannot be relied on to pass it on.
 const STUCK: u32 = 3;
+/// Whoever has been in touch with a majority for so long would know if it had been dropped.
+const SETTLED: Duration = ms(3_000);
 
 impl Courier {
     /// Those for whom we answer, if they may lack another's note and its author has had its turn.
@@ -89,6 +91,22 @@ impl Courier {
         }
         for (seat, id) in bare {
             self.send(cx, &[seat], Delivery::Reliable, &[Word::Over(id)]);
+        }
+    }
+
+    /// What we vouch for is so for good, once a majority is seen not to have left us behind.
+    pub(super) fn settle_vouches(&mut self, cx: &mut Scope, view: &View, members: &Members) {
+        let is_settled = |held: &&Held| {
+            let since = members.values().filter_map(|(_, since)| *since);
+            let steady = since.filter(|since| *since <= held.came_at || cx.now - *since >= SETTLED);
+            !held.marks.more.predates_bar
+                && held.predates_bar(view, &self.me.0)
+                && 2 * (steady.count() + 1) > view.seats.len()
+        };
+        let settled = cx.board.notes(cx.origin).filter(is_settled).map(|it| it.note.id());
+        for id in Vec::from_iter(settled) {
+            cx.board.mark(cx.now, id, |marks| marks.more.predates_bar = true);
+            cx.board.save_by(cx.now, id);
         }
     }
 

@@ -150,7 +150,11 @@ impl Courier {
                 if answered && is_ours {
                     take_answer(cx, id, from);
                 }
-                cx.board.get_mut(id).into_iter().for_each(|held| held.has_left = true);
+                if let Some(held) = cx.board.get_mut(id) {
+                    held.has_left = true;
+                    held.was_taken_in_its_view |=
+                        held.written_in == Some((letter.view.call(), letter.view.number));
+                }
             }
             Word::Stands(_, answered) if is_ours || held.is_none() => {
                 self.contact(from).shows.extend(is_ours.then_some(id));

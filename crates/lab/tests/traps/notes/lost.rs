@@ -197,6 +197,60 @@ fn a_companion_who_is_back_first_gives_a_text_to_the_dropped_and_to_no_leaver() 
     call.finish();
 }
 
+#[test]
+fn a_text_from_an_outage_too_short_for_a_drop_is_for_those_who_had_a_seat() {
+    let mut call = Incident::with_members(5);
+    call.advance(2_000).split(&["3", "0-2,4-5"]).make("4", "leave").make("5", "join");
+    call.within(700, |call| call.members(0) == [0, 1, 2, 3, 5]);
+    call.advance(300).make("3", "text").advance(50).heal().advance(4_000);
+    call.make("4", "join").advance(12_000);
+    assert_eq!([4, 5].map(|it| texts(&mut call, it).len()), [0, 1]);
+    call.finish();
+}
+
+#[test]
+fn a_text_from_a_dead_spot_finds_a_newcomer_though_that_or_the_senior_member_has_restarted() {
+    for restarted in ["0", "5"] {
+        let mut call = Incident::with_members(5);
+        call.split(&["3", "0-2,4-5"]).advance(4_000).make("5", "join").advance(3_000);
+        call.make("3", "text").advance(1_000).restart(restarted, "intact").advance(3_000).heal();
+        call.within(9_000, |call| texts(call, 5).len() == 1);
+        call.finish();
+    }
+}
+
+#[test]
+fn no_text_overtakes_one_from_a_dead_spot_on_its_way_to_a_newcomer() {
+    let mut call = Incident::from_scenario(
+        "peers = 6\nnetwork.delay_ms = 25\ncall = [{ name = 'ops', members = '0-4' }]",
+    );
+    call.split(&["3", "0-2,4-5"]).advance(4_000).make("5", "join").advance(3_000);
+    call.make("3", "text").advance(1_000).heal().within(5_000, |call| call.members(0).contains(&3));
+    (0..30).for_each(|_| _ = call.make("3", "text").advance(10));
+    assert_eq!(texts(call.advance(5_000), 5), texts(&mut call, 3));
+    call.finish();
+}
+
+#[test]
+fn an_expelled_senders_text_outlives_a_restart_of_all_who_hold_it() {
+    let mut call = Incident::with_members(5);
+    call.make("3", "kill").make("4", "text").advance(4_000).make("4", "expel");
+    call.becomes_call_of("0-2", 3_000).advance(1_000).restart("0-2", "intact").advance(5_000);
+    call.restart("3", "intact").within(9_000, |call| texts(call, 3).len() == 1);
+    call.finish();
+}
+
+#[test]
+fn a_returner_alarms_no_new_shift_with_a_cancelled_alert() {
+    muster_known::issue("A cancelled alert can come back", "it stands", || {
+        let mut call = Incident::with_members(4);
+        call.make("0", "alert").advance(1_000).split(&["3", "0-2,4-5"]).advance(4_000);
+        call.make("0", "cancel").advance(2_000).make("4-5", "join").advance(8_000);
+        call.make("0-2", "leave").advance(4_000).heal().advance(15_000);
+        assert!(standing(&mut call, &[3, 4, 5]) == [0; 3], "it stands");
+    });
+}
+
 const FORGETS: &str = "A device that has lost its memory can misplace a text";
 
 #[test]
