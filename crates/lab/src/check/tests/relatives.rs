@@ -214,6 +214,27 @@ fn a_signer_may_talk_to_a_newcomer_whose_bar_every_disk_has_lost() {
 }
 
 #[test]
+fn a_bar_whose_holder_comes_only_after_that_newcomer_is_no_fault_of_the_signer() {
+    let leaks = |comes_at: u64| {
+        let mut story = Story::new(5, 4000);
+        let (old, bar) = (story.last(), change(1500, &[0, 1, 2], &[0, 1, 2, 3]));
+        story.expel(1400, 4, &[0, 1, 2]);
+        story.commit(Change { barred: vec![4], untold: vec![1, 2, 3], ..bar });
+        story.deed(1570, Deed::Join(5, 0));
+        story.install(1580, 5, &story.last(), None);
+        story.deed(1600, split(&[0, 4], &[1, 2, 3]));
+        story.deed(1600, Deed::Restart(0, DiskState::Old));
+        story.install(1700, 0, &old, None);
+        story.press(1800, 0, CALL);
+        let entry = change(comes_at, &[1, 2, 3], &[0, 1, 2, 3, 5]);
+        story.commit(Change { untold: vec![0, 1, 2, 3], ..entry });
+        leaks_in_a_successor(story, 1, 1, [0, 4])
+    };
+    assert!(leaks(2000), "peer 5 could have told the call");
+    assert!(!leaks(3500));
+}
+
+#[test]
 fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed() {
     let leaks = |step: u8, closed: u32| {
         let mut story = Story::new(4, 4000);
