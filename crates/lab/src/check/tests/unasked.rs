@@ -259,15 +259,17 @@ fn a_second_record_that_was_never_shown_is_not_held_once_the_first_call_has_ende
 
 #[test]
 fn a_record_that_a_restart_does_not_show_is_held_unless_it_was_given_up_before() {
-    let is_free = |has_hung_up: bool| {
+    let is_free = |has_hung_up: bool, restarts: u64| {
         may_be_seated(|story| {
             if has_hung_up {
                 phase(story, 2100, 1, Phase::Leaving);
             }
-            story.restart(2200, 1);
+            (0..restarts).for_each(|it| story.restart(2200 + 100 * it, 1));
         })
     };
-    assert!(is_free(true) && !is_free(false));
+    for restarts in 1..=3 {
+        assert!(is_free(true, restarts) && !is_free(false, restarts), "{restarts} restarts");
+    }
 }
 
 #[test]

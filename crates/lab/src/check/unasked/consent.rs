@@ -89,7 +89,7 @@ impl<'a> Consents<'a> {
         let Noted { call, note, at, .. } = noted;
         self.played += 1;
         if before.is_some_and(|own| own != call) && is_found_hung_up(self.notes, &noted)
-            || self.is_leftover(&noted)
+            || is_leftover(&self.case.cast[self.who].notes, &noted)
         {
             return;
         }
@@ -142,19 +142,6 @@ impl<'a> Consents<'a> {
             _ => None,
         };
         self.standing.extend(consent.map(|(to, given_in)| Consent { to, given_in, ground: noted }));
-    }
-
-    /// Whether a restart has `found` a record that it does not show, of a call that the life before had given up.
-    fn is_leftover(&self, found: &Noted) -> bool {
-        let shows = |it: &Noted| {
-            (it.call, it.at) == (found.call, found.at) && matches!(it.note, Note::Live(_))
-        };
-        let was_held = || {
-            let earlier = self.case.cast[self.who].notes_until(found.at).iter().copied();
-            let last_life = Vec::from_iter(earlier.filter(|it| it.life + 1 == found.life));
-            held(&last_life).iter().any(|it| it.call == found.call)
-        };
-        matches!(found.note, Note::Restored(_)) && !self.notes.iter().any(shows) && !was_held()
     }
 
     fn spend(&mut self, is_spent: impl Fn(&Consent) -> bool) {
@@ -268,6 +255,21 @@ fn is_found_hung_up(notes: &[Noted], noted: &Noted) -> bool {
     its.any(|it| matches!(it.note, Note::Restored(_)))
         && its.any(|it| matches!(it.note, Note::Live(_)))
         && its.next().is_some_and(|it| it.note == Note::Leaving)
+}
+
+/// Whether a restart has `found` a record that it does not show, of a call that an earlier life gave up.
+/// The `notes` are of all lives.
+fn is_leftover(notes: &[Noted], found: &Noted) -> bool {
+    let shows = |it: &Noted| {
+        (it.life, it.call, it.at) == (found.life, found.call, found.at)
+            && matches!(it.note, Note::Live(_))
+    };
+    let was_held = || {
+        let last_life = notes.iter().filter(|it| it.life + 1 == found.life);
+        let heeded = last_life.filter(|it| it.call != found.call || !is_leftover(notes, it));
+        held(&Vec::from_iter(heeded.copied())).iter().any(|it| it.call == found.call)
+    };
+    matches!(found.note, Note::Restored(_)) && !notes.iter().any(shows) && !was_held()
 }
 
 /// Whether the restart that `found` this record shows `own` in its place.
