@@ -3,7 +3,7 @@
 //! been told. `MUSTER_SEEDS=FROM..TO` plays other seeds.
 
 use muster_lab::sim::Incident;
-use muster_node::{Body, Digest, Opening, Peer, Random, Ticket};
+use muster_node::{Body, Digest, Opening, Peer, Phase, Random, Ticket};
 
 use crate::seeds::for_seeds;
 use crate::{gather, revoke};
@@ -31,14 +31,15 @@ fn a_revoked_device_hears_nobody_who_has_been_told() {
         }
         shift.call.heal();
         shift.wait(15_000);
-        let with_holder = shift.call.members(shift.holder);
-        for person in with_holder.iter().filter(|_| with_holder.contains(&shift.lost)) {
-            // A frozen list, and a scout's silent seat, name people who are elsewhere.
-            let is_there =
-                shift.call.hears(*person, shift.holder) && shift.call.hears(shift.holder, *person);
-            assert!(!is_there || shift.told[*person].is_some(), "{person} is not told");
-        }
+        assert_eq!(shift.untold(), [0; 0], "these are not told");
     });
+}
+
+#[test]
+fn the_shifts_notice_a_silent_member_who_is_not_told() {
+    let mut shift = Shift::new(0);
+    revoke(shift.call.fall_silent().advance(1_000), shift.holder, shift.lost);
+    assert_eq!(shift.untold().len(), shift.call.members(shift.holder).len() - 1);
 }
 
 struct Shift {
@@ -84,6 +85,21 @@ impl Shift {
         let ticket = call.advance(1_000).invite(holder);
         let on_channel = if is_channel { carded } else { Vec::new() };
         Self { call, dice, ticket, on_channel, holder, lost, told: vec![None; people] }
+    }
+
+    /// Those who sit in a call with the holder and the revoked device, and do not know of the notice.
+    fn untold(&mut self) -> Vec<usize> {
+        let Self { call, holder, lost, told, .. } = self;
+        let (members, own) = (call.members(*holder), call.calls(*holder));
+        let untold = members.iter().copied().filter(|it| it != lost && told[*it].is_none());
+        // A frozen list, and a scout's silent seat, name people who have restarted or are elsewhere.
+        let is_there = |person: &usize| {
+            let is_seated = call.status(*person).is_some_and(|it| {
+                own.first() == Some(&it.call) && matches!(it.phase, Phase::Live | Phase::CutOff)
+            });
+            is_seated || call.hears(*person, *holder) && call.hears(*holder, *person)
+        };
+        untold.filter(|_| members.contains(lost)).filter(is_there).collect()
     }
 
     fn episode(&mut self) {
