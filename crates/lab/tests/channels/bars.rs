@@ -148,6 +148,19 @@ fn devices_that_were_only_shown_a_bar_expel_nobody_until_the_people_have_said_ye
 }
 
 #[test]
+fn nor_somebody_who_is_off_shift_and_whom_the_call_has_never_listed() {
+    let mut site = site(8, 1);
+    gather(&mut site, "0-3");
+    site.split(&["0-2", "3-7"]).advance(6_000).command(3, Peer::regroup).unwrap();
+    expel(site.advance(1_000), &[3], 0);
+    hang_up(&mut site, &[0, 1, 2]);
+    gather(&mut site, "1,2");
+    site.join_channel("4-7", MED, WithCompany).becomes_call_of("3-7", 10_000);
+    site.heal().advance(25_000).join_channel("0", MED, WithCompany);
+    site.within(5_000, |it| it.all_hear("0-2"));
+}
+
+#[test]
 fn newcomers_are_rid_of_one_persons_bar_by_joining_again_and_saying_no() {
     let mut site = newcomers_with_one_persons_bar();
     hang_up(&mut site, &[4, 5, 6, 7, 3]);

@@ -229,7 +229,7 @@ impl Membership {
     /// Says yes to expelling a device that `view` may never have heard of, and asks if nobody has.
     /// False if that must wait for room. One that has a seat does not wait behind those that have none.
     ///
-    /// On [hearsay](Remembered::hearsay) against one of the call's own, the yes only follows the people's.
+    /// On [hearsay](Remembered::hearsay), the yes only follows the people's.
     pub(in crate::membership) fn second_bar(
         &mut self,
         now: Time,
@@ -248,7 +248,7 @@ impl Membership {
         let name = name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
         let is_hearsay =
             self.remembered(|it| &it.hearsay).contains(&device) && !self.revoked(&device);
-        if !is_hearsay || listed.is_none() || self.polls.would_expel(&device, &self.me.0) {
+        if !is_hearsay || self.polls.would_expel(&device, &self.me.0) {
             return self.move_to_expel(now, device, name, true).is_ok();
         }
         let Ok(id) = self.ask_to_expel(now, device, name, true) else { return false };
