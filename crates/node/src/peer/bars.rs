@@ -5,7 +5,7 @@ use std::sync::Arc;
 use muster_base::{CallId, DeviceId};
 use muster_membership::{Event, Poll, Seat};
 
-use super::remembering::{Fate, MAX_REMEMBERED};
+use super::remembering::Fate;
 use super::{Branch, Peer};
 
 impl Peer {
@@ -79,8 +79,7 @@ impl Peer {
                 (!held.remembered(|it| &it.barred).contains(device)).then_some(Fate::Hearsay)
             }
         };
-        let newest = &devices[devices.len().saturating_sub(MAX_REMEMBERED)..];
-        let others = newest.iter().filter(|it| **it != self.who.identity.device());
+        let others = devices.iter().filter(|it| **it != self.who.identity.device());
         let fates = Vec::from_iter(others.filter_map(|it| Some((*it, fate(it)?))));
         self.remember_fates(held.family(), fates);
     }

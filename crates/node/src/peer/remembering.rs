@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Action, Branch, Call, Kept, Peer};
 
-/// The most of each kind for one family, of which the oldest go. A call that starts with so many bars
-/// has as much room again for its own.
-pub(super) const MAX_REMEMBERED: usize = 512;
+/// The most of each kind for one family, of which the oldest go. Bars have no limit: only people lift one.
+const MAX_REMEMBERED: usize = 512;
 
 /// A change in whom a channel keeps out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,9 +139,9 @@ impl Peer {
                 set(&mut held.barred, *device, !matches!(fate, Fate::Lifted));
                 set(&mut held.hearsay, *device, matches!(fate, Fate::Hearsay));
             }
-            Fate::Cancelled => set(&mut held.cancelled, *device, true),
-            Fate::Missed(name) => set(&mut held.missed, (*device, name.clone()), true),
-            Fate::Suspected => set(&mut held.suspects, *device, true),
+            Fate::Cancelled => add(&mut held.cancelled, *device),
+            Fate::Missed(name) => add(&mut held.missed, (*device, name.clone())),
+            Fate::Suspected => add(&mut held.suspects, *device),
             Fate::Cleared => set(&mut held.suspects, *device, false),
         }
         true
@@ -153,6 +152,11 @@ impl Peer {
 fn set<T: PartialEq>(list: &mut Vec<T>, item: T, is_listed: bool) {
     list.retain(|other| *other != item);
     list.extend(is_listed.then_some(item));
+}
+
+/// Makes `item` the newest of a `list` that has a limit.
+fn add<T: PartialEq>(list: &mut Vec<T>, item: T) {
+    set(list, item, true);
     list.drain(..list.len().saturating_sub(MAX_REMEMBERED));
 }
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Time};
+use muster_consensus::MAX_BARRED;
 
 use super::Membership;
 use crate::tuning::MOVE_AGAIN;
@@ -181,7 +182,7 @@ impl Membership {
             view.seats.iter().map(|seat| seat.device).chain(absent)
         });
         let voted = self.view().into_iter().flat_map(|view| view.barred.iter());
-        let barred = voted.chain(self.lasting_bars()).copied();
+        let barred = voted.chain(self.newest_bars()).copied();
         let named = barred.chain(listed).chain(self.doubted());
         let mut seen = BTreeSet::new();
         named.filter(|device| self.shuts_out(device) && seen.insert(*device)).collect()
@@ -189,6 +190,13 @@ impl Membership {
 
     fn lasting_bars(&self) -> &[DeviceId] {
         self.remembered(|it| &it.barred)
+    }
+
+    /// Those that every call is to have, which leaves it as much room again for its own. An older one
+    /// takes up room only in a call that lists its device.
+    fn newest_bars(&self) -> &[DeviceId] {
+        let all = self.lasting_bars();
+        &all[all.len().saturating_sub(MAX_BARRED / 2)..]
     }
 
     /// One `list` of what the device remembers of this call's family.
@@ -202,7 +210,10 @@ impl Membership {
         if view.tickets.iter().any(|open| self.remembered(|it| &it.cancelled).contains(open)) {
             self.sign_cancel(view);
         }
-        let lacking = self.lasting_bars().iter().filter(|device| !view.barred.contains(device));
+        let (all, newest) = (self.lasting_bars(), self.newest_bars());
+        let is_listed = |it: &&DeviceId| view.seat(it).is_some() || view.absentee(it).is_some();
+        let owed = all[..all.len() - newest.len()].iter().filter(is_listed).chain(newest);
+        let lacking = owed.filter(|device| !view.barred.contains(device));
         for device in lacking.rev().copied().collect::<Vec<_>>() {
             let due = match view.seat(&device) {
                 // They have answered, and the call has yet to act on that.
