@@ -161,6 +161,7 @@ fn a_camp_of_sixty_keeps_time_as_twenty_talkers_draw_keys() {
         revoke(camp.listen(), 5, 19);
         let overheard = talk(&mut camp, 1_000);
         // A new view, for which each draws again.
+        let ticket = camp.invite(0);
         assert_eq!(talk(camp.join("60", &ticket), 3_000), overheard);
         assert_eq!(camp.members(0).len(), 61);
         let pairs = talkers.into_iter().flat_map(|talker| (0..60).map(move |it| (it, talker)));
@@ -192,6 +193,7 @@ fn guests_are_warned_of_a_revoked_member_and_not_heard_by_it_whatever_they_answe
         assert!(call.longest_gap("0,1,3,4") <= UNNOTICED);
         assert_eq!(call.operate(3, |peer, _| peer.notices().iter().count()), 0);
 
+        let ticket = call.invite(0);
         call.restart("3", "intact").join("5", &ticket).within(2_000, |it| it.all_hear("0,1,3-5"));
         is_deaf_to(call.advance(100), 2, &[3, 5], 2_000);
         assert!(is_warned(&mut call, 3) && is_warned(&mut call, 5));

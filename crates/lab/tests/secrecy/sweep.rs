@@ -25,6 +25,9 @@ fn a_revoked_device_hears_nobody_who_has_been_told() {
                 revoke(&mut shift.call, shift.holder, shift.lost);
                 shift.wait(TICK);
             }
+            if at >= revoked_at {
+                shift.renew_ticket();
+            }
             shift.episode();
             let pause = [1, 2, 10, 40][shift.dice.below(4)];
             shift.wait(TICK * pause);
@@ -100,6 +103,13 @@ impl Shift {
             is_seated || call.hears(*person, *holder) && call.hears(*holder, *person)
         };
         untold.filter(|_| members.contains(lost)).filter(is_there).collect()
+    }
+
+    /// The notice cancels the first ticket.
+    fn renew_ticket(&mut self) {
+        let id = self.call.calls(self.holder).pop();
+        let fresh = self.call.operate(self.holder, |peer, now| peer.invite(now, id?).ok());
+        self.ticket = fresh.unwrap_or(self.ticket.clone());
     }
 
     fn episode(&mut self) {
