@@ -1,7 +1,7 @@
 //! Persons 0 and 1 hold cards, and person 1's is revoked. Everybody else is a guest.
 
 use muster_lab::sim::Incident;
-use muster_node::{CommandError, Ending, Event, Peer, Refusal};
+use muster_node::{CommandError, Ending, Event, Peer, Refusal, Ticket};
 
 use crate::{gather, revoke};
 
@@ -119,6 +119,64 @@ fn nor_after_a_blackout_that_it_was_not_there_for() {
     assert_eq!(call.advance(3_000).join("4", &ticket).advance(10_000).members(0), [0, 2, 3]);
     let good = call.invite(0);
     call.join("4", &good).becomes_call_of("0,2-4", 3_000);
+}
+
+/// The lost device gives out a ticket and hangs up. A blackout then takes it off every list.
+fn ticket_from_before_a_blackout(call: &mut Incident) -> Ticket {
+    let ticket = call.invite(LOST);
+    call.command(LOST, Peer::leave).unwrap();
+    call.advance(1_000).restart("0,2,3", "intact").advance(500).becomes_call_of("0,2,3", 5_000);
+    call.advance(20_000);
+    ticket
+}
+
+/// The same ticket in the hands of altered code, which does not say who gave it.
+fn without_its_giver(ticket: &Ticket) -> Ticket {
+    type UpToTheGiver = ([u8; 16], [u8; 16], u32, bool, [[u8; 10]; 2]);
+    let mut bytes = postcard::to_stdvec(ticket).unwrap();
+    let giver = bytes.len() - postcard::take_from_bytes::<UpToTheGiver>(&bytes).unwrap().1.len();
+    bytes[giver] ^= 1;
+    postcard::from_bytes(&bytes).unwrap()
+}
+
+#[test]
+fn nor_if_the_notice_comes_after_that_blackout() {
+    for is_altered in [false, true] {
+        let mut call = with_guests(4, 5);
+        let ticket = ticket_from_before_a_blackout(&mut call);
+        let ticket = if is_altered { without_its_giver(&ticket) } else { ticket };
+        revoke(&mut call, 0, LOST);
+        assert_eq!(call.advance(1_000).join("4", &ticket).advance(10_000).members(0), [0, 2, 3]);
+    }
+}
+
+#[test]
+fn nor_if_its_holder_hides_who_gave_it() {
+    for (members, holder, lost) in [(2, 0, 1), (2, 1, 0), (4, 0, 1), (4, 1, 0)] {
+        let (mut call, newcomer) = (with_guests(members, members + 1), members.to_string());
+        let ticket = without_its_giver(&call.invite(lost));
+        revoke(&mut call, holder, lost);
+        let good = call.advance(1_000).invite(holder);
+        assert_eq!(call.join(&newcomer, &ticket).advance(5_000).members(holder).len(), members);
+        // The tickets are cancelled once, and not at each start. A call of two would close, and expel.
+        if members > 2 {
+            call.restart(&holder.to_string(), "intact").advance(3_000);
+        }
+        call.join(&newcomer, &good).within(5_000, |it| it.members(holder).contains(&members));
+    }
+}
+
+#[test]
+fn nor_if_the_notice_comes_with_somebody_who_never_saw_that_device() {
+    muster_known::issue("Altered code can use a revoked device's ticket", "is let in", || {
+        let mut call = Incident::by_hand(6);
+        gather(call.issue_cards("1,4", &[]), 4, false);
+        let ticket = without_its_giver(&ticket_from_before_a_blackout(call.advance(3_000)));
+        let good = call.invite(0);
+        revoke(call.join("4", &good).becomes_call_of("0,2-4", 3_000), 4, LOST);
+        call.advance(1_000).join("5", &ticket).advance(10_000);
+        assert!(!call.members(4).contains(&5), "it is let in");
+    });
 }
 
 #[test]

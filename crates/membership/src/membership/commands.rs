@@ -140,7 +140,10 @@ impl Membership {
 
     /// Asks for the secret of an open ticket, so that we can invite too.
     pub(super) fn want_ticket(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        if self.tickets.open(view).is_some() || view.seat_of(self.me).is_none() {
+        if self.tickets.open(view).is_some()
+            || view.seat_of(self.me).is_none()
+            || self.is_disowned()
+        {
             return;
         }
         // All lack a new ticket at once, so in a large call they take turns.
@@ -162,7 +165,8 @@ impl Membership {
     }
 
     pub(super) fn give_ticket(&mut self, now: Time, net: &mut dyn Net, view: &View, asker: Holder) {
-        if let Some(secret) = self.tickets.open(view).filter(|_| view.seat_of(asker).is_some()) {
+        let may_invite = view.seat_of(asker).is_some() && self.warning_of(&asker.0).is_none();
+        if let Some(secret) = self.tickets.open(view).filter(|_| may_invite) {
             self.send(now, net, asker.1, Message::Ticket(secret.clone()));
         }
     }

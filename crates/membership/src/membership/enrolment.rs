@@ -30,6 +30,8 @@ pub(super) struct Enrolment {
     warnings: Warnings,
     acquaintances: Acquaintances,
     twin: Twin,
+    /// See [`Membership::take_revoked_ticket_holders`].
+    ticket_holders: Vec<DeviceId>,
     due: Time,
     /// Until then the device's budget allows no paper.
     rests_until: Time,
@@ -39,12 +41,13 @@ pub(super) struct Enrolment {
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
-        let (notices, warnings, twin, due) = Default::default();
+        let (notices, warnings, twin, ticket_holders, due) = Default::default();
         Self {
             notices,
             warnings,
             acquaintances: Acquaintances::new(me),
             twin,
+            ticket_holders,
             due,
             rests_until: due,
             introduced: Default::default(),
@@ -114,6 +117,7 @@ impl Membership {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
                 self.expel_revoked(now, view);
+                self.note_ticket_holders(view);
                 self.introduce_ourselves(now, net, view);
                 let is_rested =
                     now >= self.enrolment.rests_until || !self.papers_can_wait(now, net, view);
@@ -176,6 +180,27 @@ impl Membership {
                 _ = self.expel(now, device);
             }
         }
+    }
+
+    /// The revoked devices that may know an open ticket's secret, and for which no ticket has been
+    /// cancelled yet. With altered code, whoever has that secret need not say who gave it.
+    pub fn take_revoked_ticket_holders(&mut self) -> Vec<DeviceId> {
+        std::mem::take(&mut self.enrolment.ticket_holders)
+    }
+
+    fn note_ticket_holders(&mut self, view: &View) {
+        let gone = view.absent.iter().map(|gone| gone.device);
+        let missed = self.remembered(|it| &it.missed).iter().map(|(device, _)| *device);
+        let known = view.seats.iter().map(|seat| seat.device).chain(gone).chain(missed);
+        // An expulsion cancels the tickets, and card holders vote for it unasked.
+        let is_settled = |device: &DeviceId| {
+            view.barred.contains(device)
+                || self.remembered(|it| &it.revoked).contains(device)
+                || self.polls.expelling(device).is_some()
+                    && self.verified().len() >= view.majority()
+        };
+        self.enrolment.ticket_holders =
+            known.filter(|it| self.revoked(it) && !is_settled(it)).collect();
     }
 
     /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio

@@ -58,6 +58,7 @@ impl Peer {
             self.clear_suspects(id, |it| *it == device);
         }
         self.remember_suspects();
+        self.remember_ticket_holders();
     }
 
     /// See [`muster_membership::Membership::clear_suspects`].

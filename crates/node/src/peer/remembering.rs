@@ -33,6 +33,8 @@ pub(super) enum Fate {
     Missed(Name),
     Suspected,
     Cleared,
+    /// The tickets that it may hold have been cancelled.
+    Revoked,
 }
 
 impl Peer {
@@ -107,6 +109,21 @@ impl Peer {
         news.into_iter().for_each(|(gate, fates)| self.remember_fates(gate, fates));
     }
 
+    /// Takes the tickets that a revoked device may hold for cancelled, so that each call that has one
+    /// open is asked to cancel it, through any restart.
+    pub(super) fn remember_ticket_holders(&mut self) {
+        let mut news = Vec::new();
+        for branch in self.calls.branches_mut().filter(|it| it.is_shown()) {
+            let holders = branch.membership.take_revoked_ticket_holders();
+            if let Some(view) = branch.membership.view().filter(|_| !holders.is_empty()) {
+                let tickets = view.tickets.iter().map(|it| (*it, Fate::Cancelled));
+                let fates = tickets.chain(holders.into_iter().map(|it| (it, Fate::Revoked)));
+                news.push((branch.membership.family(), Vec::from_iter(fates)));
+            }
+        }
+        news.into_iter().for_each(|(gate, fates)| self.remember_fates(gate, fates));
+    }
+
     pub(super) fn remember_fates(&mut self, gate: CallId, fates: Vec<(DeviceId, Fate)>) {
         let bars = fates.into_iter().map(|(device, fate)| Bar { gate, device, fate });
         let new = Vec::from_iter(bars.filter(|bar| self.apply_bar(bar)).map(Kept::Bar));
@@ -129,6 +146,7 @@ impl Peer {
             Fate::Missed(name) => held.missed.iter().any(|it| (&it.0, &it.1) == (device, name)),
             Fate::Suspected => held.suspects.contains(device),
             Fate::Cleared => !held.suspects.contains(device),
+            Fate::Revoked => held.revoked.contains(device),
         };
         if is_known {
             return false;
@@ -143,6 +161,7 @@ impl Peer {
             Fate::Missed(name) => add(&mut held.missed, (*device, name.clone())),
             Fate::Suspected => add(&mut held.suspects, *device),
             Fate::Cleared => set(&mut held.suspects, *device, false),
+            Fate::Revoked => set(&mut held.revoked, *device, true),
         }
         true
     }

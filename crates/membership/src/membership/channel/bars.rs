@@ -31,6 +31,8 @@ pub struct Remembered {
     pub missed: Vec<(DeviceId, Name)>,
     /// See [`Membership::suspect`].
     pub suspects: Vec<DeviceId>,
+    /// The revoked devices on whose account this device has cancelled their tickets.
+    pub revoked: Vec<DeviceId>,
 }
 
 #[derive(Default)]
