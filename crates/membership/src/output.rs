@@ -353,8 +353,8 @@ pub enum CommandError {
     /// Regrouping is for a call without a quorum.
     #[error("the call still has its majority, so there is nothing to regroup")]
     HasQuorum,
-    /// Its tickets admit nobody.
-    #[error("this device's card is revoked, so it can invite nobody")]
+    /// Its tickets admit nobody, and its yes decides nothing.
+    #[error("this device's card is revoked, so it can invite, admit or expel nobody")]
     Revoked,
     /// A device that cannot save cannot vote.
     #[error("this device cannot save, so it could not vote in a new call: free its disk first")]

@@ -50,6 +50,31 @@ fn the_noes_of_the_barred_lift_no_bar() {
     assert!(site.hears(5, 0));
 }
 
+/// Person 2 is expelled, enters a later call, and invites a guest, person 3. Person 0 has the bar.
+fn with_the_expelled_and_its_guest() -> Incident {
+    let mut site = Incident::by_hand(5);
+    gather(site.issue_cards("0-2,4", &[MED]).show_lan("0-2,4", 0), "0-2");
+    expel(&mut site, &[0, 1], 2);
+    hang_up(&mut site, &[0, 1]);
+    gather(site.join_channel("4", MED, Alone), "2,4");
+    hang_up(site.join_channel("0", MED, WithCompany).advance(3_000), &[4]);
+    let ticket = site.invite(2);
+    site.join("3", &ticket).advance(3_000);
+    site
+}
+
+#[test]
+fn nor_do_the_noes_of_guests_on_a_channel() {
+    never_hears(with_the_expelled_and_its_guest().vote("3", false), 2, &[0], 8_000);
+}
+
+#[test]
+fn a_guest_of_the_expelled_hears_nobody_who_has_the_bar() {
+    muster_known::issue("The expelled can invite a listener", "its guest hears", || {
+        assert!(!with_the_expelled_and_its_guest().hears(3, 0), "its guest hears");
+    });
+}
+
 #[test]
 fn a_drop_during_the_vote_lifts_no_bar_and_the_returner_still_decides() {
     let mut site = after_an_expulsion(5, 1);

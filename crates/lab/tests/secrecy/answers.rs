@@ -5,6 +5,8 @@ use muster_node::{Event, Peer, Poll};
 
 use crate::{call_of, gather, move_to_expel};
 
+const FORGOTTEN: &str = "A restart can forget part of a vote";
+
 fn polls(call: &mut Incident, peer: usize) -> Vec<Poll> {
     call.status(peer).map_or_else(Vec::new, |status| status.polls)
 }
@@ -125,4 +127,124 @@ fn whoever_hung_up_in_one_branch_needs_a_ticket_in_the_one_that_goes_on() {
         call.advance(2_000).join(&leaver.to_string(), &ticket).advance(10_000);
         assert!(call.is_call_of(rest), "peer {leaver} is back");
     }
+}
+
+#[test]
+fn one_no_ends_no_vote_while_somebody_who_was_asked_is_away() {
+    for admits in [false, true] {
+        let mut call = Incident::by_hand(5);
+        let (members, late) = if admits { (3, "2") } else { (5, "2,3") };
+        gather(&mut call, members, admits);
+        let ticket = call.advance(1_000).invite(1);
+        match admits {
+            true => _ = call.join("3", &ticket).advance(500).vote("0", true),
+            false => move_to_expel(&mut call, 0, 4),
+        }
+        call.vote("1", false).advance(500).split(&["0", "1-4"]).advance(4_000);
+        assert!(!call.members(1).contains(&0));
+        call.heal().advance(4_000).vote(late, true).becomes_call_of("0-3", 3_000);
+    }
+}
+
+#[test]
+fn an_asker_who_has_restarted_asks_the_people_anew() {
+    let mut call = call_of(5, 5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1,2", false).advance(500).restart("0", "intact").advance(1_000);
+    move_to_expel(&mut call, 0, 4);
+    call.advance(8_000).vote("1,3", true).becomes_call_of("0-3", 3_000);
+}
+
+/// Peers 0 and 1 say yes to expelling peer 4, and are out of reach when peers 2 and 3 say no.
+fn lost_behind_the_yeses() -> Incident {
+    let mut call = call_of(5, 5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).advance(1_000).split(&["0,1", "2-4"]).vote("2,3", false).advance(8_000);
+    assert_eq!(polls(&mut call, 2), []);
+    call
+}
+
+fn hang_up_the_noes(call: &mut Incident) -> &mut Incident {
+    for peer in [2, 3] {
+        call.command(peer, Peer::leave).unwrap();
+        call.advance(1_000);
+    }
+    call
+}
+
+#[test]
+fn the_yeses_of_a_vote_that_was_lost_in_their_absence_expel_nobody() {
+    let mut call = lost_behind_the_yeses();
+    assert!(hang_up_the_noes(&mut call).heal().advance(15_000).is_call_of("0,1,4"));
+    assert_eq!(polls(&mut call, 0), []);
+}
+
+#[test]
+fn nor_if_all_who_saw_it_lost_have_restarted() {
+    muster_known::issue(FORGOTTEN, "is expelled", || {
+        let mut call = lost_behind_the_yeses();
+        ["2", "3", "4"].iter().for_each(|peer| _ = call.restart(peer, "intact").advance(2_000));
+        hang_up_the_noes(call.heal().advance(8_000)).advance(8_000);
+        assert!(call.members(0).contains(&4), "it is expelled");
+    });
+}
+
+#[test]
+fn a_confirmed_no_goes_before_a_forgotten_yes() {
+    muster_known::issue(FORGOTTEN, "is expelled", || {
+        let mut call = call_of(7, 7);
+        let ticket = call.advance(1_000).invite(0);
+        move_to_expel(&mut call, 0, 6);
+        call.split(&["1,3", "0,2,4-6"]).vote("1", true).advance(100).make("1", "kill");
+        call.make("3", "pause").heal().restart("1", "empty").join("1", &ticket);
+        call.within(1_900, |call| !polls(call, 1).is_empty());
+        call.split(&["1", "0,2-6"]).vote("1", false).make("3", "resume").advance(100);
+        call.vote("2,3", true).advance(10_000);
+        assert!(call.members(0).contains(&6), "it is expelled");
+    });
+}
+
+#[test]
+fn a_vote_outlasts_a_blackout_before_one_member_has_heard_of_it() {
+    muster_known::issue(FORGOTTEN, "has vanished", || {
+        let mut call = call_of(5, 5);
+        move_to_expel(call.make("3", "pause"), 0, 4);
+        call.vote("1", true).advance(300).make("0-4", "kill").restart("0-4", "intact");
+        call.advance(500).becomes_call_of("0-4", 5_000).advance(15_000);
+        assert!(!polls(&mut call, 0).is_empty(), "it has vanished");
+    });
+}
+
+#[test]
+fn a_hang_up_holds_in_a_relative_though_its_only_witness_restarts_on_the_way() {
+    muster_known::issue("A leaver can return on a cancelled ticket", "is back", || {
+        let mut call = call_of(7, 7);
+        let ticket = call.advance(1_000).invite(4);
+        call.split(&["0-3", "4-6"]).advance(6_000);
+        for peer in 4..7 {
+            call.advance(1_000).command(peer, Peer::regroup).unwrap();
+        }
+        call.advance(2_000).command(2, Peer::leave).unwrap();
+        call.advance(20_000).make("1,3", "kill").advance(5_000).heal().advance(8_000);
+        call.command(0, Peer::regroup).unwrap();
+        call.within(5_000, |it| it.members(4) == [0, 4, 5, 6]);
+        call.advance(5).split(&["0", "4-6"]).advance(200).restart("0", "intact");
+        call.heal().becomes_call_of("0,4-6", 20_000).advance(2_000);
+        call.command(0, Peer::cancel_tickets).unwrap();
+        assert!(
+            call.advance(2_000).join("2", &ticket).advance(10_000).is_call_of("0,4-6"),
+            "it is back"
+        );
+    });
+}
+
+#[test]
+fn whoever_was_expelled_before_a_blackout_is_told_on_its_return() {
+    muster_known::issue("The expelled may not be told", "is not told", || {
+        let mut call = call_of(5, 5);
+        move_to_expel(call.split(&["0-3", "4"]).becomes_call_of("0-3", 5_000), 0, 4);
+        call.vote("1,2", true).advance(2_000).restart("0-3", "intact").advance(500);
+        call.becomes_call_of("0-3", 5_000).advance(5_000).heal().advance(30_000);
+        assert!(call.calls(4).is_empty(), "it is not told");
+    });
 }

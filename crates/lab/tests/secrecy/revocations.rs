@@ -201,3 +201,33 @@ fn guests_are_warned_of_a_revoked_newcomer_while_they_vote() {
     call.advance(2_000);
     assert!((0..5).all(|member| call.last_played_if_any(5, member).is_none()));
 }
+
+#[test]
+fn a_revoked_devices_yes_expels_nobody() {
+    for (holder, lost) in [(0, 1), (1, 0)] {
+        let mut call = with_guests(5, 5);
+        let subject = call.device(holder);
+        let expel = |call: &mut Incident, voter| {
+            call.advance(500).command(voter, |peer, now, id| peer.expel(now, id, subject))
+        };
+        expel(&mut call, lost).unwrap();
+        revoke(call.advance(500), holder, lost);
+        assert!([2, 3].into_iter().all(|guest| expel(&mut call, guest).is_ok()));
+        assert_eq!(call.advance(5_000).members(2), [0, 1, 2, 3, 4]);
+        assert_eq!(expel(&mut call, lost), Err(CommandError::Revoked));
+    }
+}
+
+/// The card holder is out of reach while the guests vote.
+#[test]
+fn a_revoked_newcomer_hears_no_guest_before_the_warning() {
+    muster_known::issue("A revoked newcomer can hear guests", "has heard", || {
+        let mut call = Incident::by_hand(6);
+        gather(call.issue_cards("4-5", &[]), 5, false);
+        revoke(call.advance(3_000), 4, 5);
+        let ticket = call.advance(3_000).invite(0);
+        call.split(&["4", "0-3,5"]).join("5", &ticket).advance(500).heal().advance(3_000);
+        assert!(!call.hears(5, 0));
+        assert!(call.last_played_if_any(5, 0).is_none(), "it has heard a guest");
+    });
+}

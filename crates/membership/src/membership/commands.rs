@@ -91,6 +91,8 @@ impl Membership {
             .ok_or(CommandError::NoSuchMember)?;
         if subject == self.me.0 {
             return Err(CommandError::ExpelSelf);
+        } else if self.is_disowned() {
+            return Err(CommandError::Revoked);
         } else if seat.is_some() && view.seats.len() == 2 {
             return Err(CommandError::TooSmallToExpel);
         }
@@ -132,6 +134,9 @@ impl Membership {
     /// Answers a question. An answer cannot be changed.
     pub fn answer_poll(&mut self, id: PollId, yes: bool) -> Result<(), CommandError> {
         let question = self.polls.unanswered(id, &self.me.0).ok_or(CommandError::NoSuchPoll)?;
+        if yes && self.is_disowned() {
+            return Err(CommandError::Revoked);
+        }
         let signature = question.answer(self.call, yes, &self.who.identity);
         self.polls.answer(id, self.me.0, (yes, signature));
         self.stirred = true;

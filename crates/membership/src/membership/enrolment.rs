@@ -101,6 +101,13 @@ impl Membership {
         guests.map(|seat| seat.device).collect()
     }
 
+    /// Whether we could check a card of `member`, and have been shown none so far.
+    pub(super) fn has_shown_no_card(&self, member: &DeviceId) -> bool {
+        self.who.card.is_some()
+            && *member != self.me.0
+            && !self.enrolment.acquaintances.verified.contains_key(member)
+    }
+
     /// The notices about those who are still in the call: members, and any who were dropped with us.
     pub fn revoked_listeners(&self) -> Vec<Notice> {
         let Some(view) = self.view() else { return Vec::new() };

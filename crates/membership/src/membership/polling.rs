@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_base::{DeviceId, Signature, Time, wire};
+use muster_base::{DeviceId, Incarnation, Signature, Time, wire};
 use muster_consensus::{Mandate, Question};
 use muster_keys::Holder;
 use muster_net::{Delivery, Net};
@@ -13,7 +13,7 @@ use crate::message::Message;
 use crate::polls::{Opinion, PollNews, Sending, is_done};
 use crate::presence::{Reach, has_quorum};
 use crate::tuning::{FEW, POLL_LIFE, REPEAT_EVERY};
-use crate::{Event, Motion, View};
+use crate::{Event, MAX_MEMBERS, Motion, Seat, View};
 
 /// What a member says of a question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,8 +24,10 @@ pub(crate) enum PollWord {
     Open(Duration, Option<Opinion>),
     /// The same, with the answer that the receiver has given, perhaps in an earlier life.
     Yours(Duration, Opinion),
-    /// The expulsion failed this long ago. With the noes, if they may lift a bar.
+    /// The expulsion failed this long ago. With the noes, if they may lift a bar or the sender is its subject.
     Lost(Duration, Vec<(DeviceId, Signature)>),
+    /// The sender's no to an expulsion that it saw fail this long ago.
+    Refused(Duration, Signature),
 }
 
 impl Membership {
@@ -45,11 +47,9 @@ impl Membership {
                     self.polls.renew(now, id);
                 }
             }
-            PollWord::Open(..) if let Some(at) = self.polls.long_lost_at(now, id) => {
+            PollWord::Open(..) if self.polls.long_lost_at(now, id).is_some() => {
                 if self.holds_the_tally(view) {
-                    let noes = if question.upholds() { self.polls.noes(id) } else { Vec::new() };
-                    let word = PollWord::Lost(now - at, noes);
-                    self.send(now, net, sender.1, Message::Poll(question.clone(), word));
+                    self.tell_of_loss(now, net, question, sender.1);
                 }
             }
             PollWord::Open(left, answer) => {
@@ -65,23 +65,46 @@ impl Membership {
                     self.count_answer(question, self.me.0, answer);
                 }
             }
-            PollWord::Lost(..)
-                if admits || self.shuts_out(&sender.0) || sender.0 == question.subject => {}
-            PollWord::Lost(ago, noes) => {
-                for (member, no) in noes
-                    .into_iter()
-                    .filter(|(it, _)| view.seat(it).is_some())
-                    .take(view.seats.len())
-                {
-                    self.count_answer(question, member, (false, no));
+            PollWord::Refused(ago, no) => {
+                let is_old = self.polls.is_insisted_on_after(id, before(now, ago));
+                if is_old && !self.shuts_out(&sender.0) {
+                    self.close_as_lost(now, question, ago, &sender.0);
+                } else if self.polls.knows(id) && self.polls.open(now, question) {
+                    self.hear_member(question, sender, Some((false, no)));
                 }
-                let at = Time::default() + (now - Time::default()).saturating_sub(ago);
-                // Whoever came after an expulsion had failed has asked under the same id, and takes the next.
-                if self.polls.close_as_lost(at, id, &sender.0) {
-                    _ = self.expel_as(now, question.subject, Some(&question.name));
+            }
+            PollWord::Lost(..) if admits || self.shuts_out(&sender.0) => {}
+            PollWord::Lost(ago, noes) => {
+                for (member, no) in noes.into_iter().take(MAX_MEMBERS) {
+                    if view.seat(&member).is_some() || self.polls.was_asked(id, &member) {
+                        self.count_answer(question, member, (false, no));
+                    }
+                }
+                // The subject may be the last who knows, but must show the noes.
+                if sender.0 != question.subject || self.polls.was_defeated(id) {
+                    self.close_as_lost(now, question, ago, &sender.0);
                 }
             }
         }
+    }
+
+    fn close_as_lost(&mut self, now: Time, question: &Question, ago: Duration, witness: &DeviceId) {
+        // Whoever came after an expulsion had failed has asked under the same id, and takes the next.
+        if self.polls.close_as_lost(before(now, ago), question.id, witness) {
+            _ = self.expel_as(now, question.subject, Some(&question.name));
+        }
+    }
+
+    fn tell_of_loss(&mut self, now: Time, net: &mut dyn Net, question: &Question, to: Incarnation) {
+        let Some(at) = self.polls.lost_at(question.id) else { return };
+        let needs_noes = question.upholds() || question.subject == self.me.0;
+        let noes = if needs_noes { self.polls.noes(question.id) } else { Vec::new() };
+        self.send(now, net, to, Message::Poll(question.clone(), PollWord::Lost(now - at, noes)));
+    }
+
+    /// Whether we know that `member`, which may be this device, is revoked. Its yes then decides nothing.
+    fn has_no_say(&self, member: &DeviceId) -> bool {
+        self.warning_of(member).is_some() || *member == self.me.0 && self.is_disowned()
     }
 
     /// Opens a question that has no more than this time `left`. False if it clashes or there is no room.
@@ -143,6 +166,7 @@ impl Membership {
 
     fn count_answer(&mut self, question: &Question, member: DeviceId, answer: Opinion) {
         if self.polls.is_news(question.id, &member, answer.0)
+            && !(answer.0 && self.has_no_say(&member))
             && question.is_answered(self.call, &member, answer.0, &answer.1)
         {
             self.polls.answer(question.id, member, answer);
@@ -169,6 +193,9 @@ impl Membership {
     }
 
     pub(super) fn update_polls(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let mut polls = std::mem::take(&mut self.polls);
+        polls.strike_yeses(|member| self.has_no_say(member));
+        self.polls = polls;
         let seats = self.presence.seats();
         self.polls.follow_seat(view, &self.me.0);
         // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
@@ -180,20 +207,33 @@ impl Membership {
             });
         }
         let members = self.polls.is_a_bar_contested().then_some(&view.seats).into_iter().flatten();
-        let shut_out = Vec::from_iter(members.map(|it| it.device).filter(|it| !self.may_hear(it)));
+        let (mut guests, shut_out): (Vec<_>, Vec<_>) =
+            members.map(|it| it.device).partition(|it| self.may_hear(it));
+        // On a channel, the barred can open a call and invite as many as they like.
+        guests.retain(|it| view.charter.channel.is_some() && self.has_shown_no_card(it));
         let PollNews { changed, pardoned, repeats } =
-            self.polls.update(now, view, &self.me.0, &shut_out);
+            self.polls.update(now, view, &self.me.0, [&shut_out, &guests]);
         self.barring.pardoned.extend(pardoned);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         if self.holds_the_tally(view) && (!repeats.is_empty() || now >= self.recall.hands_back_at) {
             self.hand_answers_back(now, net, view);
+        }
+        let seats = self.presence.seats();
+        let has_come = |seat: &Seat| {
+            seats.iter().any(|it| it.voice == seat.incarnation && it.in_touch && it.has_taken_seat)
+        };
+        for (question, returner) in self.polls.take_returners(view, &self.me.0, has_come) {
+            self.tell_of_loss(now, net, &question, returner);
         }
         for (question, answer, sending) in repeats {
             let first = sending == Sending::Opens;
             if !first {
                 self.show_mandate(now, net, view, &question);
             }
-            let word = PollWord::Open(self.polls.time_left(now, question.id, view), answer);
+            let word = match self.polls.lost_at(question.id).zip(answer) {
+                Some((at, (_, no))) => PollWord::Refused(now - at, no),
+                None => PollWord::Open(self.polls.time_left(now, question.id, view), answer),
+            };
             let (message, seats) = (Message::Poll(question, word), view.seats.len());
             if seats <= FEW {
                 self.send_to_members(now, net, &message);
@@ -223,4 +263,9 @@ impl Membership {
             }
         }
     }
+}
+
+/// That long `ago`, or else the start of the clock.
+fn before(now: Time, ago: Duration) -> Time {
+    Time::default() + (now - Time::default()).saturating_sub(ago)
 }

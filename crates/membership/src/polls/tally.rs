@@ -7,7 +7,7 @@ use muster_base::{DeviceId, Incarnation, Signature, Time};
 use muster_consensus::{MAX_BARRED, Question};
 
 use crate::tuning::{GUEST_LIFE, POLL_LIFE};
-use crate::{Motion, Poll, SeatIndex, View};
+use crate::{Motion, Poll, SeatIndex, View, ViewNumber};
 
 /// A yes or a no, and its signature.
 pub(crate) type Opinion = (bool, Signature);
@@ -36,6 +36,10 @@ pub(super) struct PollTally {
     pub is_provisional: bool,
     /// The most members, other than the subject, that have been asked at once.
     pub most_asked: usize,
+    /// All who have been asked, each with the view that gave it the last seat that we have followed.
+    pub were_asked: BTreeMap<DeviceId, ViewNumber>,
+    /// The people have just refused a bar, and the cards that would make that count may be on their way.
+    pub awaits_cards: bool,
     pub repeated_at: Option<Time>,
     pub reported: Option<Poll>,
 }
@@ -69,6 +73,8 @@ impl PollTally {
             jury: Vec::new(),
             is_provisional: false,
             most_asked: 0,
+            were_asked: BTreeMap::new(),
+            awaits_cards: false,
             repeated_at: None,
             reported: None,
         }
@@ -126,6 +132,19 @@ impl PollTally {
         view.seats.iter().map(|seat| seat.device).filter(|it| *it != self.question.subject)
     }
 
+    /// Notes who is asked in `view`.
+    pub fn follow(&mut self, view: &View) {
+        self.most_asked = self.most_asked.max(self.asked(view).count());
+        let asked = view.seats.iter().filter(|seat| seat.device != self.question.subject);
+        self.were_asked.extend(asked.map(|seat| (seat.device, seat.since)));
+    }
+
+    /// Whether the noes, with those of members who have gone, left no majority in the longest list.
+    pub fn was_defeated(&self) -> bool {
+        let noes = self.answers.values().filter(|(yes, _)| !yes).count();
+        noes > 0 && 2 * self.most_asked.saturating_sub(noes) <= self.most_asked + 1
+    }
+
     /// The noes of `view` that count against a bar: not those of the outvoted, or of the `shut_out`.
     fn objections(&self, view: &View, shut_out: &[DeviceId]) -> usize {
         let noes = self.asked(view).filter(|it| self.answer_of(it) == Some(false));
@@ -139,7 +158,7 @@ impl PollTally {
     }
 
     /// Whether half of them have said no, or all have answered and their noes leave no majority.
-    fn is_refused(&self, view: &View, shut_out: &[DeviceId]) -> bool {
+    pub fn is_refused(&self, view: &View, shut_out: &[DeviceId]) -> bool {
         let (noes, voters) = (self.objections(view, shut_out), self.voters(shut_out));
         let all_have_answered = self.said(view, true).count() + noes >= voters;
         noes > 0 && 2 * noes + usize::from(all_have_answered) >= voters
@@ -172,7 +191,12 @@ impl PollTally {
             _ if self.guards_a_bar() => {
                 self.said(view, true).count() < view.majority() && self.is_refused(view, shut_out)
             }
-            noes => self.asked(view).count() - noes < view.majority(),
+            noes => {
+                // Whoever has said yes and dropped out may yet come back.
+                let away = self.answers.iter().filter(|(it, (yes, _))| *yes && view.dropped(it));
+                let away = away.count();
+                2 * (self.asked(view).count() - noes + away) <= view.seats.len() + away
+            }
         }
     }
 
