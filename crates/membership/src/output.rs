@@ -356,6 +356,9 @@ pub enum CommandError {
     /// Its tickets admit nobody, and its yes decides nothing.
     #[error("this device's card is revoked, so it can invite, admit or expel nobody")]
     Revoked,
+    /// A majority has said yes to expelling this device, and the call has yet to act on that.
+    #[error("this device has been voted out of the call, so it can invite nobody")]
+    VotedOut,
     /// A device that cannot save cannot vote.
     #[error("this device cannot save, so it could not vote in a new call: free its disk first")]
     Unwritable,

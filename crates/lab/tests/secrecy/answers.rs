@@ -248,3 +248,17 @@ fn whoever_was_expelled_before_a_blackout_is_told_on_its_return() {
         assert!(call.calls(4).is_empty(), "it is not told");
     });
 }
+
+/// A full disk holds the expulsion up, and a newcomer's no would undo it.
+#[test]
+fn whoever_is_voted_out_invites_nobody_whoever_leads() {
+    for (asker, subject) in [(0, 2), (2, 0)] {
+        let mut call = call_of(3, 4);
+        let ticket = call.advance(1_000).invite(subject);
+        call.step("do = 'disk', who = 1, full = true").restart("1", "intact").advance(4_000);
+        move_to_expel(&mut call, asker, subject);
+        call.vote("1", true).advance(4_000).join("3", &ticket).advance(5_000);
+        assert_eq!(call.members(asker), [0, 1, 2]);
+        assert!(call.command(subject, |peer, now, id| peer.invite(now, id)).is_err());
+    }
+}

@@ -22,6 +22,7 @@ impl Membership {
     pub fn invite(&self, net: &dyn Net, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
         match self.is_disowned() {
             true => Err(CommandError::Revoked),
+            false if self.is_voted_out(&self.me.0) => Err(CommandError::VotedOut),
             false => self.open_ticket(net, addresses).ok_or(CommandError::NotSeated),
         }
     }

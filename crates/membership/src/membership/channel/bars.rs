@@ -152,7 +152,7 @@ impl Membership {
         self.barring.voted_here.retain(|device| !devices.contains(device));
     }
 
-    fn is_voted_out(&self, device: &DeviceId) -> bool {
+    pub(in crate::membership) fn is_voted_out(&self, device: &DeviceId) -> bool {
         self.view().is_some_and(|view| self.polls.condemns(view, device))
     }
 

@@ -72,7 +72,7 @@ impl Membership {
         self.enrolment.warnings.own.is_some() || self.revoked(&self.me.0)
     }
 
-    /// Whether `application` rests on nothing but a ticket that a revoked device has given out.
+    /// Whether `application` rests on nothing but a ticket from a device that is revoked, or voted out.
     pub(in crate::membership) fn is_invited_by_the_revoked(
         &self,
         view: &View,
@@ -85,13 +85,14 @@ impl Membership {
         let shown = request.voucher.map(|it| it.ticket).filter(|it| view.tickets.contains(it));
         inviter.zip(shown).filter(|_| needs_ticket).is_some_and(|(inviter, shown)| {
             let Enrolment { notices, warnings, .. } = &self.enrolment;
-            let gave = |notice: &Notice, ticket| mark(ticket, &notice.device) == inviter;
+            let gave = |device: &DeviceId, ticket| mark(ticket, device) == inviter;
+            let voted_out =
+                view.seats.iter().map(|it| &it.device).filter(|it| self.is_voted_out(it));
+            let mut listed = self.listed_warnings(view).map(|it| &it.device).chain(voted_out);
             // A successor keeps the tickets of somebody whom it no longer lists. And a mover may show
             // another ticket than the one that it was given.
-            notices.iter().chain(warnings.held.iter()).any(|notice| gave(notice, &shown))
-                || self
-                    .listed_warnings(view)
-                    .any(|it| view.tickets.iter().any(|open| gave(it, open)))
+            notices.iter().chain(warnings.held.iter()).any(|notice| gave(&notice.device, &shown))
+                || listed.any(|it| view.tickets.iter().any(|open| gave(it, open)))
         })
     }
 
