@@ -11,4 +11,6 @@ Xan joins with the old ticket and hears her. Under `--ask`, nobody is asked.
 
 **Test.** `whoever_hung_up_in_one_branch_needs_a_ticket_in_the_one_that_goes_on`, in `crates/lab/tests/secrecy`.
 
-**Cost.** A new kind of act, and one more view after such a move. A mover that restarts before that view forgets to ask.
+**Cost.** A new kind of act, and one more view after such a move.
+
+**Still open.** A mover that restarts before its request arrives forgets to ask, since the leavers are only in its memory. `a_hang_up_holds_in_a_relative_though_its_only_witness_restarts_on_the_way` is marked.

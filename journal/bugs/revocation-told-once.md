@@ -20,5 +20,5 @@ its checker would have to learn what audio a revocation excuses.
 **Cost.** An answer to each warning. Wire messages change, and saved files do not. On a shared radio, papers are not paced while a revoked device is listed as dropped.
 A member's word now keeps a guest's sound from a device for good, where it did so until a restart.
 
-**What remains.** A device that the call has never listed is warned of only once it is proposed. If that warning is lost, or the leader's own vote suffices, it hears a guest for a round trip or two.
+**What remains.** A device that the call has never listed is warned of only once it is proposed. If that warning is lost, or the leader's own vote suffices, it hears a guest until the warning comes. `a_revoked_newcomer_hears_no_guest_before_the_warning` is marked.
 To close that, guests would have to be given all of an organisation's notices. Having guests refuse a revoked device at their doors was not taken: their word would then decide a list without their people.

@@ -13,4 +13,4 @@ Saving every answer would not have been enough: an empty or old disk forgets it 
 
 **Cost.** A change of the wire format, and a few packets for each restart during a vote.
 
-**What is left.** If all who hold a forgotten yes are out of its giver's reach, the person is asked again, and that yes can decide before their no arrives.
+**What is left.** If all who hold a forgotten yes are out of its giver's reach, the person is asked again, and that yes can decide before their no arrives. [That is open](votes-that-ended-wrongly.md#still-open).
