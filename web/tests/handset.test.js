@@ -356,7 +356,7 @@ test("a handset whose phone has gone is missing on the roll, and is not removed 
   const { certificate, page } = await addHandset(desk, "Hal");
   await lan.install(certificate);
   const phone = await lan.browse(page);
-  await confirm(desk, "Back");
+  await desk.getByRole("dialog").waitFor({ state: "hidden" });
   await joinWith(phone, ana);
   await button(phone, /^Alert$/).tap();
   await confirm(phone, "Raise the alert");
