@@ -16,6 +16,6 @@
 
 **Fix.** Only a member that saw the bar come, in a seat that it still has, passes on such an author's notes. An author names the seated whom it shuts out with each copy of its alert. A copy bears the first one's date and salt, and a cancel of any ends all. Only the latest alert spreads, and not if it was delivered in a call that ended before this run. An old roll is filled from its readers, though somebody whom no view names any more is listed only by device.
 
-**Test.** `what_the_expelled_write_to_a_companion_reaches_nobody_else`, `nobody_passes_an_alert_to_somebody_whom_only_its_author_shuts_out`, and the last two in tests/commands/notes/kept.rs. Cases 3 and 7, and the restart in 4, have no test of their own.
+**Test.** `what_the_expelled_write_to_a_companion_reaches_nobody_else`, `nobody_passes_an_alert_to_somebody_whom_only_its_author_shuts_out`, `a_cancelled_alert_that_an_old_disk_has_taken_elsewhere_ends_there_once_it_meets_the_cancel`, `an_alert_that_was_delivered_before_a_hang_up_and_a_restart_alarms_no_new_call`, `a_cancel_on_a_channel_ends_the_same_alert_in_a_rung_call_that_is_over`, `an_old_acknowledgement_holds_back_no_new_alert_and_a_copy_keeps_its_date` and `a_roll_call_of_format_5_keeps_its_missing`.
 
-**Cost.** An expelled author's text is lost to a returner if every holder has lost its seat since. An alert is given again to all when somebody whom its author shuts out is seated. Once the author has gone, the holders' own bars decide.
+**Cost.** An old disk still spreads its alert until it meets somebody who has the cancel, since it cannot know better. An alert is given again to all when somebody whom its author shuts out is seated. Once the author has gone, the holders' own bars decide.
