@@ -67,6 +67,13 @@ impl<'a> Script<'a> {
         (time - self.started) as f64 / 1e6
     }
 
+    /// When the disk was copied with which `peer` began this `life`, if that is an old one.
+    pub fn snapshot_behind(&self, peer: PeerIndex, life: usize) -> Option<Micros> {
+        let (began, disk) = *self.peers[peer].restarts.get(life.checked_sub(1)?)?;
+        let own = self.log.snapshots.iter().filter(|it| it.1 == peer && disk == DiskState::Old);
+        own.map(|it| micros(it.0)).rfind(|at| *at <= began)
+    }
+
     fn add(&mut self, at: Micros, deed: &'a Deed) {
         if let Some(peer) = deed.peer() {
             self.peers[peer].add(at, deed);

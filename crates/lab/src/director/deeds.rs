@@ -40,6 +40,7 @@ impl Director {
             PowerLoss => self.kill(peer, true),
             Snapshot => {
                 self.cast.peers[peer].snapshot_at = Some(self.now);
+                self.log.snapshots.push((self.now, peer));
                 self.note(Deed::Other);
                 self.command(Directive::Snapshot(peer));
             }

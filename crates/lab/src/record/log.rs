@@ -18,6 +18,9 @@ pub struct Log {
     pub calls: Vec<CallPlan>,
     /// The steps in the order applied, those that formed the calls included.
     pub steps: Vec<Applied>,
+    /// When each copy of a disk was taken, for a restart with an old one.
+    #[serde(default)]
+    pub snapshots: Vec<(Time, PeerIndex)>,
     /// When every call had formed and the scenario's clock started.
     pub started: Time,
     /// When `duration_s` was over.

@@ -11,7 +11,7 @@ use super::promises::{assert_breaks, split};
 use super::relatives::{RELATIVE, as_first, found_relative};
 use super::story::{CALL, Change, Story, change, ms};
 use crate::record::entry::Act;
-use crate::record::{Deed, PeerIndex, next_sequence};
+use crate::record::{Deed, DiskState, PeerIndex, next_sequence};
 use crate::report::Promise;
 
 const OTHER: CallId = CallId([8; 16]);
@@ -270,6 +270,19 @@ fn a_record_that_a_restart_does_not_show_is_held_unless_it_was_given_up_before()
     for restarts in 1..=3 {
         assert!(is_free(true, restarts) && !is_free(false, restarts), "{restarts} restarts");
     }
+}
+
+#[test]
+fn on_an_old_disk_it_is_held_unless_it_was_given_up_before_the_copy() {
+    let is_free = |copied_at| {
+        may_be_seated(|story| {
+            phase(story, 2100, 1, Phase::Leaving);
+            story.log.snapshots.push((ms(copied_at), 1));
+            story.deed(2300, Deed::Restart(1, DiskState::Old));
+            story.trace(2300, 1, Trace::Restored(story.last()));
+        })
+    };
+    assert!(is_free(2200) && !is_free(2000));
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl<'a> Consents<'a> {
         let Noted { call, note, at, .. } = noted;
         self.played += 1;
         if before.is_some_and(|own| own != call) && is_found_hung_up(self.notes, &noted)
-            || is_leftover(&self.case.cast[self.who].notes, &noted)
+            || is_leftover(self.case, self.who, &noted)
         {
             return;
         }
@@ -258,15 +258,18 @@ fn is_found_hung_up(notes: &[Noted], noted: &Noted) -> bool {
 }
 
 /// Whether a restart has `found` a record that it does not show, of a call that an earlier life gave up.
-/// The `notes` are of all lives.
-fn is_leftover(notes: &[Noted], found: &Noted) -> bool {
+/// An old disk goes by what was held when it was copied.
+fn is_leftover(case: &Case, who: CastIndex, found: &Noted) -> bool {
+    let (witness, notes) = (&case.cast[who], &case.cast[who].notes);
     let shows = |it: &Noted| {
         (it.life, it.call, it.at) == (found.life, found.call, found.at)
             && matches!(it.note, Note::Live(_))
     };
     let was_held = || {
-        let last_life = notes.iter().filter(|it| it.life + 1 == found.life);
-        let heeded = last_life.filter(|it| it.call != found.call || !is_leftover(notes, it));
+        let until = case.script.snapshot_behind(witness.peer, found.life).unwrap_or(found.at);
+        let next_life = found.life.min(witness.part.life_at(until) + 1);
+        let last_life = notes.iter().filter(|it| it.life + 1 == next_life && it.at <= until);
+        let heeded = last_life.filter(|it| it.call != found.call || !is_leftover(case, who, it));
         held(&Vec::from_iter(heeded.copied())).iter().any(|it| it.call == found.call)
     };
     matches!(found.note, Note::Restored(_)) && !notes.iter().any(shows) && !was_held()
