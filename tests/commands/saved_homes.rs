@@ -214,6 +214,11 @@ fn the_notes_bars_and_notices_of_format_5_still_hold() {
 #[test]
 fn a_roll_call_of_format_5_keeps_its_missing() {
     let [ann, bob] = ["Ann", "Bob"].map(|name| saved_in(NOTES, name));
+    // The notes alone must know them, since a view may not.
+    let home = muster_node::Home::open(&ann.home).unwrap();
+    let board = muster_node::Store::new(home.calls().unwrap()).peek_notes(home.identity().device());
+    assert_eq!(board.all().map(|it| it.roll().len()).max(), Some(2));
+    drop(home);
     let (mut anns, address) = ann.up(&[]);
     let _bobs = bob.up(&["--via", &address]);
     anns.until("refused", |event| event["reason"] == "cut_off");
