@@ -5,6 +5,7 @@
 //! A long hail and a short one are sent. If only the short one is answered, long datagrams go there in
 //! slices, until a later long hail is answered. So neither a dead peer nor a full queue, which lose
 //! both, make anybody send more packets. A multicast is sliced if any of its listeners needs that.
+//! Its listeners do not complain behind a queue, or of an envoy, so one after another is tested until one answers.
 //!
 //! Long media earns its tests, so a talker who sends little of it, as to one envoy, waits long for them.
 //! But slices cost such a talker little, so from its second long bundle on it sends those, on
@@ -17,6 +18,7 @@ use std::time::Duration;
 use muster_base::Bucket;
 use muster_base::{Random, Time, ms};
 
+use crate::group::claims_voice;
 use crate::slices::{NARROW, cut};
 use crate::{Hail, Transmit, is_media};
 
@@ -53,6 +55,10 @@ pub struct Widths {
     /// The paths whose test has been earned, and the datagrams that count toward the next.
     untested: Vec<SocketAddr>,
     credit: usize,
+    /// The group for which a listener is to be tested, when one last was, and how many more may be.
+    untested_group: Option<SocketAddr>,
+    camp_tested_at: Option<Time>,
+    camp_tests: Bucket<3, 1>,
     /// A mesh has as many paths as listeners, and each talker would test them all. So unless one has
     /// just been found narrow, few are tested: on a guess, and for a listener who misses something.
     guesses: Bucket<8, 1>,
@@ -111,6 +117,11 @@ impl Widths {
         self.untested.pop()
     }
 
+    /// The group to which long media goes, though no path to its listeners has answered a test.
+    pub fn poll_untested_group(&mut self) -> Option<SocketAddr> {
+        self.untested_group.take()
+    }
+
     /// Gives the datagram back if it may leave as it is.
     pub fn fit(&mut self, now: Time, transmit: Transmit) -> Option<Transmit> {
         let Transmit { to, ref bytes } = transmit;
@@ -119,6 +130,9 @@ impl Widths {
             let is_bundle = is_media(bytes) && bytes.len() > NARROW / 4;
             self.long_run.take_if(|_| is_bundle && self.long_at.contains_key(&to));
             return Some(transmit);
+        }
+        if to.ip().is_multicast() && claims_voice(bytes) {
+            self.await_camp_test(now, to);
         }
         let seems_narrow = is_media(bytes)
             && self.await_test(now, to)
@@ -150,6 +164,15 @@ impl Widths {
             self.order_test(to);
         }
         is_new
+    }
+
+    fn await_camp_test(&mut self, now: Time, group: SocketAddr) {
+        if !self.paths.values().any(|path| path.near && path.has_answered)
+            && self.camp_tested_at.is_none_or(|at| now - at >= FIRST_PAUSE)
+            && self.camp_tests.take(now, 1)
+        {
+            (self.untested_group, self.camp_tested_at) = (Some(group), Some(now));
+        }
     }
 
     fn takes_precaution(&mut self, now: Time, to: SocketAddr) -> bool {

@@ -153,10 +153,14 @@ impl Peer {
     }
 
     pub(super) fn test_stuck_paths(&mut self, now: Time) {
+        let group = self.widths.poll_untested_group();
         self.widths.is_outpost = self.calls.branches().any(|call| call.links.is_outpost());
         let calls = self.calls.branches_mut().map(|call| &mut call.links);
         for links in calls.chain(self.ringing.links()) {
             links.take_missed().into_iter().for_each(|it| self.widths.handle_missed(now, it));
+            if group.is_some() && links.group_address() == group {
+                links.suspect_camp();
+            }
             while let Some(address) = links.poll_stuck() {
                 self.widths.suspect(now, address, links.is_in_camp(address), &mut self.random);
             }
