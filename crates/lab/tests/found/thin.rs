@@ -3,6 +3,7 @@
 found! {
     backhaul_control: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
     backhaul_control_two_camps: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
+    backhaul_shared: may_show("Thin links have gaps", [Gap], 0.2..=6.0);
     backhaul_voice;
     cap_not_found: may_show("Thin links have gaps", [Gap], 2.9..=6.0);
     cap_not_found_channel;
@@ -15,4 +16,11 @@ found! {
     too_many_talkers: shows("Thin links have gaps", [Gap], 0.0..=1.5);
     token_bucket;
     token_bucket_deep;
+}
+
+#[test]
+fn newcomers_who_wait_for_earlier_downloads_seldom_fill_a_backhaul() {
+    let reports = (1..=24).map(|seed| crate::play(crate::load("backhaul_shared", Some(seed))));
+    let broken = reports.filter(|it| !it.violations.is_empty()).count();
+    assert!(broken <= 6, "{broken} seeds of 24 break a promise");
 }
