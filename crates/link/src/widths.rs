@@ -18,6 +18,7 @@ use std::time::Duration;
 use muster_base::Bucket;
 use muster_base::{Random, Time, ms};
 
+use crate::datagram::DatagramKind;
 use crate::group::claims_voice;
 use crate::slices::{NARROW, cut};
 use crate::{Hail, Transmit, is_media};
@@ -134,10 +135,14 @@ impl Widths {
         if to.ip().is_multicast() && claims_voice(bytes) {
             self.await_camp_test(now, to);
         }
-        let seems_narrow = is_media(bytes)
-            && self.await_test(now, to)
-            && ((self.narrow_at.is_some() && self.is_own_end_suspect())
-                || self.takes_precaution(now, to));
+        let seems_narrow = match DatagramKind::of(bytes) {
+            Some(DatagramKind::Media) => {
+                self.await_test(now, to)
+                    && (self.is_own_end_suspect() || self.takes_precaution(now, to))
+            }
+            Some(DatagramKind::Control) => self.is_own_end_suspect() && self.await_test(now, to),
+            _ => false,
+        };
         let narrow = match to.ip().is_multicast() {
             true => self.paths.iter_mut().find(|(_, path)| path.near && path.is_sliced(now)),
             false => self.paths.range_mut(to..=to).find(|(_, path)| path.is_sliced(now)),
@@ -195,7 +200,7 @@ impl Widths {
     /// One narrow path may be so at its far end, unless it lies within our own camp.
     fn is_own_end_suspect(&self) -> bool {
         let narrow = || self.paths.values().filter(|path| path.narrow > 0);
-        narrow().count() > 1 || narrow().any(|path| path.near)
+        self.narrow_at.is_some() && (narrow().count() > 1 || narrow().any(|path| path.near))
     }
 
     fn expects_narrow(&self, now: Time) -> bool {
