@@ -139,7 +139,9 @@ impl Membership {
     /// come in after the commit that we lack.
     fn key_is_lost(&self, now: Time, net: &dyn Net, wanted_since: Time) -> bool {
         let since = wanted_since.max(self.downloading_at(net).unwrap_or_default());
-        let patience = KEY_PATIENCE[usize::from(net.pressure(now).past == Past::Short)];
+        let seat = self.view().and_then(|view| view.seat_of(self.me)).filter(|_| !self.has_key());
+        let may_come = !seat.is_some_and(|seat| self.catch_up.is_outdated(seat.since));
+        let patience = KEY_PATIENCE[usize::from(may_come && net.pressure(now).past == Past::Short)];
         now - since > patience + 4 * self.fetch_trip(now, net)
     }
 
