@@ -272,6 +272,11 @@ mod tests {
         Transmit { to, bytes: vec![DatagramKind::Media as u8; NARROW + 1] }
     }
 
+    fn reply(widths: &mut Widths, at: Time, to: SocketAddr, long: u8) {
+        let Width { secret: [a, b, c, d, e, f], test: (test, _), .. } = widths.paths[&to];
+        widths.handle_reply(at, Hail([a, b, c, d, e, f, test, long]));
+    }
+
     #[test]
     fn a_large_mesh_tests_few_of_its_paths_however_many_complain() {
         let (mut widths, mut tests) = (Widths::default(), 0);
@@ -286,13 +291,29 @@ mod tests {
     }
 
     #[test]
+    fn long_multicast_has_its_camp_tested_until_one_answers_though_nobody_complains() {
+        let (mut widths, mut random) = (Widths::default(), Random::replayable([0; 32]));
+        let (to, mut tested) = (SocketAddr::from(([239, 192, 0, 1], 7461)), 0);
+        let whole = (0..50).map(|turn| Time::default() + ms(60 * turn)).filter(|&now| {
+            let bytes = vec![DatagramKind::Group as u8; NARROW + 1];
+            let is_whole = widths.fit(now, Transmit { to, bytes }).is_some();
+            if widths.poll_untested_group().is_some() {
+                tested += 1;
+                widths.suspect(now, listener(tested), true, &mut random);
+                // The first test is lost.
+                if tested > 1 {
+                    reply(&mut widths, now, listener(tested), 0);
+                }
+            }
+            is_whole
+        });
+        assert_eq!((whole.count(), tested), (6, 2));
+    }
+
+    #[test]
     fn a_long_hail_that_was_overtaken_leaves_other_paths_unsliced() {
         let (mut widths, mut random) = (Widths::default(), Random::replayable([0; 32]));
         let now = Time::default() + FIRST_PAUSE;
-        let reply = |widths: &mut Widths, at, to, long| {
-            let Width { secret: [a, b, c, d, e, f], test: (test, _), .. } = widths.paths[&to];
-            widths.handle_reply(at, Hail([a, b, c, d, e, f, test, long]));
-        };
         for to in [0, 1].map(listener) {
             assert!(widths.fit(now, bundle(listener(2))).is_some());
             for at in [Time::default(), now] {

@@ -22,6 +22,7 @@ found! {
     woken_talker;
     late_signer;
     bar_known_to_one;
+    narrow_and_jittery;
     narrow_camps;
     narrow_frames;
     narrow_to_a_camp;
