@@ -8,6 +8,7 @@ found! {
     camp_and_rest;
     half_on_one_radio: may_show("A radio can fill itself", [Gap], 0.1..=2.5);
     too_many_half_on_one_radio: shows("A radio can fill itself", [Gap], 0.1..=7.0);
+    multicast_stops_after_a_stall: shows("A radio can fill itself", [Gap], 1.9..=4.0);
     expel_no_multicast;
     teams_no_multicast;
     teams_slow_multicast;
