@@ -21,3 +21,6 @@
 | A port of an earlier design, in which all members tell each other of a backhaul's queue | On 1,500 fresh seeds `time` broke 18 times for 27, but `progress` 5 for 3, the worst gap was 9 s for 3.7, and three more tests failed |
 
 Views that are proposed ahead do not wait, nor do those before the first entrant is in touch. So a crowd that joins within 50 ms still fills its radio.
+
+On 1,500 fresh seeds of up to 12 peers, from 5510000000000, `time` broke 27 times before and 16 after, and `progress` 3 and 2, with no alarm of safety. The p99 to be on the air went from 3,500 to 3,641 ms,
+and the worst gap from 3.7 s to 4.6. The later build also has the fixes of [a backhaul's queue](backhaul-queue-passes-for-a-cut.md), [narrow radios](narrow-end-found-path-by-path.md), [an erased Welcome](waiting-for-an-erased-welcome.md), and some of votes and notes.

@@ -300,10 +300,10 @@ mod tests {
             if widths.poll_untested_group().is_some() {
                 tested += 1;
                 widths.suspect(now, listener(tested), true, &mut random);
-                // The first test is lost.
-                if tested > 1 {
-                    reply(&mut widths, now, listener(tested), 0);
-                }
+            }
+            // The first test is lost, and the next listener answers all of its own.
+            if tested > 1 {
+                reply(&mut widths, now, listener(tested), 0);
             }
             is_whole
         });
