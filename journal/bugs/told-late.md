@@ -52,3 +52,10 @@ A developer (a model) counted them again while 0.5.0 was being made, with a thro
   the word was true. In the fourth, 175000278, about 25 peers said the same. The others were not read.
 
 No false refusal was shown, and nothing was changed.
+
+One was shown later, with real processes: six came up together, while one after another was stopped for up to 0.6 s. In 4 of 144 runs somebody was told `cut_off`.
+The one that was traced still waited for a call, and had had a single answer with no quorum. Since a call of one that gives way now says so, none who waited was told in 240 runs.
+A second's patience for those who wait was tried too, and dropped, since no test failed without it.
+
+In 4 of those 240, and in 8 of 240 with that patience, a *seated* member of a call of two to four was told. By reading, that is `is_losing_quorum`, which speaks as soon as
+somebody waits and a needed voter is silent. It was left as it is.
