@@ -18,7 +18,8 @@ These files have the causes and the failed tries for each of the README's [known
 | Old disks forget a bar | [bar-lost-with-old-disks](bar-lost-with-old-disks.md) |
 | Altered code can use a revoked device's ticket | [revoked-device-invites-a-listener](revoked-device-invites-a-listener.md) |
 | A revoked newcomer can hear guests | [revocation-told-once](revocation-told-once.md) |
-| The expelled can invite a listener, or may not be told | [removed-keep-a-say](removed-keep-a-say.md) |
+| A regrouper misses a revocation | [revocation-told-once](revocation-told-once.md) |
+| The expelled can invite a listener | [removed-keep-a-say](removed-keep-a-say.md) |
 | A leaver can return on a cancelled ticket | [leaver-listed-as-dropped](leaver-listed-as-dropped.md) |
 | A restart can forget part of a vote | [votes-that-ended-wrongly](votes-that-ended-wrongly.md) |
 | One person's bar keeps two calls apart | [expelled-by-a-minority](expelled-by-a-minority.md) |

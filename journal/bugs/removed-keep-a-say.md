@@ -14,7 +14,5 @@
 
 ## Still open
 
-- The guests of an expelled device hear a later call that has not barred it. It can seat them itself, and no view says who invited whom. To keep sound from every guest there would deafen good ones too, and was not tried.
-  `a_guest_of_the_expelled_hears_nobody_who_has_the_bar` is marked. With altered code, so does the guest of a device whose expulsion is held up.
-- A device that was expelled while away is not told so once the call has closed, and stays cut off. It was not traced.
-  `whoever_was_expelled_before_a_blackout_is_told_on_its_return` is marked.
+The guests of an expelled device hear a later call that has not barred it. It can seat them itself, and no view says who invited whom. To keep sound from every guest there would deafen good ones too, and was not tried.
+`a_guest_of_the_expelled_hears_nobody_who_has_the_bar` is marked. With altered code, so does the guest of a device whose expulsion is held up.

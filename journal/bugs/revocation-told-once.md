@@ -22,3 +22,6 @@ A member's word now keeps a guest's sound from a device for good, where it did s
 
 **What remains.** A device that the call has never listed is warned of only once it is proposed. If that warning is lost, or the leader's own vote suffices, it hears a guest until the warning comes. `a_revoked_newcomer_hears_no_guest_before_the_warning` is marked.
 To close that, guests would have to be given all of an organisation's notices. Having guests refuse a revoked device at their doors was not taken: their word would then decide a list without their people.
+
+Somebody who has regrouped talks on in the old call for 15 s, and is not warned there. Seed 580 of the random shifts shows it, the only one of 1,000 to fail, and `a_regrouper_is_warned_in_the_call_that_still_hears_it` is marked.
+The first guess, that the check had mixed up two calls, was wrong. No fix was tried.

@@ -12,6 +12,8 @@
 
 **Cost.** One more kind of message. A question that only a dropped member could carry stays open until it lapses.
 
+**Against the build before these fixes,** and those of bars and tickets, on 600 seeds of up to 12 peers from 4747000020000: ten failed on each, with no alarm of safety. The newer build had other fixes too.
+
 ## Still open
 
 Each has a marked test. In all three, those who are left cannot tell an open vote from one that has ended.

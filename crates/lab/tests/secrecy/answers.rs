@@ -240,13 +240,11 @@ fn a_hang_up_holds_in_a_relative_though_its_only_witness_restarts_on_the_way() {
 
 #[test]
 fn whoever_was_expelled_before_a_blackout_is_told_on_its_return() {
-    muster_known::issue("The expelled may not be told", "is not told", || {
-        let mut call = call_of(5, 5);
-        move_to_expel(call.split(&["0-3", "4"]).becomes_call_of("0-3", 5_000), 0, 4);
-        call.vote("1,2", true).advance(2_000).restart("0-3", "intact").advance(500);
-        call.becomes_call_of("0-3", 5_000).advance(5_000).heal().advance(30_000);
-        assert!(call.calls(4).is_empty(), "it is not told");
-    });
+    let mut call = call_of(5, 5);
+    move_to_expel(call.split(&["0-3", "4"]).becomes_call_of("0-3", 5_000), 0, 4);
+    call.vote("1,2", true).advance(2_000).restart("0-3", "intact").advance(500);
+    call.becomes_call_of("0-3", 5_000).advance(5_000).heal().advance(30_000);
+    assert!(call.calls(4).is_empty(), "it is not told");
 }
 
 /// A full disk holds the expulsion up, and a newcomer's no would undo it.

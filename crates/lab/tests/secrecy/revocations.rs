@@ -231,3 +231,14 @@ fn a_revoked_newcomer_hears_no_guest_before_the_warning() {
         assert!(call.last_played_if_any(5, 0).is_none(), "it has heard a guest");
     });
 }
+
+#[test]
+fn a_regrouper_is_warned_in_the_call_that_still_hears_it() {
+    muster_known::issue("A regrouper misses a revocation", "still hears", || {
+        let mut call = with_guests(6, 6);
+        call.make("3-5", "kill").advance(4_000).command(2, Peer::regroup).unwrap();
+        revoke(call.advance(1_000), 0, LOST);
+        assert!(call.advance(5_000).hears(0, 2));
+        assert!(!call.hears(LOST, 2), "it still hears the regrouper");
+    });
+}
