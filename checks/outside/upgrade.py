@@ -7,7 +7,7 @@ from pathlib import Path
 
 from channels import revive
 from network import Network
-from office import CHANNEL, Office, on_channel
+from office import CHANNEL, Office, callsign, on_channel
 from peer import Peer
 from scene import Scene, Skipped
 from tablets import give
@@ -46,11 +46,17 @@ def upgrade(scene: Scene) -> None:
         for person, status in ((outcast, 15), (tablet, 40)):
             scene.exits(TOPIC, "bars and notices outlive an upgrade", person, status)
         for member, before in zip(members, logs):
-            lost = before - rows(member)
+            after = rows(member)
+            # 0.2.0 gave these rows the notice's callsign, and 0.3.0 did not. Their files are alike.
+            noticed = tablet.name, callsign(tablet)
+            after |= {(*row[:-1], "None") for row in after if row[-2:] == noticed}
+            lost = before - after
             scene.claim(TOPIC, "an old log keeps its rows", bool(before) and not lost, lost)
             text = member.command("log", form=()).out
             revoked = re.findall(r"\[revoked] (\w+) \S+ was expelled", text)
-            held = revoked == [tablet.name] and "[guest]" not in text
+            # The first release logged no card or notice.
+            had_papers = any(row[-1] != "None" for row in before)
+            held = revoked == [tablet.name] * had_papers and "[guest]" not in text
             scene.claim(TOPIC, "a log marks the revoked, and no card holder as a guest", held, text)
         members[0].kill()
         revive(office, members[0], "wiped")
@@ -70,5 +76,5 @@ def upgrade(scene: Scene) -> None:
 
 
 def rows(peer: Peer) -> set[tuple[str, ...]]:
-    fields = "event", "call", "view", "device", "time", "name", "callsign", "seconds", "members"
+    fields = "event", "call", "view", "device", "time", "seconds", "members", "name", "callsign"
     return {tuple(str(row.get(field)) for field in fields) for row in peer.command("log").events}
