@@ -135,6 +135,11 @@ fn the_homes_of_format_5_open_whole() {
     open_whole(FIFTH);
 }
 
+#[test]
+fn the_homes_of_todays_format_open_whole() {
+    open_whole(TODAYS);
+}
+
 /// In an earlier format each goes on in a successor of their own, and one then moves to the other's.
 fn open_whole(format: &str) {
     let [ann, bob] = ["Ann", "Bob"].map(|name| saved_in(format, name));
@@ -148,7 +153,7 @@ fn open_whole(format: &str) {
     let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
     bobs.args(["--via", &address]);
     let mut bobs = Process::spawn(bobs);
-    if format == FIFTH {
+    if [FIFTH, TODAYS].contains(&format) {
         // These are copies of the homes that held the seats, so they cannot close the call.
         anns.until("refused", |event| event["reason"] == "cut_off");
         ann.ask(&["regroup", "Saved"]);
