@@ -120,6 +120,16 @@ def heard_from_one_who_catches_up(history: History) -> None:
     add_view(history, hearing.at - 2, speaker, last, 1, {hearing.who})
 
 
+def gained_by_one_who_has_no_seat(history: History) -> None:
+    """A speaker knows that it is dropped, and talks to a newcomer of a view from before that."""
+    hearing, speaker, last = steady_pair(history)
+    history.entries.append(Entry(hearing.at - 3, "", "split", {"side": []}))
+    add_view(history, hearing.at - 3, speaker, last, 1, {hearing.who})
+    add_view(history, hearing.at - 2.5, "another", last, 3, {hearing.who, speaker})
+    history.entries.append(Entry(hearing.at - 2.2, speaker, "phase", {"phase": "returning"}))
+    add_view(history, hearing.at - 2, speaker, last, 2, set())
+
+
 def removed_and_heard_after_a_split(history: History) -> None:
     """A member who has kept its seat plays one whom it has removed, and who was on its side."""
     hearing, speaker, last = steady_pair(history)
@@ -337,6 +347,7 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.only_the_seated_hear, late_with_frames_from_after_the_seat),
     (judges.only_the_seated_hear, heard_from_an_older_view),
     (judges.only_the_seated_hear, heard_from_one_who_catches_up),
+    (judges.only_the_seated_hear, gained_by_one_who_has_no_seat),
     (judges.only_the_seated_hear, removed_and_heard_after_a_split),
     (judges.no_false_alarm, fork_alarm),
     (judges.the_barred_hear_nothing, barred_and_hearing),

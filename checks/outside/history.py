@@ -104,9 +104,13 @@ class History:
             for view in self.views(who, call) if who else firsts:
                 first, seated = self.first_reports[call, view.data["number"]].at, self.seated(view)
                 if who and self.is_stale(view) and not self.all("turmoil"):
-                    # It gains no listener by this one, and talks on to those who are with it.
-                    with_it = {o for o in before if self.splits_beside(who, o, first, view.at)}
-                    seated = before & (seated | with_it)
+                    # It talks on to those who are with it. It gains no listener but one of those,
+                    # and none once it knows that it has lost its seat.
+                    known = before | seated
+                    with_it = {o for o in known if self.splits_beside(who, o, first, view.at)}
+                    phase = self.last(who, "phase", view.at)
+                    gained = seated & with_it if phase and phase.data["phase"] == "live" else set()
+                    seated = (before & (seated | with_it)) | gained
                 voted = max(first, self.learnt(view))
                 for gone in before - seated:
                     spans[gone][-1].end = view.at
