@@ -146,7 +146,7 @@ test("a page takes a ticket in the middle of a call, and finds each later peer b
   await button(page, "Start a call").waitFor();
   // The first key may have been shown to whoever had the port in between.
   await page.goto(address);
-  await sees(page, "Muster is not answering");
+  await sees(page, "This page's key has expired");
 });
 
 test("a pedal talks while it is held, a second raises an alert, and losing it mutes", async (t) => {
