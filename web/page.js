@@ -149,6 +149,7 @@ function end(why) {
   if (scene) sound.stop();
   scene = undefined;
   const isPassing = why === LOST && settings?.isRestarting();
+  if (isPassing) problem = "";
   const ending = isPassing ? RESTARTING : { ...why, detail: `${why.detail} ${NEW_PAGE}` };
   const nothing = { me: "", desk: null, ring: null, standby: null, calls: [], sound: false };
   draw({
