@@ -8,6 +8,9 @@
 
 **Fix.** A screen's repeat is given up once it has waited for 3 s, and the screen says so. The command still waits, since its user sees that and can stop it.
 
+**The first fix only said that it gave up.** The queue noticed a command's going, but not a screen's, so the newcomer still heard the sentence.
+The tester's script showed that. The first test missed it, since it read only the screen. The queue now notices both, and the test admits a newcomer, who must hear nothing.
+
 **Test.** "what nobody can hear again is given up", in `stale.test.js`.
 
 **Cost.** A repeat that finds no room for 3 s must be asked for again.

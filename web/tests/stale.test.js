@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { button, enrol, enrolAll, eventually, hold, Peer, sees } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
@@ -139,4 +140,8 @@ test("what nobody can hear again is given up, and does not wait for a newcomer",
   await page.mouse.up();
   await button(page, "Say it again").tap();
   await sees(page, "That was not said again");
+  const cy = await ana.admit("Cy", `--speaker=${ana.home}/cy.wav`);
+  await eventually("Cy listens", () => ana.ask("status").calls[0].listeners.length);
+  await sleep(3000);
+  assert.deepEqual(cy.ask("replay", "--list").transmissions, []);
 });

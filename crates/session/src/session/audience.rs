@@ -109,9 +109,10 @@ impl Readers {
                 .any(|waiter| !matches!(waiter.until, Until::Seated | Until::Said(_)))
     }
 
-    /// The command that waits for this, unless it has gone.
+    /// The command or screen that waits for this, unless it has gone.
     pub fn waiter(&mut self, until: Until) -> Option<&mut Waiter> {
-        self.waiters.iter_mut().find(|it| it.until == until && !it.sink.is_abandoned())
+        let is_there = |it: &Waiter| it.sink.is_read() && !it.sink.is_abandoned();
+        self.waiters.iter_mut().find(|it| it.until == until && is_there(it))
     }
 
     /// The calls in which a command waits for this.
@@ -119,10 +120,12 @@ impl Readers {
         self.waiters.iter().filter(|waiter| waiter.until == until).map(|w| w.call).collect()
     }
 
-    /// Those in which such a command has been stopped.
+    /// Those in which every such command has been stopped.
     pub fn abandoned(&self, until: Until) -> Vec<CallId> {
-        let stopped = self.waiters.iter().filter(|it| it.until == until && it.sink.is_abandoned());
-        stopped.map(|waiter| waiter.call).collect()
+        let is_running = |it: &Waiter| it.until == until && !it.sink.is_abandoned();
+        let mut calls = self.awaited(until);
+        calls.retain(|call| !self.waiters.iter().any(|it| it.call == *call && is_running(it)));
+        calls
     }
 
     /// Tells the followers.
