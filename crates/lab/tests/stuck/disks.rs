@@ -76,3 +76,21 @@ fn nor_does_one_that_goes_bad_just_before_the_regroup() {
         call.within(15_000, |call| !call.status(1).unwrap().writable);
     }
 }
+
+/// The crowd's joins have filled the radio, and slow disks hold up the view for another's leave.
+#[test]
+fn one_who_hangs_up_on_a_full_radio_and_asks_again_at_once_is_soon_back() {
+    for_seeds(0..6, |seed| {
+        let radio =
+            "name = 'r', members = '0-9', kbit = 2600, packet_us = 1500, multicast_kbit = 650";
+        let mut call =
+            Incident::by_hand_with(10, &format!("seed = {seed}\nradio = [{{ {radio} }}]"));
+        let ticket = call.fall_silent().start(0, false);
+        call.join("1-9", &ticket).advance(15_000);
+        let [.., other, person] = call.members(0)[..] else { panic!("no call has formed") };
+        set_disk(&mut call, "0-9", "sync_ms = 4000").command(other, Peer::leave).unwrap();
+        call.advance(200).command(person, Peer::leave).unwrap();
+        call.advance(50).join(&person.to_string(), &ticket).advance(3_000);
+        assert_eq!(call.phase(person), Some(Phase::Live));
+    });
+}

@@ -190,7 +190,7 @@ impl Membership {
             (Intent::Rejoining, Some(_))
                 if self.leave_dropped_at.is_some()
                     || self.is_indispensable(&self.me.0)
-                    || self.telling.is_overdue(now) && net.pressure(now).past == Past::Short =>
+                    || net.pressure(now).past == Past::Short =>
             {
                 self.acts.withdraw(|_| true);
                 self.agenda.withdraw_leave(self.me.0);
