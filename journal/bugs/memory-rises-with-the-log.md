@@ -1,0 +1,7 @@
+# Memory rose after ten minutes of views
+
+**Found by** a tester (a model): [from 12 to 47 MB](../promise-check.md), and then no higher.
+
+**Cause,** from reading. Before the log deletes a file, it parses all its files to see what must be kept. That is bounded by the log's size, and is no leak. It was not changed, or measured again.
+
+**The protocol alone** was soaked for 30 minutes at `fd6b2eea`, and then stopped, so its promises were not checked. In each ten minutes the median peer had 4.5, 5.0 and 5.2 MB of anonymous memory, and the largest sample was 7.6 MB. That slows, but is not shown to stop.
