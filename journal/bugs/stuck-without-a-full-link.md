@@ -11,7 +11,9 @@ The first two have marked tests in `stuck/open.rs`.
 | --- | --- | --- |
 | A full disk joins a call of one, and nobody else can | It is seated so that the two can talk, and has no vote | A closing that withholds its seat until a third has one. It was not tried |
 | A crowd that dies freezes a call that is under half a second old | [Its members count as part of the crowd](../crowds-that-vanish.md) | A wait of 100 ms for each doubling |
-| A merge waits 15 s, on one seed | The winner has itself voted for a move that came to nothing, and withdraws that only then | Not traced further |
+| A merge waits 15 s | The winner has itself voted for a move that came to nothing, and [one of those voters is still there](vote-to-move-outlives-its-voters.md) | A shorter wait, which slow moves would pay for. It was not tried |
+| Seeds 1000000000041 and 1000000000266 tell somebody late | It is beside a member of another branch, and says `unreachable` | Not traced further |
+| Seed 7730000020732 leaves somebody out after a Regroup | Tickets of two frozen branches lead people to and fro | Not traced further |
 | Newcomers who had hung up and forgotten the call were seated, and froze it, on one seed with a thin uplink | Their requests outlived the time for which a leaver waits | Not traced further |
 | Seed 7710000003528: a call of two needs a Regroup | One hung up on an old disk, caught up as far as a view of itself alone, and forgot the call as its last member | Asking once more for a later view. It was not tried |
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use muster_base::{CallId, Time, ms};
 
-use crate::{Course, Heading, ViewNumber};
+use crate::{Course, Heading, TELL_BY, View, ViewNumber};
 
 /// A branch that still has its quorum so long after its vote has not merged after all.
 const MERGE_LASTS: Duration = ms(15_000);
@@ -45,8 +45,10 @@ impl Merger {
         is_news
     }
 
-    pub fn has_lapsed(&self, now: Time, quorate_for: Duration) -> bool {
-        (now - self.seen.1).min(quorate_for) > MERGE_LASTS
+    /// Those who were seated after the vote get less time, since no relative merges into ours meanwhile.
+    pub fn has_lapsed(&self, now: Time, view: &View, quorate_for: Duration) -> bool {
+        let has_voters = view.seats.iter().any(|seat| seat.since <= view.course.since);
+        (now - self.seen.1).min(quorate_for) > if has_voters { MERGE_LASTS } else { TELL_BY }
     }
 
     /// Takes the guide's word that it has gone on to `relative`, unless that comes too late. Gives

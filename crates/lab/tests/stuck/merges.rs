@@ -70,3 +70,24 @@ fn one_who_hangs_up_in_a_frozen_call_and_asks_again_can_regroup_at_once() {
     let ticket = call.advance(100).invite(0);
     call.join("2", &ticket).becomes_call_of("0,2", 1_000);
 }
+
+/// Until then no relative would merge into it.
+#[test]
+fn a_call_in_which_nobody_is_left_who_voted_to_move_soon_stays() {
+    for_seeds(0..4, |seed| {
+        let mut call = three_beside_four(seed);
+        call.split(&["1,2", "3-6"]).within(10_000, |call| call.calls(0) == call.calls(3));
+        let ticket = call
+            .split(&["0-2,7,8", "3-6"])
+            .advance(1_000)
+            .split(&["1,2,7,8", "0,3-6"])
+            .advance(3_000)
+            .invite(1);
+        call.join("7,8", &ticket).within(3_000, |call| call.members(7).contains(&8));
+        for person in [1, 2] {
+            call.advance(500).command(person, Peer::leave).unwrap();
+        }
+        call.within(3_000, |call| call.members(7).len() == 2);
+        assert!(call.advance(3_000).status(7).unwrap().view.unwrap().course.heading.is_none());
+    });
+}

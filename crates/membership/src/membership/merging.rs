@@ -117,7 +117,7 @@ impl Membership {
             }
             self.follow_heading(None, Lead::Headed);
         }
-        let has_lapsed = self.merger.has_lapsed(now, self.presence.quorate_for(now));
+        let has_lapsed = self.merger.has_lapsed(now, view, self.presence.quorate_for(now));
         let is_asked = self.acts.any(|act| matches!(act, Act::Head(..)));
         if (self.heading().is_none() || has_lapsed && view.leader == self.me.0) && !is_asked {
             self.sign_heading(None);
