@@ -20,4 +20,4 @@ So the known issue stands, and a change of timing can still fail that test. On 0
 
 **What failed.** A sweep of former members for whoever asks anew showed no clear gain, and was left out.
 
-**Cost.** None was measured.
+**Cost.** On 600 fresh seeds with a radio or a cap, `time` failed 19 before and 22 after, which luck can give, and `progress` 2 and 1.
