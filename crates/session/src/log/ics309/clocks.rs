@@ -16,6 +16,8 @@ use crate::log::story::Happening;
 
 /// A smaller difference between clocks may be the network's delay, and is not worth a remark.
 const UNREMARKED: SignedDuration = SignedDuration::from_secs(5);
+/// Landmarks that either of two runs saw this close together count as one.
+const BURST: SignedDuration = SignedDuration::from_millis(300);
 
 /// One log's row.
 pub struct Sighting {
@@ -101,7 +103,13 @@ impl Landmarks {
 
     /// The time of each row of a run that shares a landmark.
     fn times(&self, run: &Run) -> Vec<Timestamp> {
-        let shared = Vec::from_iter(self.shared(run));
+        let mut shared = Vec::from_iter(self.shared(run));
+        // What waited through a stall comes all at once, and must not outvote what came on time.
+        shared.dedup_by(|next, one| {
+            let here = reading(&run.rows[next.0]).duration_since(reading(&run.rows[one.0]));
+            let there = here + next.1 - one.1;
+            run.rows[one.0].steady.is_some() && here.min(there.abs()) < BURST
+        });
         let time = |(at, row): (usize, &Row)| {
             let next = shared.partition_point(|it| it.0 <= at);
             if row.steady.is_none() {

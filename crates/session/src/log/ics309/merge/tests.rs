@@ -129,6 +129,20 @@ fn each_setting_of_a_clock_is_remarked_on_and_changes_no_order() {
 }
 
 #[test]
+fn talk_that_waited_through_a_short_stall_moves_no_clock() {
+    let log = |run, wakes: u32| {
+        let heard = [10, 20, 21, 22, 30].map(|said: u32| {
+            let at = if said < 20 { said } else { said.max(wakes) };
+            let (steady, device) = (Some((run, u64::from(at) * 1_000_000)), Some(said.to_string()));
+            Row { steady, device, ..numbered(at.into(), 50 * said) }
+        });
+        heard.to_vec()
+    };
+    assert_eq!(merged([log(1, 0), log(2, 22)]).0, [10, 20, 21, 22, 30].map(|at| (at, 1, 2)));
+    assert_eq!(merged([log(2, 22), log(1, 0)]).0, [10, 20, 21, 22, 30].map(|at| (at, 1, 2)));
+}
+
+#[test]
 fn a_row_links_to_the_recorder_that_has_most_of_it() {
     let log = |seconds, file: &str| Log {
         rows: vec![view(0.0, 2), Row { recording: Some(file.into()), ..talk(5.0, "01", seconds) }],
