@@ -15,6 +15,12 @@ export function openMicrophone() {
   return navigator.mediaDevices.getUserMedia({ audio });
 }
 
+/** Some browsers will not say. */
+async function isMicrophoneAllowed() {
+  const permission = await navigator.permissions?.query({ name: "microphone" }).catch(() => {});
+  return permission?.state === "granted";
+}
+
 /** Why there is no microphone. @param {unknown} error */
 export function explain(error) {
   const cause = error instanceof Error && CAUSES[error.name];
@@ -106,8 +112,10 @@ export class Sound {
   }
 
   async #listen() {
+    // A card that came and went at once would move the buttons under a finger.
+    const cause = (await isMicrophoneAllowed()) ? "" : ASKING;
     if (this.#microphone) return this.#report();
-    this.#drop(ASKING);
+    this.#drop(cause);
     try {
       const mediaStream = await openMicrophone();
       this.#drop("");

@@ -8,4 +8,8 @@ The refusal itself was not caught, so that last step is inferred.
 
 **Fix.** While a page is open, the peer does not tell of the sound card that the page stands in for. The page tells of its own microphone, and the button still says when there is none.
 
-**Test.** "nor is it told so while it takes up the sound for a call", in `desk.test.js`. **Cost.** None.
+**That was one cause of two,** and the test failed again under load. At each call's start the page also showed "Allow the microphone" while it opened one that was allowed already.
+That card hid Invite without moving it. With the microphone slowed by 100 to 850 ms, a probe caught the refusal itself in one run of six: the test aimed
+while the card was up, and tapped 430 ms after it went. The page now shows the card only if the browser does not say that the microphone is allowed. The probe then lost no tap in six runs.
+
+**Tests.** "nor is it told so while it takes up the sound for a call" and "a page does not ask for a microphone that it is allowed", in `desk.test.js`. **Cost.** None.

@@ -172,3 +172,29 @@ test("nor is it told so while it takes up the sound for a call", async (t) => {
   await sees(page, "Hold to talk");
   assert.deepEqual(await told.jsonValue(), []);
 });
+
+test("a page does not ask for a microphone that it is allowed", async (t) => {
+  const [ana] = enrol(t, "Ana,A-1,", "Ben,B-2,");
+  const page = await (await ana.up()).page();
+  const told = await page.locator("#trouble p").evaluateHandle((trouble) => {
+    const all = /** @type {string[]} */ ([]);
+    const watch = new MutationObserver(() => all.push(trouble.textContent));
+    watch.observe(trouble, { childList: true });
+    return all;
+  });
+  await button(page, "Start a call").tap();
+  await sees(page, "Alone in the call");
+  await sees(page, "Hold to talk");
+  assert.doesNotMatch(String(await told.jsonValue()), /Allow the microphone/);
+});
+
+test("a page asks for the microphone while the browser does", async (t) => {
+  const page = await (await new Peer(t, "Ana").start("call")).page();
+  await sees(page, "Hold to talk");
+  await page.addInitScript(() => {
+    Object.defineProperty(PermissionStatus.prototype, "state", { value: "prompt" });
+    navigator.mediaDevices.getUserMedia = () => new Promise(() => {});
+  });
+  await page.reload();
+  await sees(page, "Allow the microphone");
+});
