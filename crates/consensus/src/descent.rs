@@ -80,9 +80,7 @@ impl Legacy {
             .map(|(device, name)| Arc::new(Absentee { device, name, since, dropped: true }))
             .collect();
         forget_oldest(&mut absent, true, most_dropped(seats.len()));
-        // One who goes on alone does so on purpose.
-        let rung = self.charter.rung && seats.len() > 1;
-        let first = Content::first(Charter { call, ancestors, rung, ..self.charter }, seats);
+        let first = Content::first(Charter { call, ancestors, ..self.charter }, seats);
         Content { barred: Arc::new(self.barred), absent, tickets: self.tickets, ..first }
     }
 }

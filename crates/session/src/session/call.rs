@@ -27,6 +27,8 @@ pub struct ShownCall {
     /// The channel that it is a call of, or stands in for.
     pub channel: Option<Channel>,
     pub rung: bool,
+    /// Whether a ring has led to it, or it has seated this peer with another, since the start.
+    pub was_connected: bool,
     /// The channel's call that the peer moved here from.
     pub came_from: Option<CallId>,
     /// The last view that seated this peer.
@@ -91,6 +93,7 @@ impl ShownCall {
             stage,
             channel: None,
             rung: false,
+            was_connected: false,
             came_from: None,
             view: None,
             hearing: SpeakerCounts::default(),
@@ -166,6 +169,7 @@ impl ShownCall {
         if self.is_shown() || self.stage == CallStage::Spare && view.seats.len() > 1 {
             self.stage = CallStage::Wanted;
         }
+        self.was_connected |= view.seats.len() > 1;
         self.stands_in = false;
         self.milestones.pass(&view);
         self.view = Some(view);

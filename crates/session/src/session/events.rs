@@ -159,6 +159,7 @@ impl Session {
             (new.hearing, new.urgent_until) = (old.hearing, old.urgent_until);
             new.is_urgent_unsent = old.is_urgent_unsent;
         }
+        new.was_connected |= old.was_connected;
         new.owes_cancel |= old.cancelling;
         new.cancelling |= old.cancelling;
         new.early_presses.extend(old.early_presses);

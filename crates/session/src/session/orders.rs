@@ -169,9 +169,9 @@ impl Session {
                 // Channels are always there, so any other call is the one that is meant.
                 let rank = |status: &CallStatus| {
                     let call = &self.calls[&status.call];
-                    // A rung call that was saved counts only once the peer is back in it.
-                    let is_dead =
-                        call.rung && call.view.is_none() && !self.rings.is_connecting(status.call);
+                    // A rung call that was saved counts only once the peer has had company in it.
+                    // It then goes on counting, or a channel would get what was meant for one.
+                    let is_dead = call.rung && !call.was_connected;
                     (
                         !is_dead,
                         call.rung,

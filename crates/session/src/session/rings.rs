@@ -135,8 +135,8 @@ impl Session {
                 caller.for_each(|who| self.standby.desk.note_caller(cx.now, who));
             }
             RingState::Connecting(call) => {
-                self.calls
-                    .insert(call, ShownCall { muted: true, ..ShownCall::new(CallStage::Wanted) });
+                let new = ShownCall::new(CallStage::Wanted);
+                self.calls.insert(call, ShownCall { muted: true, was_connected: true, ..new });
                 self.rings.connecting = Some((ring.id, call));
                 // What is said from now on is meant for one person.
                 let talk =
