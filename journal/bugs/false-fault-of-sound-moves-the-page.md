@@ -13,3 +13,6 @@ That card hid Invite without moving it. With the microphone slowed by 100 to 850
 while the card was up, and tapped 430 ms after it went. The page now shows the card only if the browser does not say that the microphone is allowed. The probe then lost no tap in six runs.
 
 **Tests.** "nor is it told so while it takes up the sound for a call" and "a page does not ask for a microphone that it is allowed", in `desk.test.js`. **Cost.** None.
+
+**Not done.** By its code, a handset's page still shows that card each time it opens the microphone.
+And "frozen channels share one card", in `room.test.js`, failed once on five badly overloaded cores: "Regroup TEAM-12" was not there after the tap on "Show them". That is not traced.
