@@ -23,3 +23,5 @@ the relatives, and so what they tell.
 [That guess](approved-unasked.md) is for the second release, which does not mark a device's own question, and its signed yeses look the same. To
 drop it would name people who were never asked. To end it where the bar was lifted needs a new kind of line, which no export could prove.
 `a_second_vote_by_people_is_logged_as_theirs` is marked.
+
+**As of 0.5.0,** the tests that are called marked above pass with no mark.

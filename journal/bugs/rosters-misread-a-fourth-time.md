@@ -33,3 +33,5 @@ well-quoted note is refused if its last line has two commas and ends in a comma 
 
 **Still open.** The last check found that those names are compared to the letter. So `Cy Ng` and `CY NG` on two swapped rows pass (`a_swap_on_two_rows_is_seen_however_the_name_is_spelt`, marked), and one person's two sound rows on a channel of their own can be refused.
 Folding the case would mend that example, but not `Cy` beside `Cy (spare)`, which has the same cells as two leads who share a channel. Each of four rules has traded one such roster for another.
+
+**As of 0.5.0,** the tests that are called marked above pass with no mark.

@@ -18,3 +18,5 @@ and `two_who_can_talk_stay_in_a_frozen_call`.
 
 **Still open,** as before the fix, and found by the next tester. Two who were dropped together have no seats, so they are no company for each other, though
 they talk. If the call has frozen, they are hung up after a minute. `two_who_were_dropped_together_and_can_talk_stay_in_a_frozen_call` is marked.
+
+**As of 0.5.0,** the tests that are called marked above pass with no mark.

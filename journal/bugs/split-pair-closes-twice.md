@@ -1,6 +1,6 @@
 # A split call of two closed on both sides
 
-**Open. Found by** the check from outside, in the record of two replays that passed.
+**Mended since: its test passes with no mark. Found by** the check from outside, in the record of two replays that passed.
 
 **How it showed.** A call of two was split, and beside each member a spare tablet came on with the other's card. Each side closed the call
 unasked, into a successor of its own, and admitted a newcomer. One spare is enough if its partner then hangs up and crosses over. No view number had two lists,

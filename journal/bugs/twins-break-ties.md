@@ -37,3 +37,5 @@ the fix, but an older peer would have waited for a vote that never came.
 and one restart beside one death would freeze a call of four. `a_copied_home_and_an_old_disk_make_no_two_lists_of_one_number` in `muster-node` is marked for it.
 That was tried: the marked test then passes, and four of 331 `traps` fail, all of plain restarts. It was taken out, since it makes every ordinary crash at a tie pay for one misuse.
 A twin that runs the second release breaks ties as before, and so does one that saved its spare's seat under that release.
+
+**As of 0.5.0,** the tests that are called marked above pass with no mark.

@@ -132,7 +132,14 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
         };
         view.backlog.note_look(muster_node::now(), !burst.is_empty());
         let (is_text, was_typing) = (is_text(&burst), view.takes_text());
+        // A stall bunches all that was typed in it. A call for help at its end still counts.
+        let ends_in_alert =
+            view.backlog.is_old() && letters_of(&burst).to_lowercase().ends_with("ey");
+        let alert_at = burst
+            .iter()
+            .rposition(|it| ends_in_alert && letters_of([it]).eq_ignore_ascii_case("e"));
         for (at, event) in burst.into_iter().enumerate() {
+            let is_text = is_text && alert_at.is_none_or(|alert_at| at < alert_at);
             match event {
                 Event::Key(key) if key == CTRL_C => crate::signals::interrupt()?,
                 Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {}
@@ -173,11 +180,16 @@ fn read(bursts: &SyncSender<Vec<Event>>) -> io::Result<()> {
     Ok(())
 }
 
+/// The letters of some keys, without spaces.
+fn letters_of<'a>(events: impl IntoIterator<Item = &'a Event>) -> String {
+    let letters = events.into_iter().filter_map(|event| event.as_key_event()?.code.as_char());
+    letters.filter(|letter| *letter != ' ').collect()
+}
+
 /// Some terminals do not mark a paste. But no command is more than a letter and its `y`, and an
 /// urgent press may follow its channel's number. The number that ends an answer does not count.
 fn is_text(burst: &[Event]) -> bool {
-    let letters = burst.iter().filter_map(|event| event.as_key_event()?.code.as_char());
-    let typed = String::from_iter(letters.filter(|letter| *letter != ' '));
+    let typed = letters_of(burst);
     let command = typed.trim_end_matches(|letter: char| letter.is_ascii_digit());
     let is_answer = command.to_lowercase().ends_with(['y', 'n', 'a', 'd', 'k', 'j']);
     let letters = BTreeSet::from_iter(if is_answer { command } else { &typed }.chars());

@@ -29,6 +29,17 @@ fn a_text_whose_first_keys_come_in_a_bunch_is_sent_whole() {
 }
 
 #[test]
+fn an_alert_that_follows_other_keys_in_a_stall_is_raised() {
+    let mut window = Window::open("");
+    window.shows("e: alert");
+    window.bobs.signal(Signal::SIGSTOP);
+    sleep(Duration::from_secs(3));
+    window.types("uyey");
+    window.bobs.signal(Signal::SIGCONT);
+    assert_eq!(window.anns.next("alert")["name"], "Bob");
+}
+
+#[test]
 fn no_stray_key_keeps_the_microphone_from_being_muted() {
     let mut window = Window::open("");
     window.open_microphone();

@@ -23,6 +23,10 @@ impl Backlog {
         self.looked_at = now;
     }
 
+    pub fn is_old(&self) -> bool {
+        self.is_old
+    }
+
     /// Refuses an old act that would put the room on the air with nobody holding a button.
     pub fn admit(&self, act: &Gesture) -> Result<(), Failure> {
         match self.is_old && act.lapses() {
