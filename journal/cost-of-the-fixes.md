@@ -107,3 +107,19 @@ These stood in the manual. They are from `1e65104`, or `c6e5d78` for `no_multica
 
 In `teams_adrift`, teams of four crash and drift apart, and people take a second to tap Regroup. On eight seeds at `1e65104`,
 somebody in reach goes unheard (`mute_ms`) for 2.4 s at p99 (1.7-4.7; bound 3), and 3.1 s at worst (2.4-5.0; bound 5).
+
+## The fixes of 0.5.0
+
+Release builds of `dfecfb3c` and `91d2ca5e` took turns, three times each, on an idle machine of 32 cores. Each turn simulated `leader_dies` and `rekey_storm`, and then played `rekey_storm` with 58 real processes, all on their default seeds. Every run kept `time`.
+
+| | `dfecfb3c` | `91d2ca5e` |
+| --- | --- | --- |
+| Real: slowest to be on the air, ms | 192, 208, 204 | 261, 218, 262 |
+| Real: slowest rekey, ms | 114, 103, 99 | 148, 104, 153 |
+| Real: longest gap, ms | 60, 60, 60 | 60, 60, 120 |
+| Real: CPU for each frame, µs | 12.3, 13.5, 13.0 | 12.7, 13.1, 15.3 |
+| Simulated `leader_dies`: slowest rekey, ms | 221 | 355 |
+| Simulated `rekey_storm`: slowest to be on the air, ms | 183 | 187 |
+| CPU of a whole turn, s | 76, 82, 80 | 80, 84, 90 |
+
+Packets are the same within 0.5%. The slower tail of real joins is not traced.
