@@ -15,6 +15,7 @@ use crate::media::MediaContext;
 use crate::packet::{Item, ListenerReport};
 use crate::recap::Recap;
 use crate::routes::THRONG;
+use crate::speaking::are_taking_turns;
 use crate::stream::Stream;
 
 /// When a multicast stalls, only the members in so many seats after its speaker's complain at once.
@@ -78,7 +79,7 @@ impl Listening {
         // A crowd that is beyond our cap is about to be held.
         let futile = futile
             || (self.is_crowded() && cx.links.pressure(cx.now).cap.is_some_and(|cap| cap.busy));
-        if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile {
+        if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile && !are_taking_turns(cx) {
             // Whatever has hit one of many talkers has hit their other listeners too.
             let chorus = self.is_crowded() && self.hears_many_multicast(cx.now);
             self.complaints += if chorus { MAX_COMPLAINTS / 3.0 } else { 1.0 };
@@ -113,14 +114,14 @@ impl Listening {
         }
         let now = cx.now;
         let is_few = self.talkers <= super::SEVERAL && !cx.links.pressure(now).filled;
-        let is_throng = self.is_throng(cx);
+        let is_explained = self.is_throng(cx) || are_taking_turns(cx);
         for (speaker, stream) in self.streams.iter_mut() {
             let source = stream.multicast_by;
             // Anybody can forge a multicast that we cannot open, and none explains a stall of unicast.
             if stream.poll_lapse(now)
                 && stream.passed_by.is_none_or(|it| is_few && cx.links.is_near(&it))
                 && !self.on_hook
-                && !is_throng
+                && !is_explained
                 && !source.is_some_and(|it| cx.links.is_locked_out(now, &it))
             {
                 cx.links.miss_talk(now, speaker, source.is_some(), stream.talk.repeats);
