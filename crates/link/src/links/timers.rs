@@ -43,7 +43,9 @@ impl Links {
         self.knocks.expire(now);
         self.survey_whereabouts(now);
         self.common.is_crowd = self.is_crowd();
-        self.common.has_sites = self.has_site_mates() || self.links().any(|it| self.crosses(it.0));
+        let has_backhaul = self.links().any(|it| self.crosses(it.0));
+        self.common.has_backhaul = has_backhaul;
+        self.common.has_sites = has_backhaul || self.has_site_mates();
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
         let first = self.common.random.below(self.table.places() + 1);
         let mut lost = Vec::new();
