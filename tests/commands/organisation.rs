@@ -406,6 +406,17 @@ fn who_is_owed_a_card_is_still_named_after_a_run_that_failed() {
 }
 
 #[test]
+fn no_latecomer_is_given_a_callsign_that_is_a_name_on_an_earlier_roster() {
+    let office = Office::new("name,callsign,channels\nMike Ross,ROSS,\n");
+    let file = office.file("late.csv", "name,callsign,channels\nSue,MIKE,\n");
+    office.device.run(&["org", "enrol", "--roster", &file, "--out", &office.path("cards")]).exit();
+    let is_issued = Path::new(&office.card("MIKE")).exists();
+    muster_known::issue("A callsign can ring its namesake", "Sue is MIKE", || {
+        assert!(!is_issued, "Sue is MIKE");
+    });
+}
+
+#[test]
 fn nobody_is_given_a_callsign_that_is_another_s_name() {
     let roster = "name,callsign,channels\nCharlie Fox,FOX,\nCharlie Fox,FOX-2,\n";
     let office = Office::new(roster);

@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 
 use super::kept::{pair, seats};
 use super::{alert, state};
-use crate::support::{Device, Process, call_of, eventually};
+use crate::support::{Device, Process, call_of, enrolled, eventually};
 
 /// Somebody whose call `ann` joins as well.
 fn elsewhere(ann: &Device) -> (Device, Process) {
@@ -113,4 +113,90 @@ fn a_cancel_spares_a_separate_alert_whose_place_a_copy_has_taken() {
     assert_eq!(state(&cy, "alerts").len(), 1);
     ann.ask(&["alert", "--cancel"]);
     alert(&mut cys, "cancelled");
+}
+
+/// Waits until it is live in both channels, with so many alerts standing in OPS and in LOG.
+fn comes_to_show(device: &Device, [ops, log]: [usize; 2]) {
+    eventually(|| {
+        let status = device.ask(&["status"]);
+        let count = |name: &str| {
+            let mut calls = status["calls"].as_array()?.iter();
+            let call = calls.find(|it| it["call_name"] == name && it["phase"] == "live")?;
+            Some(call["alerts"].as_array()?.len())
+        };
+        ([count("OPS")?, count("LOG")?] == [ops, log]).then_some(())
+    });
+}
+
+fn open_both(ann: &Device) -> (Process, String) {
+    let up = ann.up(&[]);
+    for channel in ["OPS", "LOG"] {
+        ann.ask(&["join", channel, "--open", "--add"]);
+    }
+    comes_to_show(ann, [0, 0]);
+    up
+}
+
+#[test]
+fn a_cancel_ends_every_copy_at_a_latecomer_who_never_had_an_earlier_alert() {
+    let [ann, bob] = enrolled([("Ann", "A-1", "OPS LOG"), ("Bob", "B-2", "OPS LOG")]);
+    let (_anns, address) = open_both(&ann);
+    ann.ask(&["alert", "OPS"]);
+    ann.ask(&["alert", "--cancel"]);
+    ann.ask(&["alert", "OPS"]);
+    let _bobs = bob.up(&["--via", &address]);
+    comes_to_show(&bob, [1, 1]);
+    ann.ask(&["leave", "OPS"]);
+    ann.ask(&["alert", "--cancel"]);
+    comes_to_show(&bob, [0, 0]);
+}
+
+/// Bob comes after a copy of Ann's alert in OPS has taken the place of a separate one in LOG.
+fn latecomer() -> ([Device; 3], [Process; 3]) {
+    let [ann, bob, cy] =
+        enrolled([("Ann", "A-1", "OPS LOG"), ("Bob", "B-2", "OPS LOG"), ("Cy", "C-3", "LOG")]);
+    let (mut anns, address) = open_both(&ann);
+    let (mut cys, _) = cy.up(&["--via", &address]);
+    seats(&mut cys, 2);
+    cy.ask(&["text", "here"]);
+    anns.next("text");
+    ann.ask(&["alert", "LOG"]);
+    ann.ask(&["alert", "OPS"]);
+    let (bobs, _) = bob.up(&["--via", &address]);
+    comes_to_show(&bob, [1, 1]);
+    ([ann, bob, cy], [anns, bobs, cys])
+}
+
+#[test]
+fn a_cancel_spares_a_separate_alert_at_a_latecomer_who_has_only_the_copy() {
+    let ([ann, bob, _cy], _peers) = latecomer();
+    ann.ask(&["alert", "OPS", "--cancel"]);
+    comes_to_show(&bob, [0, 1]);
+}
+
+#[test]
+fn a_cancel_of_two_alerts_ends_the_one_in_a_call_that_its_sender_has_left() {
+    let ([ann, bob, _cy], [_anns, mut bobs, _cys]) = latecomer();
+    ann.ask(&["leave", "LOG"]);
+    ann.ask(&["alert", "--cancel"]);
+    alert(&mut bobs, "cancelled");
+    let status = bob.words(&["status"]);
+    muster_known::issue("A cancel can miss a second alert", "it stands", || {
+        assert!(!status.contains("ALERT"), "it stands");
+    });
+}
+
+#[test]
+fn a_cancel_of_its_copy_ends_an_alert_that_was_raised_twice() {
+    let ([ann, _bob], [_anns, bobs]) = pair();
+    let (_cy, mut cys) = elsewhere(&ann);
+    cys.hears(&["Ann"]);
+    ann.ask(&["alert", "OPS"]);
+    drop(bobs);
+    // Sooner, it would be the same alert.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    ann.ask(&["alert", "OPS"]);
+    alert(&mut cys, "raised");
+    ann.ask(&["alert", "LOG", "--cancel"]);
+    assert!(!ann.words(&["status"]).contains("ALERT"));
 }

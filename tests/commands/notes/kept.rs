@@ -349,3 +349,33 @@ fn a_newcomers_roll_call_lists_no_recorder_that_had_dropped_out() {
         assert!(state(&dee, "roll_calls")[0]["unanswered"][2].is_null(), "it is listed");
     });
 }
+
+#[test]
+fn a_hang_up_after_a_restart_says_that_an_answer_has_not_left() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    ann.ask(&["roll-call"]);
+    bobs.next("roll_call");
+    drop(anns);
+    bob.ask(&["roll-call", "--answer"]);
+    drop(bobs);
+    let _bobs = bob.up(&[]);
+    eventually(|| bob.ask(&["status"])["calls"][0].is_object().then_some(()));
+    let said = bob.words(&["leave"]);
+    muster_known::issue("A restart hides an unsent answer", "it is untold", || {
+        assert!(said.contains("Nobody else has your answer"), "it is untold");
+    });
+}
+
+#[test]
+fn a_new_card_leaves_no_roll_call_that_nobody_can_end() {
+    let ([ann, _bob], [anns, mut bobs]) = pair();
+    ann.ask(&["roll-call"]);
+    bobs.next("roll_call");
+    drop(anns);
+    let card =
+        std::fs::read_to_string(Device::enrolled("Cy", "C-3", "").home.join("card")).unwrap();
+    let status = ann.run(&["init", "--replace", &card]).exit();
+    muster_known::issue("A new card strands a roll call", "it is stranded", || {
+        assert!(status != 0, "it is stranded");
+    });
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Time};
 
 use super::{Board, NoteError, Writer};
-use crate::note::{Body, Note, NoteId};
+use crate::note::{Body, MAX_ENDED, Note, NoteId};
 
 impl Board {
     /// Raises our alert in the writer's call too, unless it stands there.
@@ -21,8 +21,16 @@ impl Board {
             self.save_now(note.id());
             return Ok(note);
         }
-        let (ends, body) =
+        let (mut ends, body) =
             (self.to_end(writer.origin, &Body::ALERT), Body::alert(first.body.position(), false));
+        let replaced = first.ends.iter().filter_map(|id| self.get(*id));
+        let is_separate = |old: &Note| {
+            stands_for_another(old) || !replaced.clone().any(|it| it.note.is_twin(old))
+        };
+        if self.standing(writer.origin, &Body::ALERT).any(|it| is_separate(&it.note)) {
+            ends.insert(0, ends[0]);
+            ends.truncate(MAX_ENDED);
+        }
         Ok(self.sign_with(now, Writer { stamp: first.stamp, ..writer }, first.salt, ends, body))
     }
 
@@ -38,7 +46,15 @@ impl Board {
             Some(held) => cancelled.clone().any(|it| it.note.is_twin(&held.note)),
             None => self.has_had(*id),
         };
-        let is_over = |it: &&Arc<Note>| is_cancelled(&it.id()) && it.ends.iter().all(is_cancelled);
+        let is_over = |it: &&Arc<Note>| {
+            is_cancelled(&it.id()) && (!stands_for_another(it) || it.ends.iter().all(is_cancelled))
+        };
         standing.filter(is_over).cloned().collect()
     }
+}
+
+/// A copy that takes the place of a separate alert names it twice. A reader who never had that one could
+/// not otherwise tell it from an earlier raising of the same alert, or from one that was long over.
+fn stands_for_another(alert: &Note) -> bool {
+    matches!(alert.ends[..], [one, two, ..] if one == two)
 }
