@@ -36,3 +36,10 @@ These two showed at `fd6b2eea`, and were not played again: `init --replace` leav
 ## Not tried
 
 Calls of over 20, power cuts, NATs, backup and restore, RTP, serial keys, gpsd and pedals. The changes to the Windows host have not been compiled.
+
+## The search, and CI under load
+
+The search on `52010206` played seeds of up to 12 peers from 1000000500000, and was stopped near 1000000501650 to free the machine. Sixteen broke `time`, and 1000000500236 broke `progress`. None raised an alarm of safety. No larger call was searched.
+
+Two runs of CI on that commit shared their cores by mistake, with each other and with calls of sixty. Three stories of `checks/faults` failed, each in one of the two:
+`multicast_stops` with 635 ms, `narrow_multicast` with 3,770 ms, and `listener_without_multicast`, which could not set its scene. In `narrow_multicast` the waits of all pairs grew together, as they would behind a starved radio.
