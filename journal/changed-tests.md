@@ -904,3 +904,59 @@ Three changes touch tests that are newer than 0.4.0. `d830d475` deletes two test
 | An unknown callsign rings a namesake, and bare pipes loop | **Not impossible.** Each entry names a fix with a price, and none was built. Both are rightly open |
 | A revoked device's tickets "admit nobody" | **Too strong.** The threat model has a new row for a newcomer with altered code. Outsiders may be hostile, so that is an open bug |
 | Keeping only 512 bars breaks no promise | **Only because the manual states it.** The oldest bar goes with nobody's decision |
+
+## The later changes for 0.5.0
+
+Another model that wrote none of the product judged those from `30536e22` to `LAST`. **It built nothing, and ran no Rust or browser test.**
+It read the diffs, and replayed three alarms. "Has a sabotage" again means that it read one. `scenarios/` and CI's scripts are unchanged, and no older test was deleted, reseeded or newly marked.
+
+### Still looser than its reason allows
+
+| Commit | Change | What it hides | The strict form |
+| --- | --- | --- | --- |
+| `9822016a` | A barred author's text is owed only by a holder who keeps one seat from before the bar to the end of the run | A holder who sits with the reader and passes nothing on, if it is dropped or moves at any later time. There is no sabotage | Owe it for as long as that seat lasts |
+
+### Looser, with a reason that holds
+
+| Commit | Change | Why | Does it still catch the fault? |
+| --- | --- | --- | --- |
+| `c0d30786` | Only those who were seated by a barred device's admission count as remembering its bar | Nobody else could have told that call. The device does hear it, which is the known issue *Old disks forget a bar* | It has a sabotage for an earlier holder. It no longer asks what a later one does about a key that is already in use |
+| `24650f4a`, `aa7fadab` | A record that a restart does not show is not held, if an earlier life had given it up | Its person had hung up | It has a sabotage, for one to three restarts |
+| `d6250b29` | On an old disk, that goes by what was held at the copy | The disk cannot know of a later move | It has a sabotage. A hang-up after the copy is no excuse now, which is stricter |
+| `d779574b` | Three tests give a newcomer a fresh ticket after a revocation. Two had failed | The old ticket has the secret that the revoked device holds. An honest guest's ticket ends with it, which is the fix's cost | The assertions, times and seeds are the same |
+| `289b0dee` | After an upgrade the revoked device's rows may gain its callsign, and the first release's log needs no mark | The callsign is true, and that release logged no notice | Only that device and that callsign are excused. Its author reports two sabotages by hand |
+| `91d2ca5e` | From outside, a speaker who has not heard of its drop may gain a listener on its own side of a split | [Its newest view seated both](promise-check.md#the-checks-of-050) | It has a forgery for one who has heard. One check of time in 51,544 goes with it, of a listener who was dropped. **This is the judge's own change.** SECOND |
+
+### No looser
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `2d603a25`, `419041f2` | A text is judged by one view, a disk hangs after 10 s, and every seated member must be warned | **Stricter.** Each has a sabotage |
+| `548288e3`, `0bf9925b`, `8eccadd4` | Three tests lose their marks | **Stricter.** Their steps are the same |
+| `9e81cdd7` | Two tests of a failing recorder gain a listener. Both had hung | **As strict: the tests were wrong.** They needed a message to be played to nobody. A new test has the old scene |
+| `6316f649`, `fbc61339` | Three tests get past a new refusal in their set-up | **As strict.** They reach the same state, with the same assertions |
+| `7e35ef29` | Forged exports leave out their count of lines | **Stricter.** The count would have refused them for the wrong reason. Each has a control |
+| `b2f57af8`, `694cdd01` | No Expel button in a call of two, and an old key has expired | **As strict: the tests were wrong.** They demanded a button that was always refused, and untrue words |
+| `090899c8` | A test waits for a dialog to close itself | **As strict** |
+| `1b2cd15d`, `a2f4ac29`, `70671e0d`, `2f323b89` | Tests gain steps or assertions | **Stricter** |
+| `e8be8fda` | In a test of the same hour, a listener answers every test of its path | **As strict.** The first is still lost, and the counts are the same |
+| `fd6b2eea`, `76b131e8`, `80b2b257`, `ea014244`, `2a228cb1` | A driver answers the trial write, a failure prints more, and tests follow new signatures and format 6 | **As strict** |
+| `ca509067`, `700cfd27` | Two new scenarios come with marks | **No older one is excused more.** But `backhaul_shared` may show gaps for 5.8 s or none, so it guards little of time |
+MORE
+### The first judge's objections
+
+| Objection | Now |
+| --- | --- |
+| The three excuses of `4c406384` | **Settled** by `2d603a25`, in the form that was asked for. `9c9da124` has the sabotages. A text may still be doubled after a hang of 10 s |
+| Warnings by who hears whom, in `4397364e` | **Settled** by `419041f2`. It goes by each member's own status, so one who is shown as returning and is silent is still left out |
+| No sabotage seals an alert for a barred reader, and no forgery tries a view from after a cut | **Not settled** |
+| Seed 7710000006369 | **Settled as an alarm.** It holds by `c0d30786`. The lost bar is open |
+| Seed 7710000007492 | It holds by `aa7fadab`, whose rule is sound. This judge did not read its timeline |
+| The alarms whose records are lost | **Not shown,** and they cannot be now |
+| An export that is cut by accident | **Settled** by `0bf9925b`. A returner's missing rows are open |
+| A callsign rings a namesake | **Partly:** `94c8d785` issues no new one. It is a known issue, as bare pipes are |
+| A revoked device's tickets | **Partly:** `6b13781e` cancels them. The rest is now a known issue |
+| Only 512 bars are kept | **Addressed** by `2a04522b`, whose code this judge did not read |
+
+One more alarm was called false: `minority` in `regroup_overtaken`. **It is false.** The judge replayed it on a build that shows it. At the copy, peer 30 was asking to return to a call that it had hung up,
+and had only tried the other branch. It moved 0.4 s later. The old disk showed that hang-up, and the peer then sought its channel.
