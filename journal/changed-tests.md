@@ -907,7 +907,7 @@ Three changes touch tests that are newer than 0.4.0. `d830d475` deletes two test
 
 ## The later changes for 0.5.0
 
-Another model that wrote none of the product judged those from `30536e22` to `LAST`. **It built nothing, and ran no Rust or browser test.**
+Another model that wrote none of the product judged those from `30536e22` to `85175a36`. **It built nothing, and ran no Rust or browser test.**
 It read the diffs, and replayed three alarms. "Has a sabotage" again means that it read one. `scenarios/` and CI's scripts are unchanged, and no older test was deleted, reseeded or newly marked.
 
 ### Still looser than its reason allows
@@ -925,7 +925,7 @@ It read the diffs, and replayed three alarms. "Has a sabotage" again means that 
 | `d6250b29` | On an old disk, that goes by what was held at the copy | The disk cannot know of a later move | It has a sabotage. A hang-up after the copy is no excuse now, which is stricter |
 | `d779574b` | Three tests give a newcomer a fresh ticket after a revocation. Two had failed | The old ticket has the secret that the revoked device holds. An honest guest's ticket ends with it, which is the fix's cost | The assertions, times and seeds are the same |
 | `289b0dee` | After an upgrade the revoked device's rows may gain its callsign, and the first release's log needs no mark | The callsign is true, and that release logged no notice | Only that device and that callsign are excused. Its author reports two sabotages by hand |
-| `91d2ca5e` | From outside, a speaker who has not heard of its drop may gain a listener on its own side of a split | [Its newest view seated both](promise-check.md#the-checks-of-050) | It has a forgery for one who has heard. One check of time in 51,544 goes with it, of a listener who was dropped. **This is the judge's own change.** SECOND |
+| `91d2ca5e` | From outside, a speaker who has not heard of its drop may gain a listener on its own side of a split | [Its newest view seated both](promise-check.md#the-checks-of-050) | It has a forgery for one who has heard. One check of time in 51,544 goes with it, of a listener who was dropped. **This is the judge's own change.** A second model read the diff, and found it justified |
 
 ### No looser
 
@@ -938,11 +938,11 @@ It read the diffs, and replayed three alarms. "Has a sabotage" again means that 
 | `7e35ef29` | Forged exports leave out their count of lines | **Stricter.** The count would have refused them for the wrong reason. Each has a control |
 | `b2f57af8`, `694cdd01` | No Expel button in a call of two, and an old key has expired | **As strict: the tests were wrong.** They demanded a button that was always refused, and untrue words |
 | `090899c8` | A test waits for a dialog to close itself | **As strict** |
-| `1b2cd15d`, `a2f4ac29`, `70671e0d`, `2f323b89` | Tests gain steps or assertions | **Stricter** |
+| `1b2cd15d`, `a2f4ac29`, `70671e0d`, `2f323b89`, `e17b0c35` | Tests gain steps or assertions | **Stricter** |
 | `e8be8fda` | In a test of the same hour, a listener answers every test of its path | **As strict.** The first is still lost, and the counts are the same |
 | `fd6b2eea`, `76b131e8`, `80b2b257`, `ea014244`, `2a228cb1` | A driver answers the trial write, a failure prints more, and tests follow new signatures and format 6 | **As strict** |
-| `ca509067`, `700cfd27` | Two new scenarios come with marks | **No older one is excused more.** But `backhaul_shared` may show gaps for 5.8 s or none, so it guards little of time |
-MORE
+| `ca509067`, `700cfd27` | Two new scenarios come with marks | **No older one is excused more.** But `backhaul_shared` may show gaps at any time from 0.2 to 6 s, so it guards little of time |
+
 ### The first judge's objections
 
 | Objection | Now |

@@ -6,6 +6,47 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The checks of 0.5.0
+
+**No build of 0.5.0 has had a whole run here. Time broke in both runs of 33/27, and one report of hearing too much is untraced.** One bug of the gateway was found, and is open.
+
+The judge was a model that wrote none of the product. Every run had seed 1 unless it says otherwise, on a shared 32-core virtual machine with a load of 40 to 160. Nothing ran on several machines, on a radio or on Windows.
+
+| At | Played | Result |
+| --- | --- | --- |
+| `fd6b2eea` | `small` and `browsers`: 72 stories | Two checks broke: one of the gateway, and one of secrecy in 61,494. All 87 forgeries were caught |
+| `02ea9608` | `keyed_radio`, on seeds 1 to 6 | The gateway's check broke on seed 2 |
+| `02ea9608` | The three turmoils, and `upgrade` from 0.4.0 | `channel_turmoil` broke five checks of secrecy and four of the minority. The rest held |
+| `02ea9608` | `split_33_27_on_a_channel` and `storm_of_50`, by mistake on cores that CI was using | **Both failed badly.** See below |
+| `52010206` | 28 small stories, named below | Every check held |
+| `52010206` | `storm_of_50` | Every check held. The longest gap was 381 ms |
+| `52010206` | `split_33_27_on_a_channel` | **Time broke** in 1,358 checks of 46,399, with gaps of up to 1,126 ms. The rest held |
+
+At `52010206` that makes 18,134 checks of one view, 127,925 of secrecy, 7,125 of the disk and 258 of the minority, of which none failed. Each story was played once, on eight cores that were not its own.
+The small ones were `alerts_and_bad_disks`, `alerts_in_a_merge`, `audit`, `blackouts`, `churn`, `copies_in_a_split`, `earshot`, `even_split`, `expulsions`, `full_disk`, `halves`, `lost_tablet`, `many_closings`, `notes_and_the_expelled`,
+`real_sound`, `regrouping`, `replay_and_the_absent`, `restart_on_the_small_side`, `revoked_among_guests`, `revoked_and_restarted`, `rough_night`, `secrets`, `slow_disk`, `tablet_in_a_split`, `tablet_in_the_other_call`, `twins_after_blackouts`, `two_calls` and `uneven_split`.
+`split_33_27` and `storm_of_50_on_a_channel` were played on none of these builds.
+
+A first start at `52010206` was stopped at once, unjudged, to get off those cores. One later commit, `85175a36`, changes alerts, and was not played.
+
+### What was traced
+
+| Alarm | Trace | Verdict |
+| --- | --- | --- |
+| The gateway | Both times, the sound came at the instant that it woke | **[A bug](bugs/gateway-airs-unkeyed-after-a-hang.md)** |
+| Secrecy, in `three_sites` | After a heal a speaker caught up by view 11, which seated a visitor beside it, and held that for 305 ms. The visitor played 13 of those 15 frames. The speaker then got view 13, which had dropped both | **False:** the frames were of a view that seated both. The rule [is changed](changed-tests.md#the-later-changes-for-050), and the 72 records were judged again |
+| Secrecy, in `channel_turmoil` | A listener was stopped for 4.5 s, and kept its seat in every view. It played what had waited 1.3 s after waking, once it had the views | **False.** The rule expects such frames sooner, and is unchanged |
+| Minority, in `channel_turmoil` | One split followed another at once, and four of eight then installed a view. Its certificate has five votes: four of the earlier split's side, who were together for 2 s after the request, and one of the other | **False:** a majority signed. The rule takes no account of votes from before a cut, and is unchanged |
+
+### What is untraced
+
+At `02ea9608` the call of 60 got under two cores. Neither large call ever became whole. Gaps reached 11.9 and 7.4 s, and 158,300 checks of time broke. So did six claims of progress, and four claims of the split, among them that the sides merge.
+Want of CPU is the likely cause of these, and of the gaps at `52010206`, when the load was about 150. But **neither story was played on a quiet machine, or on 0.4.0 under that load,** so a regression is not ruled out.
+
+- **Secrecy raised 95 alarms in the split.** In 93 the speaker's view seated the listener, who had played no more in all than was spoken to it. That fits frames that were played late.
+- **The other two are of one report, which that does not explain.** A newcomer played 63 frames of a speaker who had logged its seat 1.09 s before, which is time for 55. The starved speaker may have sealed earlier frames late. That would break B4, and was not ruled out.
+- **43 rows of logs have more talk than was heard,** such as 67.8 s for 43. They were not read.
+
 ## The check at `a12075dc`
 
 **Every check held, in one run of all 82 stories.** Time has little to spare at the heal of 33/27, and broke there on a busier machine.
