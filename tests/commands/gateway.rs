@@ -22,6 +22,8 @@ use crate::support::{Device, Preload, Process, enrolled, eventually};
 struct Rig {
     address: String,
     daemon: Process,
+    /// Kept open, since `rigctld` can reset a connection that is made as another closes.
+    stream: TcpStream,
 }
 
 /// A gateway whose radio's sound is a pair of pipes, at 8 kHz.
@@ -49,15 +51,17 @@ impl Rig {
             .args(["-m", "1", "-P", "RIG", "-D", "RIG", "-T", "127.0.0.1", "-t", port])
             .stderr(Stdio::null());
         let daemon = Process::adopt(command.spawn().expect("libhamlib-utils is installed"));
-        eventually(|| TcpStream::connect(&address).ok());
-        Self { address, daemon }
+        let stream = eventually(|| TcpStream::connect(&address).ok());
+        Self { address, daemon, stream }
+    }
+
+    fn ask(&self, order: &str) -> String {
+        (&self.stream).write_all(format!("{order}\n").as_bytes()).unwrap();
+        BufReader::new(&self.stream).lines().next().unwrap().unwrap()
     }
 
     fn is_keyed(&self) -> bool {
-        let (mut stream, mut answer) = (TcpStream::connect(&self.address).unwrap(), String::new());
-        stream.write_all(b"t\n").unwrap();
-        BufReader::new(stream).read_line(&mut answer).unwrap();
-        answer.trim().parse::<u8>().unwrap() != 0
+        self.ask("t").parse::<u8>().unwrap() != 0
     }
 
     fn until(&self, is_keyed: bool) {

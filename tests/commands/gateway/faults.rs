@@ -43,9 +43,7 @@ impl BlindRig {
 impl Rig {
     /// Behind the gateway's back, as an order that was held up on its way would.
     fn set_key(&self, state: u8) {
-        let mut stream = TcpStream::connect(&self.address).unwrap();
-        stream.write_all(format!("T {state}\n").as_bytes()).unwrap();
-        assert_eq!(BufReader::new(stream).lines().next().unwrap().unwrap(), "RPRT 0");
+        assert_eq!(self.ask(&format!("T {state}")), "RPRT 0");
     }
 }
 
