@@ -960,3 +960,7 @@ It read the diffs, and replayed three alarms. "Has a sabotage" again means that 
 
 One more alarm was called false: `minority` in `regroup_overtaken`. **It is false.** The judge replayed it on a build that shows it. At the copy, peer 30 was asking to return to a call that it had hung up,
 and had only tried the other branch. It moved 0.4 s later. The old disk showed that hang-up, and the peer then sought its channel.
+
+`83e14c63` keeps one connection to the tests' rig. Another model read it: **as strict.**
+
+The browser tests' lane went from four cores to twelve, in a turn of its own. On four, the browsers of twelve handsets ran for over four minutes, beside two other files. Nothing had failed. No limit or assertion changed, but the tests meet less contention. **Nobody else has judged this.**
