@@ -963,4 +963,4 @@ and had only tried the other branch. It moved 0.4 s later. The old disk showed t
 
 `83e14c63` keeps one connection to the tests' rig. Another model read it: **as strict.**
 
-The browser tests' lane went from four cores to twelve, in a turn of its own. On four, the browsers of twelve handsets ran for over four minutes, beside two other files. Nothing had failed. No limit or assertion changed, but the tests meet less contention. **Nobody else has judged this.**
+The browser tests' lane went from four cores to twelve, in a turn of its own. On four, beside two other files, "one laptop carries twelve" ran for 362 s and failed with "the sentence is heard". On twelve it passed in 25 s. That its browsers starved is inferred from those two runs. No limit or assertion changed, but the tests meet less contention. **Nobody else has judged this.**
