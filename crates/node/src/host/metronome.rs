@@ -23,7 +23,16 @@ impl Metronome {
 
     /// When the next frame is due.
     pub fn due(&self) -> Time {
-        self.start + Duration::from_micros(self.next * FRAME_PERIOD.as_micros() as u64)
+        self.beat(self.next)
+    }
+
+    /// When the frame of the last [tick](Self::tick) was due. After a stall, that is its age.
+    pub fn began(&self) -> Time {
+        self.beat(self.next.saturating_sub(1))
+    }
+
+    fn beat(&self, frame: u64) -> Time {
+        self.start + Duration::from_micros(frame * FRAME_PERIOD.as_micros() as u64)
     }
 
     /// The sequence number of a frame that is due, if any.

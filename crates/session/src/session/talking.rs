@@ -165,11 +165,14 @@ impl Session {
     }
 
     pub(super) fn speak_synthetic(&mut self, cx: &mut Context) {
-        while let Some(sequence) = self.metronome.as_mut().and_then(|beat| beat.tick(cx.now)) {
+        while let Some(beat) = &mut self.metronome
+            && let Some(sequence) = beat.tick(cx.now)
+        {
+            let began = beat.began();
             let frame = Frame { sequence, payload: vec![sequence as u8; SYNTHETIC_FRAME] };
             let open = self.calls.iter().filter(|(_, call)| call.is_shown() && !call.muted);
             for id in Vec::from_iter(open.map(|(id, _)| *id)) {
-                self.speak(cx, id, &frame, cx.now);
+                self.speak(cx, id, &frame, began);
             }
         }
     }

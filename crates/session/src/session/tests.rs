@@ -2,7 +2,10 @@
 
 use std::sync::mpsc;
 
-use muster_node::{Authority, Channel, Event, Home, Name, Node, Person, ViewNumber};
+use muster_node::{
+    Action, App, Authority, Channel, Context, Event, FRAME_PERIOD, Home, Metronome, Name, Node,
+    Person, ViewNumber,
+};
 
 use super::call::{CallStage, ShownCall};
 use super::{Audio, Session, Standby, Subscriber};
@@ -10,13 +13,17 @@ use crate::log::LogKeeper;
 use crate::report::{HowEnded, Report};
 
 fn start(home: Home) -> Node<Session> {
+    start_within(home, |session| session)
+}
+
+fn start_within<A: App + Send>(home: Home, app: fn(Session) -> A) -> Node<A> {
     let name = "Ann".parse::<Name>().unwrap();
     let (log, standby) =
         (LogKeeper::start(home.path()).unwrap(), Standby::new(&home, &mut Vec::new()));
     let (device, (finished, _farewell)) = (home.identity().device(), mpsc::channel());
     let session =
         Session::new(name.clone(), device, Audio::Synthetic, None, log, standby, finished);
-    Node::start(home, name, "127.0.0.1:0".parse().ok(), session).unwrap()
+    Node::start(home, name, "127.0.0.1:0".parse().ok(), app(session)).unwrap()
 }
 
 #[test]
@@ -116,6 +123,58 @@ fn what_is_heard_before_the_log_is_told_of_its_call_has_a_row() {
         log.ok().filter(|it| it.contains(r#""entry":"link""#))
     });
     assert!(log.unwrap().contains(r#""entry":"urgent""#));
+}
+
+/// A speaker on a starved machine, who wakes to a newcomer's seat and to 50 overdue frames.
+struct Starved(Session);
+
+impl App for Starved {
+    fn handle_action(&mut self, cx: &mut Context, action: Action) {
+        self.0.handle_action(cx, action);
+    }
+
+    fn permits(&mut self, cx: &mut Context, _action: &Action) -> bool {
+        if cx.peer.newest_views().any(|view| view.seats.len() == 2) {
+            let start = muster_voice::earlier(cx.now, 50 * FRAME_PERIOD);
+            self.0.metronome.get_or_insert(Metronome::new(start));
+        }
+        true
+    }
+
+    fn poll_timeout(&self) -> Option<muster_node::Time> {
+        self.0.metronome.as_ref().map(Metronome::due)
+    }
+
+    fn handle_timeout(&mut self, cx: &mut Context) {
+        self.0.speak_synthetic(cx);
+    }
+}
+
+#[test]
+fn synthetic_frames_that_were_due_before_a_seat_are_not_for_it() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [ann, bob] = folders.each_ref().map(|it| Home::open(it.path()).unwrap());
+    let speaker = start_within(ann, |mut session| {
+        session.metronome = None;
+        Starved(session)
+    });
+    let call = speaker.handle().call(|Starved(it), cx| it.start_call(cx, None, false)).unwrap();
+    let ticket = (0..4_500).find_map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        speaker.with(move |peer, now| peer.invite(now, call)).unwrap().ok()
+    });
+    let (ear, played) = mpsc::channel();
+    let listen = move |_: &mut Context, action| {
+        if let Action::Play(_, _, frame) = action {
+            _ = ear.send(frame.sequence);
+        }
+    };
+    let newcomer = Node::start(bob, "Bob".parse().unwrap(), "127.0.0.1:0".parse().ok(), listen);
+    let newcomer = newcomer.unwrap();
+    newcomer.with(move |peer, now| peer.join(now, &ticket.unwrap())).unwrap();
+    let next = || played.recv_timeout(std::time::Duration::from_secs(45)).unwrap();
+    let first = Vec::from_iter(std::iter::repeat_with(next).take(20));
+    assert!(first.iter().all(|sequence| *sequence >= 50), "{first:?}");
 }
 
 /// Moves from a call at stage `old`, with no view, to one at stage `new`. Gives whether that is shown, and muted.
