@@ -20,7 +20,8 @@ use crate::record::{Expect, PeerIndex};
 /// The verdict on one run. It displays as a summary for a person.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RunReport {
-    /// Broken promises.
+    /// Every broken promise. `report.json` has the first ten for each promise and call.
+    #[serde(serialize_with = "serialize_foremost")]
     pub violations: Vec<Violation>,
     /// The scenario's bounds that did not hold.
     pub missed: Vec<Missed>,
@@ -238,6 +239,20 @@ pub struct Checked {
     pub changes: u64,
     /// Alerts and texts that were followed to every member.
     pub notes: u64,
+}
+
+/// One fault often breaks a promise for every pair, and the first few tell a reader the story.
+fn foremost(all: &[Violation]) -> impl Iterator<Item = &Violation> {
+    let mut seen = BTreeMap::new();
+    all.iter().filter(move |it| {
+        let count = seen.entry((&it.call, it.promise)).or_insert(0);
+        *count += 1;
+        *count <= 10
+    })
+}
+
+fn serialize_foremost<S: serde::Serializer>(all: &[Violation], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(foremost(all))
 }
 
 impl RunReport {

@@ -6,8 +6,8 @@ use super::Micros;
 use crate::record::PeerIndex;
 use crate::report::{Checked, Promise};
 
-/// One fault often breaks a promise for every pair, and the first few tell the story.
-const KEPT_PER_PROMISE: usize = 10;
+/// Nothing excuses a failure, so the first few will do.
+const KEPT_FAILURES: usize = 10;
 
 #[derive(Default)]
 pub struct Findings {
@@ -66,13 +66,11 @@ pub enum Measure {
 
 impl Findings {
     pub fn violate(&mut self, promise: Promise, detail: String) {
-        if self.violations.iter().filter(|(kept, _)| *kept == promise).count() < KEPT_PER_PROMISE {
-            self.violations.push((promise, detail));
-        }
+        self.violations.push((promise, detail));
     }
 
     pub fn fail(&mut self, detail: String) {
-        if self.failures.len() < KEPT_PER_PROMISE {
+        if self.failures.len() < KEPT_FAILURES {
             self.failures.push(detail);
         }
     }

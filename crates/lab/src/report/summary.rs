@@ -163,12 +163,13 @@ impl Display for RunReport {
             writeln!(f, "{}", self.verdict(promise))?;
         }
         writeln!(f)?;
-        for violation in self.violations.iter().take(SHOWN) {
+        let shown = Vec::from_iter(super::foremost(&self.violations).take(SHOWN));
+        for violation in &shown {
             let call = violation.call.escape_debug();
             writeln!(f, "Violation of {} in {call}: {}", violation.promise, violation.detail)?;
         }
-        if self.violations.len() > SHOWN {
-            writeln!(f, "... and {} more violations", self.violations.len() - SHOWN)?;
+        if self.violations.len() > shown.len() {
+            writeln!(f, "... and {} more violations", self.violations.len() - shown.len())?;
         }
         for failure in &self.failures {
             writeln!(f, "Failed: {failure}")?;

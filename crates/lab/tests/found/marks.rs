@@ -82,6 +82,17 @@ fn moments(detail: &str) -> impl Iterator<Item = f64> {
 }
 
 #[test]
+fn ten_violations_hide_no_eleventh_but_from_a_reader() {
+    let text = "duration_s = 4\npeers = 6\ncall = [{ name = 'ops', members = '0-5' }]
+        step = [{ at_s = 1, do = 'network', who = '0-5', uplink_kbit = 10 }]";
+    let report = crate::play(muster_lab::scenario::Scenario::parse(text, None).unwrap());
+    let of_time = |all: &[Violation]| all.iter().filter(|it| it.promise == Promise::Time).count();
+    assert!(of_time(&report.violations) > 10, "{report}");
+    let written = serde_json::json!(report)["violations"].take();
+    assert_eq!(of_time(&serde_json::from_value::<Vec<_>>(written).unwrap()), 10);
+}
+
+#[test]
 fn a_mark_excuses_its_own_violation_and_no_other() {
     let report = crate::play(crate::load("co_movers_unseated_third_2", None));
     let gap = &report.violations[0];

@@ -23,5 +23,5 @@ found! {
     relay_starves_own_voice: may_show("Thin links have gaps", [Gap], 0.9..=4.2);
     leader_cut_no_multicast;
     large_no_multicast;
-    quiet_81_no_multicast: may_show("A radio can fill itself", [Gap], 0.0..=30.0);
+    quiet_81_no_multicast: may_show("A radio can fill itself", [Gap, LateKey], 0.0..=30.0);
 }
