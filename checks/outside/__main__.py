@@ -1,5 +1,6 @@
 """Checks Muster's promises from outside: `python3 checks/outside`. See README.md here."""
 
+import argparse
 import sys
 from multiprocessing import Pool
 
@@ -33,7 +34,7 @@ import unattended
 import upgrade
 from notes import NOTE_JUDGES
 from running import Story, parse, play
-from verdict import EVERYWHERE, judge
+from verdict import EVERYWHERE, SAFETY, judge
 
 # Longest first. Four at a time make about 40 processes.
 SHARING: list[Story] = [
@@ -133,9 +134,12 @@ NAMES = GROUPS | {
 
 
 def main() -> int:
-    options = parse("checks/outside", __doc__, list(NAMES))
+    own = argparse.ArgumentParser(add_help=False)
+    own.add_argument("--safety", action="store_true", help="fail only on promises 1 to 4")
+    options = parse("checks/outside", __doc__, list(NAMES), own)
+    only = SAFETY if options.safety else ()
     if options.judge:
-        return judge(options.judge, set())
+        return judge(options.judge, set(), only=only)
     out = options.out
     print(f"Seed {options.seed}. Records go to {out}", flush=True)
     wanted = {story for name in options.stories or GROUPS for story in NAMES[name]}
@@ -143,7 +147,7 @@ def main() -> int:
         jobs = [(story, options.muster, out, options.seed) for story in stories if story in wanted]
         with Pool(at_once, maxtasksperchild=1) as pool:
             pool.starmap(play, jobs, chunksize=1)
-    return judge(out, {*EVERYWHERE, *NOTE_JUDGES} if wanted >= set(SHARING) else set())
+    return judge(out, {*EVERYWHERE, *NOTE_JUDGES} if wanted >= set(SHARING) else set(), only=only)
 
 
 if __name__ == "__main__":

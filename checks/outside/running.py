@@ -20,8 +20,10 @@ BUILT = Path(__file__).parents[2] / "target/release/muster"
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
-def parse(program: str, description: str | None, stories: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog=program, description=description)
+def parse(
+    program: str, description: str | None, stories: list[str], *more: argparse.ArgumentParser
+) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog=program, description=description, parents=more)
     parser.add_argument("stories", nargs="*", help=f"any of {', '.join(stories)}; default all")
     parser.add_argument("--muster", type=Path, default=BUILT, help="the program to check")
     parser.add_argument("--seed", type=int, default=1)

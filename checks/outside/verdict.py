@@ -17,6 +17,8 @@ from stalls import near
 EVERYWHERE = JUDGES | LOG_JUDGES
 AMONG_TWINS = {same_list, no_false_alarm, never_back, no_crash, a_majority_signed}
 """The rules that need not know which home a device is. A story with twins claims the rest itself."""
+SAFETY = {"one view", "secrecy", "disk", "minority", "wire", "stories"}
+"""The topics that a slow machine does not excuse."""
 SHOWN = 4
 """How many failures of one rule in one story are printed."""
 
@@ -24,10 +26,12 @@ Failures = dict[tuple[str, str], list[str]]
 """By topic and rule."""
 
 
-def judge(out: Path, proven: set[Judge], unmade: Collection[Forgery] = ()) -> int:
+def judge(
+    out: Path, proven: set[Judge], unmade: Collection[Forgery] = (), only: Collection[str] = ()
+) -> int:
     """Returns the exit status: 0 if everything held, else 1."""
     histories = {p.parent.name: History(load(p)) for p in sorted(out.glob("*/record.jsonl"))}
-    return verdict(histories, EVERYWHERE | NOTE_JUDGES, proven, unmade)
+    return verdict(histories, EVERYWHERE | NOTE_JUDGES, proven, unmade, only)
 
 
 def verdict(
@@ -35,10 +39,12 @@ def verdict(
     rules: dict[Judge, str],
     proven: set[Judge],
     unmade: Collection[Forgery] = (),
+    only: Collection[str] = (),
 ) -> int:
     """The judges in `proven` must catch their forgeries, but for those that no record can be made into.
 
-    Another judge may find no entry of the kind to alter.
+    Another judge may find no entry of the kind to alter. If `only` names topics, the others are
+    printed, but do not decide the status.
     """
     checked: Counter[str] = Counter()
     broken: Failures = {}
@@ -69,7 +75,8 @@ def verdict(
         for group in groups:
             more = [f"and {len(group) - SHOWN} more like that"] * (len(group) > SHOWN)
             print(*(f"    {failure}" for failure in group[:SHOWN] + more), sep="\n")
-    return 1 if broken or not checked else 0
+    fails = any(not only or topic in only for topic, _ in broken)
+    return 1 if fails or not checked else 0
 
 
 def hold(
