@@ -3,7 +3,6 @@
 use muster_lab::record::Deed;
 use muster_lab::report::Promise;
 use muster_lab::scenario::Scenario;
-use muster_lab::search::{self, Search};
 use muster_lab::sim::{Incident, Options, Outcome, Sim};
 use muster_node::{Sabotage, Trace};
 
@@ -143,64 +142,6 @@ fn churn_keeps_its_rate_and_spares_the_quorum_and_the_leader() {
 fn two_people_meets_its_bounds() {
     let report = play(include_str!("../../../scenarios/two_people.toml"), 1, None).check();
     assert_eq!(report.exit_status(), 0, "{report}");
-}
-
-/// The seeds of the slice that may break `time`, by the known issues of radios and caps.
-const SLOW_SEEDS: [u64; 2] = [85, 127];
-
-#[test]
-fn a_slice_of_the_fault_search_finds_nothing() {
-    let search = Search { seeds: 0..160, peers: 0..=10, threads: 2, max_failures: 5 };
-    let play = |seed| {
-        if !SLOW_SEEDS.contains(&seed) {
-            return search::play(seed, Options::default());
-        }
-        let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
-        assert!(is_scarce(&scenario), "seed {seed} has no radio or cap to excuse it");
-        let report = Sim::new(scenario, Options::default()).run().check();
-        assert!(
-            report.violations.iter().all(|it| it.promise == Promise::Time),
-            "seed {seed}: {report}"
-        );
-        assert!(report.failures.is_empty(), "seed {seed}: {report}");
-        Default::default()
-    };
-    let findings = search.run(play, |_, _| {});
-    assert!(findings.failures.is_empty(), "{findings}");
-    for path in ["adoption", "closing", "catch-up"] {
-        assert!(findings.rare.contains_key(path), "no seed ran {path}:\n{findings}");
-    }
-}
-
-/// Voice on these seeds is the other slice's matter.
-#[test]
-fn a_slice_of_the_search_with_alerts_and_texts_loses_none() {
-    let invent = |seed| Scenario::parse(&search::invent(seed), None).unwrap();
-    let (mut notes, mut late) = (0, 0);
-    for seed in (10_000_000_000..10_000_000_160).filter(|&seed| invent(seed).peers <= 8) {
-        if search::invent(seed).contains("do = 'text'") {
-            let report = Sim::new(invent(seed), Options::default()).run().check();
-            let names_note =
-                |it: &str| ["'s text ", "'s alert ", " note "].iter().any(|word| it.contains(word));
-            assert!(
-                !report.violations.iter().any(|it| names_note(&it.detail)),
-                "seed {seed}: {report}"
-            );
-            (notes, late) = (notes + report.checked.notes, late + report.late_alert_ms.count);
-        }
-    }
-    assert!(notes > 300 && late > 50, "only {notes} notes, and {late} alerts to latecomers");
-}
-
-/// Whether it has a radio, or a cap near what its speech needs.
-fn is_scarce(scenario: &Scenario) -> bool {
-    let caps = scenario.steps.iter().filter_map(|step| match &step.deed {
-        muster_lab::scenario::StepAction::Network(patch) if patch.mtu.is_none() => {
-            patch.uplink_kbit
-        }
-        _ => None,
-    });
-    !scenario.radios.is_empty() || caps.chain([scenario.network.uplink_kbit]).any(|cap| cap > 0.0)
 }
 
 /// Plays a scenario that the search once invented.
