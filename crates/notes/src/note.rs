@@ -124,6 +124,12 @@ impl Note {
         Self::check(content, signature, |found| found != id)?.ok()
     }
 
+    /// The id of that note, with no check of its signature.
+    pub fn id_at_start_of(bytes: &[u8]) -> Option<NoteId> {
+        let (Self { id, content, .. }, _) = postcard::take_from_bytes(bytes).ok()?;
+        (content.id() == id).then_some(id)
+    }
+
     /// Its id.
     pub fn id(&self) -> NoteId {
         self.id
@@ -139,7 +145,7 @@ impl Deref for Note {
 }
 
 impl NoteId {
-    fn of(hash: Digest) -> Self {
+    pub(crate) fn of(hash: Digest) -> Self {
         Self(*hash.0.first_chunk().expect("an id is shorter"))
     }
 }

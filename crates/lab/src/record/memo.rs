@@ -1,6 +1,6 @@
 //! What a record says of alerts and texts.
 
-use muster_node::{Body, CallId, DeviceId, NoteId, NoteNews, Origin};
+use muster_node::{Body, CallId, DeviceId, Note, NoteId, NoteNews, Origin};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{ViewId, fingerprint};
@@ -78,9 +78,9 @@ impl Wording {
     }
 }
 
-/// The notes of one call that a write holds whole. Each begins with its id and the call's origin,
-/// and nothing else there names an origin.
+/// The notes of one call that a write holds whole. Each begins with its id and the call's origin.
 pub(super) fn notes_in(written: &[u8], origin: Origin) -> impl Iterator<Item = NoteId> {
-    let starts = written.windows(8 + origin.0.len()).filter(move |it| it[8..] == origin.0);
-    starts.filter_map(|start| start.first_chunk().copied().map(NoteId))
+    let starts = written.windows(8 + origin.0.len()).enumerate();
+    let starts = starts.filter(move |(_, it)| it[8..] == origin.0);
+    starts.filter_map(|(at, _)| Note::id_at_start_of(&written[at..]))
 }
