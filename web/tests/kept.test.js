@@ -175,3 +175,40 @@ test("End shift ends a roll call on the second of two channels", async (t) => {
   await confirm(page, "End shift");
   await eventually("its end", () => !stands());
 });
+
+test("an old position is shown with its own time and age", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const ben = await ana.admit("Ben");
+  const [sender, caller] = await Promise.all([ana.page(), ben.page()]);
+  // In the middle of a minute, so that no rounding changes how it reads.
+  const taken = Date.now() - (Date.now() % 60_000) - 570_000;
+  await sender.evaluate((timestamp) => {
+    const coords = { latitude: 48.1173, longitude: -11.5, altitude: null, accuracy: 8 };
+    const give = (/** @type {Function} */ take) => take({ coords, timestamp });
+    Object.assign(navigator.geolocation, { watchPosition: give, getCurrentPosition: give });
+  }, taken);
+  ana.ask("position", "on");
+  await eventually("the fix", () => ana.ask("alert").position);
+  ana.ask("position", "off");
+  ben.ask("roll-call");
+  await button(caller, "Roll call").tap();
+  await caller.locator(".places", { hasText: "48.11730" }).waitFor();
+  const clock = new Date(taken).toTimeString().slice(0, 5);
+  assert.match(await caller.innerText(".places"), new RegExp(`Ana.*48.11730.* at ${clock}`, "s"));
+  assert.match(await caller.innerText(".missing"), /Ana.*in touch, at 48.11730.*(9|1\d) min ago/s);
+});
+
+test("an alert's sender can see each of ten who have not acknowledged it", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const names = Array.from("CDEFGHIJKL", (letter) => `Team${letter}`);
+  const ben = await ana.admit("Ben");
+  for (const name of names) await ana.admit(name);
+  const page = await ana.page();
+  ana.ask("alert");
+  await sees(page, "Delivered to 11 of 11");
+  ben.ask("acknowledge");
+  await sees(page, "Acknowledged by Ben");
+  await button(page, "Roll call").tap();
+  await page.locator(".unaware").waitFor();
+  assert.deepEqual((await page.innerText(".unaware")).match(/Team.|Ben/g), names);
+});
