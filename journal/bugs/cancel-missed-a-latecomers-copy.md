@@ -19,7 +19,8 @@ calls, `ending_of` would offer it in the wrong call.
 `a_cancel_of_its_copy_ends_an_alert_that_was_raised_twice`. `a_cancel_spares_a_separate_alert_at_a_latecomer_who_has_only_the_copy`
 guards the other side. The latecomers' tests first timed out, since they never opened their channels.
 
-**Still open.** A latecomer who has only such a copy cannot tell that the separate alert was cancelled too, unless the cancel of that
-call reaches it: `a_cancel_of_two_alerts_ends_the_one_in_a_call_that_its_sender_has_left` is marked.
+**A second fix.** A latecomer who had only such a copy could not tell that the separate alert was cancelled too, unless the cancel of that
+call reached it. Now [the signed fact](cancelled-alert-outlived-its-cancel.md) of the copy's end goes round its twins' calls too.
+`a_cancel_of_two_alerts_ends_the_one_in_a_call_that_its_sender_has_left` shows it.
 
 **Cost.** One more id in such a copy. No layout changes, but a repeated id now has a meaning.

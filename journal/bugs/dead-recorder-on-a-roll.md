@@ -1,11 +1,14 @@
-# A dead recorder is listed as a missing person
+# A dead recorder was listed as a missing person
 
-Still open. A tester (a model) found it.
+**Found by** a tester (a model).
 
 **How it shows.** A recorder is dropped. Somebody who joins afterwards calls the roll, and it is never complete.
 
 **Cause.** A view does not say what kind of device its dropped were. A member knows only those that it has seen seated.
 
-**Why it is left.** The fix is to put the kind in the view. That changes what is signed, saved and verified in every log, and was not tried. Guessing could take a person off a roll.
+**Fix.** Whoever has seen such a device dropped saves that, and it is handed on like [a cancel](cancelled-alert-outlived-its-cancel.md). It names one seat, since the device may come back with a person.
+It is not signed, so it counts only of a seat that the receiver has not seen for itself. Putting the kind in the view would change every log's chain, and was not tried.
 
-**Test.** `a_newcomers_roll_call_lists_no_recorder_that_had_dropped_out` is marked as expected to fail.
+**Cost.** A newcomer can list the recorder until the first such envelope has come. One that was dropped before the upgrade is still listed.
+
+**Test.** `a_newcomers_roll_call_lists_no_recorder_that_had_dropped_out`.

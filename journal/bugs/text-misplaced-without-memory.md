@@ -1,11 +1,20 @@
-# A device that has lost its memory can misplace a text
+# A device that had lost its memory misplaced a text
 
-Still open. The manual had the first case, and the developer (a model) met the others while mending their kin.
+**Found by.** The manual had the first case, and the developer (a model) met the others while mending their kin.
 
-| Case | Why it is left |
-| --- | --- |
-| A reader with a full disk shows a text again after a restart | It has nowhere to note that it has shown it. Its sender knows, but to stop giving it would lose a text that the person may never have read |
-| A sender on an old disk overtakes its own text, while no holder is in reach | Neither it nor its reader can know of that text. Waiting for every former reader would let one dead device stop all texts. See [the case that is mended](text-overtakes-after-an-old-disk.md) |
-| A text from a dead spot goes to [the old list](text-for-an-old-list.md) after a restart or a move | Its age is lost with the process, and the wall clock must decide nothing. A member's history of views does not follow a move, though it could. |
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A reader with a full disk showed a text as new after a restart | It had nowhere to note that it had shown it | It tells each giver that it has, and whether its person has read it. They save that, and say so with the next copy |
+| A text from a dead spot went to [the old list](text-for-an-old-list.md) after its sender's restart | Its age was lost with the process, and the wall clock must decide nothing | It is saved with its *moment*: how long after its author got the key of some view. A member who stayed knows when that was |
+| A sender on an old disk overtook its own text, while no holder was in reach | Neither it nor its reader could know of that text | The late one is put before those whose moments are in later views |
 
-**Tests.** Three in crates/lab/tests/traps/notes/lost.rs are marked as expected to fail.
+**What cannot be mended.** The late text still comes second: waiting for every former reader would let one dead device stop all texts.
+A reader who can neither save nor reach anybody before it crashes has left no trace of having read.
+
+**Still open.** If no member has kept its seat since that view, or the call has moved, nobody can date the text, and it goes as it was signed. So does one whose author restarts both before and after writing it.
+Withholding it from everybody whose seat is new would lose it for every restarted reader, and was not tried. `a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart` is marked.
+
+**Tests.** `a_full_disk_is_shown_a_text_once_through_a_restart`, `a_text_from_a_dead_spot_misses_a_leaver_though_its_sender_restarts` and `an_old_disks_texts_keep_their_order_while_no_holder_is_in_reach`.
+`a_restarted_sender_still_gives_its_text_to_somebody_who_hung_up_after_it_was_written` guards the other side.
+
+**Cost.** About ten bytes on each copy of a text, and fifty on the disk. Two members are taken to get a view's key within 300 ms of each other. As they may not, a moment adds no reader.

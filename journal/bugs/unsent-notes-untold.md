@@ -10,4 +10,6 @@
 
 **Test.** `a_hang_up_says_that_an_answer_has_not_left`, `a_text_whose_readers_have_all_dropped_out_is_unsent`, and "a hang-up says what has not left" in web/tests/kept.test.js.
 
-**Cost.** End shift asks once more after a lost sender's alert has been acknowledged. An answer from before a restart is still sent, but not counted as unsent.
+**Cost.** End shift asks once more after a lost sender's alert has been acknowledged.
+
+**A second fix.** Another tester found that a restart took an answer out of that count, since the mark was only in memory. It is saved now: `a_hang_up_after_a_restart_says_that_an_answer_has_not_left`.

@@ -47,7 +47,7 @@ pub fn init(
     take_card(path, &card, replace).map(|()| OrgReport::Initialised(Cardholder::of(&card)))
 }
 
-/// Refuses a card that would cut off an alert that stands, or notes that nobody else has.
+/// Refuses a card that would cut off an alert or a roll call that stands, or notes that nobody else has.
 fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
     let home = Home::open(path);
     let me = match &home {
@@ -74,13 +74,16 @@ fn spare_notes(path: &Path, card: &Card) -> Result<(), Failure> {
                         .is_some_and(|(_, title)| title == channel.name().as_str())
             })
     };
-    let has_alert =
-        board.all().filter(is_lost).any(|it| it.is_standing_alert() && it.note.author == me);
-    let loss = Loss { has_alert, unsent: Unsent::of(board.unsent().filter(is_lost)) };
+    let standing = board.all().filter(is_lost).filter(|it| it.stands() && it.note.author == me);
+    let loss = Loss {
+        has_alert: standing.clone().any(Held::is_standing_alert),
+        has_roll_call: !standing.clone().all(Held::is_standing_alert),
+        unsent: Unsent::of(board.unsent().filter(is_lost)),
+    };
     loss.words().map_or(Ok(()), |words| {
         Err(Reason::NotPossible.because(format!(
             "that card would cut off this device's notes. {words} First start Muster in reach of the \
-             others and cancel any alert, or add --discard-notes"
+             others and end any alert or roll call, or add --discard-notes"
         )))
     })
 }

@@ -24,7 +24,7 @@ use muster_session::session::ControlRequest;
 use muster_session::sound::lock;
 use serde_json::{Value, json};
 
-use super::unsaved;
+use super::{END_ROLL_CALL, unsaved};
 use crate::process::{NAME, UNNAMED};
 
 /// The folder of their homes, and of the setting that holds the root.
@@ -172,6 +172,7 @@ impl Handsets {
     /// Has it hang up, and deletes its identity, its card and its log.
     pub fn remove(&self, id: &str) -> Result<(), Failure> {
         let handset = lock(&self.running).remove(id).ok_or_else(unknown)?;
+        let _ = converse(&self.folder.join(id), &END_ROLL_CALL, |_| Ok(()));
         handset.hang_up(REMOVED);
         let _ = handset.keeper.join();
         lock(&self.announcement).take_if(|_| self.is_empty());

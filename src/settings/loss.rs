@@ -12,6 +12,8 @@ use muster_session::wording::notes::unsent;
 pub struct Loss {
     /// Its own alert stands, and nobody could cancel that afterwards.
     pub has_alert: bool,
+    /// The same of its roll call. A running peer ends that by itself.
+    pub has_roll_call: bool,
     pub unsent: Unsent,
 }
 
@@ -24,8 +26,8 @@ impl Loss {
             if let Report::Status { calls, ended_calls, unsent, .. } = report {
                 let notes =
                     calls.iter().map(|it| &it.notes).chain(ended_calls.iter().map(|it| &it.notes));
-                loss =
-                    Self { has_alert: notes.flat_map(|it| &it.alerts).any(|it| it.mine), unsent };
+                loss.has_alert = notes.flat_map(|it| &it.alerts).any(|it| it.mine);
+                loss.unsent = unsent;
             }
             Ok(())
         })?;
@@ -36,6 +38,10 @@ impl Loss {
         let alert = self
             .has_alert
             .then(|| "This device's alert still stands: its person may need help.".to_owned());
-        [alert, unsent(self.unsent)].into_iter().flatten().reduce(|one, other| one + " " + &other)
+        let roll_call = self.has_roll_call.then(|| "This device's roll call still stands.".into());
+        [alert, roll_call, unsent(self.unsent)]
+            .into_iter()
+            .flatten()
+            .reduce(|one, other| one + " " + &other)
     }
 }

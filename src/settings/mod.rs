@@ -23,6 +23,10 @@ pub use self::loss::Loss;
 pub use self::scan::read_code;
 pub use self::shift::{ShiftChange, is_restarted, restart};
 
+/// For a device that is about to be no more, since nobody else could. It fails if there is none.
+const END_ROLL_CALL: ControlRequest =
+    ControlRequest::Note { call: None, request: NoteRequest::EndRollCall };
+
 pub struct DeviceSettings {
     home: PathBuf,
     session: Handle<Session>,
@@ -97,9 +101,7 @@ impl DeviceSettings {
                     return Ok(json!({"loss": words}));
                 }
                 lock(&self.change).get_or_insert(change);
-                // Nobody could end a roll call afterwards. It fails if there is none.
-                let end = ControlRequest::Note { call: None, request: NoteRequest::EndRollCall };
-                self.session.post(|session, cx| drop(session.serve(cx, end, Subscriber::new().0)));
+                self.session.post(|it, cx| drop(it.serve(cx, END_ROLL_CALL, Subscriber::new().0)));
                 self.session.post(Session::hang_up_all);
                 return Ok(json!({"restarting": true}));
             }

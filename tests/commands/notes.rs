@@ -2,6 +2,7 @@
 
 mod copies;
 mod kept;
+mod positions;
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};

@@ -1,5 +1,7 @@
 //! The notes that a device holds, of all its calls, and who has yet to get each.
 
+mod lore;
+mod order;
 mod roll;
 mod saving;
 mod twins;
@@ -13,6 +15,9 @@ use muster_base::{CallId, DeviceId, Digest, Name, Origin, Time};
 use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::lore::Fact;
+use self::lore::Lore;
+pub(crate) use self::order::Moment;
 pub(crate) use self::roll::tenure;
 use self::roll::{Company, Roll};
 pub use self::roll::{RollLine, Sighting};
@@ -41,6 +46,7 @@ pub struct Board {
     /// How often the notes of each call have changed.
     revisions: BTreeMap<Origin, u64>,
     companies: BTreeMap<Origin, Company>,
+    lore: Lore,
     /// What each call was last known as. Its notes may outlive it.
     titles: BTreeMap<Origin, (CallId, String)>,
     allowance: Allowance,
@@ -67,14 +73,10 @@ pub struct Held {
     /// The seat in which we knew it to be older than its author's bar. Once that is lost we may have
     /// been behind, and have had it from the author afterwards.
     pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
-    /// Of a text: the view that named its readers, until that is known not to have been out of date.
-    pub(crate) written_in: Option<(CallId, ViewNumber)>,
     /// A reader has had no newer view either.
     pub(crate) was_taken_in_its_view: bool,
-    /// How old its giver said that it was.
-    pub(crate) age_at_coming: Duration,
-    /// Our person has answered it in this run, and its author is not known to have that.
-    pub(crate) owes_answer: bool,
+    /// How old its giver said that it was. A restart loses that.
+    pub(crate) age_at_coming: Option<Duration>,
 }
 
 /// What is saved with a note.
@@ -93,6 +95,8 @@ pub(crate) struct Marks {
     pub over: bool,
     #[serde(skip)]
     pub more: MoreMarks,
+    #[serde(skip)]
+    pub memory: Memory,
 }
 
 /// Marks that are saved apart, since homes of format 5 lack them.
@@ -106,6 +110,19 @@ pub(crate) struct MoreMarks {
     pub struck: Devices,
     /// It is older than its author's bar, whatever becomes of our seat.
     pub predates_bar: bool,
+}
+
+/// Marks that homes of format 6 lack.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    /// Our person has answered it, and its author is not known to have that.
+    pub owes_answer: bool,
+    /// Of a text: the view that named its readers, until that is known not to have been out of date.
+    pub written_in: Option<(CallId, ViewNumber)>,
+    pub moment: Option<(CallId, Moment)>,
+    /// Those who have shown a text that they could not save, and whether their people have read it.
+    pub shown: BTreeMap<DeviceId, bool>,
+    pub is_on_map: bool,
 }
 
 /// What has happened to a note.
@@ -133,7 +150,7 @@ impl Board {
     /// The empty board of this device.
     pub fn new(me: DeviceId) -> Self {
         let (held, places, gone, revisions, allowance, written, saving, news) = Default::default();
-        let (companies, titles) = Default::default();
+        let (companies, lore, titles) = Default::default();
         Self {
             me,
             held,
@@ -141,6 +158,7 @@ impl Board {
             gone,
             revisions,
             companies,
+            lore,
             titles,
             allowance,
             written,
@@ -162,7 +180,8 @@ impl Board {
     /// Our own texts, alerts and cancels that nobody else is known to have saved, and the notes whose
     /// authors lack our answer.
     pub fn unsent(&self) -> impl Iterator<Item = &Held> + Clone {
-        self.all().filter(|held| self.is_unsent(held) || held.owes_answer && held.stands())
+        self.all()
+            .filter(|held| self.is_unsent(held) || held.marks.memory.owes_answer && held.stands())
     }
 
     /// Those in a call to whom any of that is on its way, or the end of a roll call that nobody has.
@@ -206,7 +225,7 @@ impl Board {
         let (note, stands) = (held.note.clone(), held.stands());
         self.mark(now, id, |marks| marks.answered = true);
         if stands {
-            self.get_mut(id).into_iter().for_each(|held| held.owes_answer = true);
+            self.mark(now, id, |marks| marks.memory.owes_answer = true);
             self.save_now(id);
             self.tell(note.origin, News::Answered(note, self.me, name.clone()));
         }
@@ -216,6 +235,11 @@ impl Board {
     pub fn clear(&mut self, now: Time, id: NoteId) {
         self.mark(now, id, |marks| marks.cleared = true);
         self.save_now(id);
+    }
+
+    /// Notes whether a map may show this alert, and so must be told of its end.
+    pub fn set_on_map(&mut self, now: Time, id: NoteId, is_on_map: bool) {
+        self.mark(now, id, |marks| marks.memory.is_on_map = is_on_map);
     }
 
     /// It is 0 until the call has had a note.
@@ -240,13 +264,16 @@ impl Board {
         self.allowance.count(now, &note);
         let ends_it =
             |held: &Held| held.note.author == note.author && held.note.ends.contains(&note.id());
-        let over = note.body.can_stand() && self.held.values().any(ends_it);
-        let is_replaced = over && self.has_standing_like(&note);
+        let is_cancelled = note.body.can_stand() && self.check_cancels(&note);
+        let over = is_cancelled || note.body.can_stand() && self.held.values().any(ends_it);
+        // One that was over before we came is no news.
+        let is_bygone = is_cancelled && !note.is_for(&self.me);
+        let is_news = !(is_bygone || over && self.has_standing_like(&note));
         let is_told = !matches!(note.body, Body::Text(_));
-        if is_told && !is_replaced {
+        if is_told && is_news {
             self.tell(note.origin, News::Came(note.clone()));
         }
-        if over && !is_replaced {
+        if over && is_news {
             self.tell(note.origin, News::Over(note.clone()));
         }
         let mut marks = Marks { over, ..self.first_marks(&note) };
@@ -302,6 +329,7 @@ impl Board {
     pub(crate) fn credit(&mut self, now: Time, id: NoteId, device: DeviceId) -> bool {
         let is_ours = self.get(id).is_some_and(|held| held.note.author == self.me);
         let is_news = self.mark(now, id, |marks| {
+            marks.memory.shown.remove(&device);
             if marks.owed.remove(&device) && is_ours {
                 marks.got.insert(device);
             }
@@ -344,7 +372,8 @@ impl Board {
         }
     }
 
-    fn has_standing_like(&self, note: &Note) -> bool {
+    /// Whether one of its kind stands in its call, by its author.
+    pub fn has_standing_like(&self, note: &Note) -> bool {
         self.held
             .values()
             .any(|held| held.stands() && held.is_like(note.origin, note.author, &note.body))
@@ -429,16 +458,24 @@ impl Held {
             is_second_hand: false,
             has_left: false,
             vouched_in: None,
-            written_in: None,
             was_taken_in_its_view: false,
-            age_at_coming: Duration::ZERO,
-            owes_answer: false,
+            age_at_coming: None,
         }
     }
 
     /// How long ago it was written, less its time on the network.
-    pub(crate) fn age(&self, now: Time) -> Duration {
-        (now - self.came_at).saturating_add(self.age_at_coming)
+    pub(crate) fn age(&self, now: Time) -> Option<Duration> {
+        Some((now - self.came_at).saturating_add(self.age_at_coming?))
+    }
+
+    /// When it came, or was read from the disk.
+    pub fn came_at(&self) -> Time {
+        self.came_at
+    }
+
+    /// Whether `device` has shown this text while it could not save it.
+    pub fn was_shown_by(&self, device: &DeviceId) -> bool {
+        self.marks.memory.shown.contains_key(device)
     }
 
     /// Whether `me`, in `view`, can say that it is from before its author's bar.
@@ -460,6 +497,11 @@ impl Held {
     /// Whether it is an alert that has not been ended.
     pub fn is_standing_alert(&self) -> bool {
         self.stands() && matches!(self.note.body, Body::Alert(_))
+    }
+
+    /// See [`Board::set_on_map`].
+    pub fn is_on_map(&self) -> bool {
+        self.marks.memory.is_on_map
     }
 
     /// Whether it is on our disk.

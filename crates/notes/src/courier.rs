@@ -7,6 +7,7 @@
 
 mod dating;
 mod giving;
+mod lore;
 mod pace;
 mod ring;
 mod taking;
@@ -21,6 +22,7 @@ use muster_keys::EpochSecret;
 use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 
 use self::giving::{Flight, Queue};
+use self::lore::Knowledge;
 use self::pace::Pace;
 use crate::envelope::{Audience, TAG, ViewKey, Word};
 use crate::{Board, Note, NoteId};
@@ -138,7 +140,10 @@ struct Contact {
     noted: BTreeMap<NoteId, bool>,
     /// What we owe it a receipt for, and whether we have sent one before, if only of a failed disk.
     receipts: BTreeMap<NoteId, bool>,
-    /// Set if those came to many, who take turns to answer.
+    /// The texts that we have said we show unsaved, and whether as read.
+    shown: BTreeMap<NoteId, bool>,
+    knowledge: Knowledge,
+    /// Set if notes came to many, who take turns to answer.
     turn: Option<Time>,
     flights: BTreeMap<Queue, Flight>,
 }
@@ -221,6 +226,7 @@ impl Courier {
         let cx = &mut cx;
         (self.stirred, self.wake_at, self.look_at) = (false, None, None);
         self.open_envelopes(cx);
+        self.fix_moments(cx);
         if let Some(view) = self.key().map(|key| key.view.clone()) {
             self.send_receipts(cx, &view);
             match cx.gives {
@@ -262,6 +268,7 @@ impl Courier {
         let new = || {
             let (holds, unsaved, wants, noted, receipts, turn, flights) = Default::default();
             let (incarnation, shows, is_silent) = (seat.incarnation, BTreeSet::new(), false);
+            let (shown, knowledge) = Default::default();
             Contact {
                 incarnation,
                 holds,
@@ -271,6 +278,8 @@ impl Courier {
                 wants,
                 noted,
                 receipts,
+                shown,
+                knowledge,
                 turn,
                 flights,
             }

@@ -1,16 +1,18 @@
 //! What couriers say to each other, and how it is sealed under a view's key.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
-use muster_base::{DeviceId, Digest, Signature, Time, wire};
+use muster_base::{CallId, DeviceId, Digest, Signature, Time, wire};
 use muster_consensus::{Seat, SeatIndex, Seats, View, ViewNumber};
 use muster_keys::EpochSecret;
 use serde::{Deserialize, Serialize};
 
-use crate::Held;
+use crate::Board;
+use crate::board::{Fact, Moment};
 use crate::note::{Content, Devices, NoteId};
 
 /// The first byte of every envelope. No message of membership's begins with it.
@@ -42,6 +44,14 @@ pub(crate) enum Word {
     Dates(NoteId, ViewNumber, [Duration; 2]),
     /// The reply, with those who had hung up. It holds if the text is not yet older than `age`.
     Dated { id: NoteId, age: Duration, seated: Packed, left: Packed },
+    /// As [`Self::Dates`], from somebody who has lost the text's age. The reply names only those who had hung up.
+    Recalls(NoteId, ViewNumber, Moment),
+    /// The sender has shown this text, which it cannot save, and its person has read it or not.
+    Shown(NoteId, bool),
+    /// Some of the call's lore.
+    Lore(Vec<Fact>),
+    /// The reply: the prints of those facts, and the sum of all that the sender has.
+    Learnt(Vec<NoteId>, u64),
 }
 
 /// What the giver of a note says of it.
@@ -52,7 +62,12 @@ pub(crate) struct Gloss {
     /// See [`crate::board::MoreMarks`].
     pub struck: Devices,
     /// The view of this call that named a text's readers, if that may have been out of date; and its age.
-    pub written: Option<(ViewNumber, Duration)>,
+    pub written: Option<(ViewNumber, Option<Duration>)>,
+    /// If it was written in this call.
+    pub moment: Option<Moment>,
+    /// See [`crate::board::Memory`].
+    pub shown: BTreeMap<DeviceId, bool>,
+    pub cancels: Vec<Fact>,
 }
 
 /// A set of devices. Those that the envelope's view seats take a bit each.
@@ -105,18 +120,15 @@ impl Audience {
 }
 
 impl Word {
-    pub fn give(
-        now: Time,
-        view: &View,
-        note: &crate::Note,
-        held: Option<&Held>,
-        me: &DeviceId,
-    ) -> Self {
-        let gloss = held.map(|it| Gloss {
+    pub fn give(now: Time, view: &View, note: &crate::Note, board: &Board, me: &DeviceId) -> Self {
+        let gloss = board.get(note.id()).map(|it| Gloss {
             stands: it.stands(),
             predates_bar: it.predates_bar(view, me),
             struck: it.marks.more.struck.clone(),
-            written: it.written_in.filter(|of| of.0 == view.call()).map(|of| (of.1, it.age(now))),
+            written: in_call(view, it.marks.memory.written_in).map(|view| (view, it.age(now))),
+            moment: in_call(view, it.moment()),
+            shown: it.marks.memory.shown.clone(),
+            cancels: board.cancels_in(note),
         });
         Self::Give(
             Box::new(note.map(|devices| Packed::new(view, devices))),
@@ -124,6 +136,11 @@ impl Word {
             gloss.unwrap_or_default(),
         )
     }
+}
+
+/// What belongs to a call, if that is the one of `view`.
+pub(crate) fn in_call<T>(view: &View, it: Option<(CallId, T)>) -> Option<T> {
+    it.filter(|(call, _)| *call == view.call()).map(|(_, it)| it)
 }
 
 impl Packed {

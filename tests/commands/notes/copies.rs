@@ -181,9 +181,7 @@ fn a_cancel_of_two_alerts_ends_the_one_in_a_call_that_its_sender_has_left() {
     ann.ask(&["alert", "--cancel"]);
     alert(&mut bobs, "cancelled");
     let status = bob.words(&["status"]);
-    muster_known::issue("A cancel can miss a second alert", "it stands", || {
-        assert!(!status.contains("ALERT"), "it stands");
-    });
+    assert!(!status.contains("ALERT"), "it stands");
 }
 
 #[test]

@@ -333,21 +333,18 @@ fn a_damaged_card_costs_no_note() {
 
 #[test]
 fn a_newcomers_roll_call_lists_no_recorder_that_had_dropped_out() {
-    muster_known::issue("A dead recorder can be listed as missing", "it is listed", || {
-        let devices = ["Ann", "Bob"].map(Device::new);
-        let ([mut ann, _bob], [recorder, dee]) =
-            (call_of(&devices), ["Rec", "Dee"].map(Device::new));
-        let (ticket, folder) = (devices[0].invite(&[]), recorder.home.with_file_name("sound"));
-        let words = ["join", &ticket, "--listen=127.0.0.1:0", "--record", folder.to_str().unwrap()];
-        let mut records = Process::spawn(recorder.command(&words));
-        records.next("view");
-        seats(&mut ann, 3);
-        drop(records);
-        seats(&mut ann, 2);
-        let _dees = dee.join(&ticket);
-        dee.ask(&["roll-call"]);
-        assert!(state(&dee, "roll_calls")[0]["unanswered"][2].is_null(), "it is listed");
-    });
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let ([mut ann, _bob], [recorder, dee]) = (call_of(&devices), ["Rec", "Dee"].map(Device::new));
+    let (ticket, folder) = (devices[0].invite(&[]), recorder.home.with_file_name("sound"));
+    let words = ["join", &ticket, "--listen=127.0.0.1:0", "--record", folder.to_str().unwrap()];
+    let mut records = Process::spawn(recorder.command(&words));
+    records.next("view");
+    seats(&mut ann, 3);
+    drop(records);
+    seats(&mut ann, 2);
+    let _dees = dee.join(&ticket);
+    dee.ask(&["roll-call"]);
+    assert!(state(&dee, "roll_calls")[0]["unanswered"][2].is_null(), "it is listed");
 }
 
 #[test]
@@ -361,9 +358,7 @@ fn a_hang_up_after_a_restart_says_that_an_answer_has_not_left() {
     let _bobs = bob.up(&[]);
     eventually(|| bob.ask(&["status"])["calls"][0].is_object().then_some(()));
     let said = bob.words(&["leave"]);
-    muster_known::issue("A restart hides an unsent answer", "it is untold", || {
-        assert!(said.contains("Nobody else has your answer"), "it is untold");
-    });
+    assert!(said.contains("Nobody else has your answer"), "it is untold");
 }
 
 #[test]
@@ -375,7 +370,29 @@ fn a_new_card_leaves_no_roll_call_that_nobody_can_end() {
     let card =
         std::fs::read_to_string(Device::enrolled("Cy", "C-3", "").home.join("card")).unwrap();
     let status = ann.run(&["init", "--replace", &card]).exit();
-    muster_known::issue("A new card strands a roll call", "it is stranded", || {
-        assert!(status != 0, "it is stranded");
-    });
+    assert!(status != 0, "it is stranded");
+}
+
+#[test]
+fn an_urgent_press_that_is_refused_still_raises_its_alert() {
+    let ([ann, _bob], [_anns, mut bobs]) = pair();
+    assert_ne!(ann.run(&["talk", "--urgent", "a call that has just ended"]).exit(), 0);
+    alert(&mut bobs, "raised");
+}
+
+#[test]
+fn a_cancel_outlives_the_shift_of_its_sender() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    ann.ask(&["alert"]);
+    alert(&mut bobs, "raised");
+    bob.ask(&["acknowledge"]);
+    bobs.signal(Signal::SIGINT);
+    bobs.exit();
+    ann.ask(&["alert", "--cancel"]);
+    drop(anns);
+    let card = std::fs::read_to_string(Device::enrolled("Cy", "C-3", "OPS").home.join("card"));
+    ann.ask(&["init", "--replace", "--discard-notes", &card.unwrap()]);
+    let (_cys, address) = ann.up(&[]);
+    alert(&mut bob.up(&["--via", &address]).0, "cancelled");
+    assert!(!ann.words(&["status"]).contains("ALERT"));
 }

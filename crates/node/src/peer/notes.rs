@@ -33,14 +33,16 @@ impl Peer {
         Ok(note)
     }
 
-    /// Raises this device's alert, which stands in another call, in `call` too.
+    /// Raises this device's alert, which stands in another call, in `call` too. Its position goes
+    /// along if that `is_shared` still.
     pub fn copy_alert(
         &mut self,
         now: Time,
         call: CallId,
         first: &Note,
+        is_shared: bool,
     ) -> Result<Arc<Note>, NoteError> {
-        self.with_writer(call, 0, false, |board, writer| board.copy(now, writer, first))
+        self.with_writer(call, 0, false, |board, writer| board.copy(now, writer, first, is_shared))
     }
 
     /// Ends this device's alert in `call`, or its roll call: whichever is `like` that.

@@ -7,7 +7,7 @@ use super::{Disk, Store, StoreError, disk, is_damage};
 use crate::{Board, CallId, DeviceId, Peer, Time, Write};
 
 const NOTES: &str = "notes";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const DAMAGED: &str = "notes.damaged";
 /// What the checks start from, so that no other file is taken for this one.
 const ID: CallId = CallId(*b"muster's notes  ");
@@ -28,10 +28,13 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    /// Deletes every text and alert, as when the home becomes another device's.
+    /// Deletes every text and alert, as when the home becomes another device's. What tells
+    /// that old alerts are over stays if there is room, since it names nobody.
     pub fn forget_notes(&mut self) -> io::Result<()> {
+        let rest = self.peek_notes(DeviceId([0; 32])).page_without_notes();
+        let is_kept = rest.is_some_and(|it| self.save_notes(&Write::Replace(it)).is_ok());
         self.notes = None;
-        for name in [NOTES, DAMAGED, &disk::draft_of(NOTES)] {
+        for name in [NOTES, DAMAGED, &disk::draft_of(NOTES)].into_iter().skip(is_kept.into()) {
             disk::remove_if_present(&mut self.disk, name)?;
         }
         self.disk.sync_folder()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Name, Origin, Time};
-use muster_consensus::{View, ViewNumber};
+use muster_consensus::{Absentee, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Held, News};
@@ -42,6 +42,8 @@ pub(super) struct Company {
     left_behind: BTreeMap<DeviceId, Name>,
     /// Recorders and gateways. A view does not say what its dropped were.
     machines: Devices,
+    /// Of the dropped: those whose last seats we have seen, so that no hearsay counts.
+    seen: Devices,
 }
 
 impl Board {
@@ -70,7 +72,29 @@ impl Board {
             self.mark(now, id, |marks| company.call_over(&mut marks.more.roll, me));
             self.tell_roll(id);
         }
+        for gone in view.absent.iter().filter(|it| company.machines.contains(&it.device)) {
+            self.note_machine(view.call(), gone);
+        }
         self.companies.insert(origin, company);
+        self.strike_machines(now, origin);
+    }
+
+    /// Takes those off our rolls whom others have known to be no people.
+    pub(crate) fn strike_machines(&mut self, now: Time, origin: Origin) -> Option<()> {
+        let Company { view, machines, seen, .. } = self.companies.get(&origin)?;
+        let is_unknown = |it: &DeviceId| !machines.contains(it) && !seen.contains(it);
+        let unknown = view.absent.iter().filter(|it| it.dropped && is_unknown(&it.device));
+        let new = unknown.filter(|it| self.is_machine(view.call(), it)).map(|it| it.device);
+        let new = Some(Devices::from_iter(new)).filter(|it| !it.is_empty())?;
+        self.companies.get_mut(&origin)?.machines.extend(&new);
+        let notes = self.all().filter(|it| it.note.origin == origin);
+        for id in Vec::from_iter(notes.map(|it| it.note.id())) {
+            if self.mark(now, id, |marks| marks.more.roll.retain(|it, _| !new.contains(it))) {
+                self.tell_roll(id);
+                self.tell_count(id);
+            }
+        }
+        Some(())
     }
 
     /// What we hold of somebody whom `view` bars is from before that, if we have kept our seat.
@@ -158,18 +182,32 @@ impl Held {
 
 impl Company {
     fn after(before: Option<Self>, view: &Arc<View>) -> Self {
-        let (mut left_behind, mut machines) = <(BTreeMap<_, _>, Devices)>::default();
+        let (mut left_behind, mut machines, mut seen) =
+            <(BTreeMap<_, _>, Devices, Devices)>::default();
         if let Some(before) = before {
+            let same = view.absent.iter().filter(|it| it.dropped && before.has_listed(view, it));
+            for device in same.map(|it| it.device) {
+                let was_seen = before.seen.contains(&device) || before.view.seat(&device).is_some();
+                seen.extend(was_seen.then_some(device));
+                machines.extend(before.machines.get(&device));
+            }
             if before.view.call() != view.call() {
                 left_behind.extend(before.people().map(|(device, line)| (device, line.name)));
             }
             left_behind.extend(before.left_behind);
             left_behind.retain(|it, _| view.seat(it).is_none() && view.absentee(it).is_none());
             left_behind.retain(|it, _| !view.barred.contains(it));
-            machines.extend(before.machines.into_iter().filter(|it| view.dropped(it)));
         }
         machines.extend(view.seats.iter().filter(|it| !it.kind.is_person()).map(|it| it.device));
-        Self { view: view.clone(), left_behind, machines }
+        Self { view: view.clone(), left_behind, machines, seen }
+    }
+
+    /// Whether somebody who is absent from a `later` view has had no seat since the one that we know of.
+    fn has_listed(&self, later: &View, gone: &Absentee) -> bool {
+        let seat = self.view.seat(&gone.device).map(|it| it.since);
+        let known = seat.or(self.view.absentee(&gone.device).map(|it| it.since));
+        gone.since == ViewNumber::default()
+            || later.call() == self.view.call() && known == Some(gone.since)
     }
 
     fn dropped(&self) -> impl Iterator<Item = (DeviceId, RollLine)> {

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, Time, ms, wire};
+use muster_base::{CallId, Origin, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
-use super::{Board, Held, Marks, MoreMarks, News};
+use super::{Board, Fact, Held, Marks, Memory, MoreMarks, News};
 use crate::note::{Note, NoteId};
 
 /// How long marks wait.
@@ -41,6 +41,9 @@ enum Change {
     /// It follows the note's [`Self::Marks`].
     MoreMarks(NoteId, MoreMarks),
     Title(CallId, String),
+    /// It follows the note's [`Self::Marks`].
+    Memory(NoteId, Memory),
+    Fact(Origin, Fact),
 }
 
 #[derive(Default)]
@@ -49,6 +52,7 @@ pub(super) struct Saving {
     /// Those of them that somebody waits for.
     awaited: BTreeSet<NoteId>,
     gone: Vec<NoteId>,
+    facts: Vec<Change>,
     due_at: Option<Time>,
     /// What is awaited of the write that is under way.
     writing: Option<BTreeSet<NoteId>>,
@@ -63,6 +67,16 @@ pub(super) struct Saving {
 impl Saving {
     pub fn note_gone(&mut self, id: NoteId) {
         self.gone.push(id);
+    }
+
+    pub fn note_fact(&mut self, origin: Origin, fact: Fact) {
+        self.facts.push(Change::Fact(origin, fact));
+        self.due_at = Some(Time::default());
+    }
+
+    /// The next page holds the whole board.
+    pub fn start_afresh(&mut self) {
+        self.room = 0;
     }
 }
 
@@ -80,6 +94,13 @@ impl Board {
                 }
                 Change::MoreMarks(id, more) => {
                     self.get_mut(id).into_iter().for_each(|it| it.marks.more.clone_from(&more))
+                }
+                Change::Memory(id, memory) => {
+                    self.get_mut(id).into_iter().for_each(|it| it.marks.memory.clone_from(&memory))
+                }
+                Change::Fact(origin, fact) => {
+                    *self.revisions.entry(origin).or_default() += 1;
+                    self.lore.insert(origin, fact);
                 }
                 Change::Gone(id) => self.remove(id),
                 Change::Title(call, title) => self.set_title(call, title),
@@ -133,10 +154,12 @@ impl Board {
         }
         let (changed, gone) =
             (std::mem::take(&mut self.saving.changed), std::mem::take(&mut self.saving.gone));
-        let some =
-            self.page(&gone, |held| changed.contains(&held.note.id()).then_some(!held.saved));
+        let facts = std::mem::take(&mut self.saving.facts);
+        let some = self
+            .page(facts, &gone, |held| changed.contains(&held.note.id()).then_some(!held.saved));
         let replaces = some.len() > self.saving.room;
-        let entry = if replaces { self.page(&self.gone, |_| Some(true)) } else { some };
+        let entry =
+            if replaces { self.page(self.lore(), &self.gone, |_| Some(true)) } else { some };
         let saving = &mut self.saving;
         saving.room = if replaces { entry.len() + SLACK } else { saving.room - entry.len() };
         let unsaved = self.held.values().filter(|held| !held.saved).map(|held| held.note.id());
@@ -151,7 +174,7 @@ impl Board {
         let Some(awaited) = self.saving.writing.take() else { return };
         self.take_verdict(now, &awaited, saved);
         if !saved {
-            self.saving.room = 0;
+            self.saving.start_afresh();
             self.saving.due_at.get_or_insert(now + RETRY);
         }
     }
@@ -236,13 +259,23 @@ impl Board {
         self.saving.due_at = Some(self.saving.due_at.map_or(due, |other| other.min(due)));
     }
 
+    /// An entry with none of the notes, but with what tells that old ones have been ended, if anything does.
+    pub fn page_without_notes(&self) -> Option<Vec<u8>> {
+        Some(self.lore()).filter(|it| !it.is_empty()).map(|it| wire::encode(&it))
+    }
+
+    fn lore(&self) -> Vec<Change> {
+        self.lore.all().map(|(origin, fact)| Change::Fact(origin, *fact)).collect()
+    }
+
     /// `part` says of each note whether it has a part in the page, and whether that is all of it.
     fn page<'a>(
         &self,
+        mut changes: Vec<Change>,
         gone: impl IntoIterator<Item = &'a NoteId>,
         part: impl Fn(&Held) -> Option<bool>,
     ) -> Vec<u8> {
-        let mut changes = Vec::from_iter(gone.into_iter().copied().map(Change::Gone));
+        changes.extend(gone.into_iter().copied().map(Change::Gone));
         let mut origins = BTreeSet::new();
         for held in self.held.values() {
             let Some(is_whole) = part(held) else { continue };
@@ -253,6 +286,9 @@ impl Board {
             }
             if held.marks.more != MoreMarks::default() {
                 changes.push(Change::MoreMarks(held.note.id(), held.marks.more.clone()));
+            }
+            if held.marks.memory != Memory::default() {
+                changes.push(Change::Memory(held.note.id(), held.marks.memory.clone()));
             }
         }
         let titles = origins.into_iter().filter_map(|origin| self.title(origin).cloned());

@@ -3,26 +3,30 @@
 
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Time};
+use muster_base::{DeviceId, Origin, Time};
 
-use super::{Board, NoteError, Writer};
+use super::{Board, Fact, NoteError, Writer};
 use crate::note::{Body, MAX_ENDED, Note, NoteId};
 
 impl Board {
-    /// Raises our alert in the writer's call too, unless it stands there.
+    /// Raises our alert in the writer's call too, unless it stands there. It bears the first one's
+    /// position only if that `is_shared` still.
     pub fn copy(
         &mut self,
         now: Time,
         writer: Writer,
         first: &Note,
+        is_shared: bool,
     ) -> Result<Arc<Note>, NoteError> {
         let twin = self.standing(writer.origin, &Body::ALERT).find(|it| it.note.is_twin(first));
         if let Some(note) = twin.map(|it| it.note.clone()) {
             self.save_now(note.id());
             return Ok(note);
         }
-        let (mut ends, body) =
-            (self.to_end(writer.origin, &Body::ALERT), Body::alert(first.body.position(), false));
+        let (mut ends, body) = (
+            self.to_end(writer.origin, &Body::ALERT),
+            Body::alert(first.body.position().filter(|_| is_shared), false),
+        );
         let replaced = first.ends.iter().filter_map(|id| self.get(*id));
         let is_separate = |old: &Note| {
             stands_for_another(old) || !replaced.clone().any(|it| it.note.is_twin(old))
@@ -39,8 +43,11 @@ impl Board {
     pub fn cancelled_elsewhere(&self, author: DeviceId) -> Vec<Arc<Note>> {
         let own = self.all().filter(|it| it.note.author == author);
         let cancels = own.clone().filter(|it| it.note.body == Body::End);
-        let cancelled =
-            cancels.flat_map(|it| &it.note.ends).filter_map(|id: &NoteId| self.get(*id));
+        let told = own.clone().filter(|it| self.cancel_of(it.note.id()).is_some());
+        let cancelled = cancels
+            .flat_map(|it| &it.note.ends)
+            .filter_map(|id: &NoteId| self.get(*id))
+            .chain(told);
         let standing = own.filter(|it| it.is_standing_alert()).map(|it| &it.note);
         let is_cancelled = |id: &NoteId| match self.get(*id) {
             Some(held) => cancelled.clone().any(|it| it.note.is_twin(&held.note)),
@@ -50,6 +57,28 @@ impl Board {
             is_cancelled(&it.id()) && (!stands_for_another(it) || it.ends.iter().all(is_cancelled))
         };
         standing.filter(is_over).cloned().collect()
+    }
+
+    pub(crate) fn end_twins(&mut self, now: Time, author: DeviceId) {
+        self.cancelled_elsewhere(author).iter().for_each(|twin| self.end(now, twin.id()));
+    }
+
+    /// The calls of an alert's twins, if their cancels do not show that this one is over.
+    pub(super) fn calls_to_tell(&self, id: NoteId) -> Vec<Origin> {
+        let is_apart = self.get(id).is_some_and(|it| stands_for_another(&it.note));
+        self.twins(id).filter(|_| is_apart).map(|it| it.origin).collect()
+    }
+
+    /// What goes with a note that ends another: the fact of that, and of the end of such twins.
+    pub(crate) fn cancels_in(&self, end: &Note) -> Vec<Fact> {
+        let Some(&id) = end.ends.first().filter(|_| end.body == Body::End) else { return vec![] };
+        let apart = self.twins(id).filter(|it| stands_for_another(it)).map(Note::id);
+        [id].into_iter().chain(apart).filter_map(|id| self.cancel_of(id)).collect()
+    }
+
+    fn twins(&self, id: NoteId) -> impl Iterator<Item = &Note> {
+        let (one, all) = (self.get(id), self.all().map(|it| &*it.note));
+        all.filter(move |it| it.id() != id && one.is_some_and(|one| it.is_twin(&one.note)))
     }
 }
 

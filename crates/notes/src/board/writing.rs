@@ -130,6 +130,9 @@ impl Board {
                 writer.readers.insert(*device);
             }
         }
+        for &id in ends.iter().rev() {
+            self.cancel(writer.identity, writer.origin, writer.stamp, id);
+        }
         match ends.is_empty() {
             true => Err(NoteError::NoSuchNote),
             false => Ok(self.sign(now, writer, ends, Body::End)),
@@ -220,7 +223,8 @@ impl Board {
         self.add(now, note.clone(), false);
         if let Some(held) = self.get_mut(note.id()) {
             held.marks.more.roll = roll;
-            held.written_in = written_in.filter(|_| note.body.length() > 0);
+            held.age_at_coming = Some(Default::default());
+            held.marks.memory.written_in = written_in.filter(|_| note.body.length() > 0);
         }
         self.tell_roll(note.id());
         note

@@ -1,5 +1,6 @@
 //! A text from a dead spot names the readers of an old list. Whoever brings it back asks a member who
 //! stayed who had a seat at the time. Only the text's age travels, so no two clocks are compared.
+//! After a restart that is lost, and its [`Moment`] serves instead.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +11,8 @@ use muster_net::Delivery;
 
 use super::giving::{Members, in_touch};
 use super::{Courier, Scope};
-use crate::envelope::{Packed, Word};
+use crate::board::Moment;
+use crate::envelope::{Packed, Word, in_call};
 use crate::note::Devices;
 use crate::{Held, NoteId};
 
@@ -19,8 +21,24 @@ use crate::{Held, NoteId};
 const DOUBT: [Duration; 2] = [ms(100), ms(1_000)];
 /// Once it has been asked so often, a text goes as it was signed.
 const TRIES: u32 = 4;
+/// How far apart two members are taken to get the key of one view.
+const SKEW: Duration = ms(300);
 
 impl Courier {
+    /// Gives the texts that we have just written their moments, which are saved with them.
+    pub(super) fn fix_moments(&self, cx: &mut Scope) {
+        let Some(last) = self.audiences.back().filter(|_| cx.gives) else { return };
+        let own =
+            cx.board.all().filter(|it| (it.note.origin, it.note.author) == (cx.origin, self.me.0));
+        let is_new = |it: &&Held| {
+            !it.is_told && !it.is_second_hand && it.moment().is_none() && last.since <= it.came_at
+        };
+        for (id, at) in Vec::from_iter(own.filter(is_new).map(|it| (it.note.id(), it.came_at))) {
+            let moment = Moment { view: last.view.number, after: at - last.since };
+            cx.board.mark(cx.now, id, |it| it.memory.moment = Some((last.view.call(), moment)));
+        }
+    }
+
     /// Asks about the texts whose lists may have been old. Gives those that wait for the reply: a reader
     /// may have hung up, or a newcomer be owed an earlier one.
     pub(super) fn date_texts(
@@ -32,7 +50,7 @@ impl Courier {
         let (mut undated, mut waiting, mut may_overtake) = (Vec::new(), BTreeSet::new(), false);
         let Some(own) = view.seat(&self.me.0) else { return waiting };
         for held in cx.board.notes(cx.origin) {
-            let Some((_, number)) = held.written_in.filter(|it| it.0 == view.call()) else {
+            let Some(number) = in_call(view, held.marks.memory.written_in) else {
                 continue;
             };
             let (id, is_ours) = (held.note.id(), held.note.author == self.me.0);
@@ -41,18 +59,20 @@ impl Courier {
                 None => is_ours && !view.dropped(it),
             });
             waiting.extend((is_ours && may_overtake).then_some(id));
+            let recalled = in_call(view, held.moment()).filter(|_| may_have_left);
+            let Some(age) = held.age(cx.now).map(Ok).or(recalled.map(Err)) else { continue };
             // Only its author adds a reader, so nobody else need ask before it would pass it on.
             let was_dropped = number < own.since && (is_ours || may_have_left);
             if was_dropped || is_ours && number < view.number && !held.was_taken_in_its_view {
                 waiting.extend(may_have_left.then_some(id));
                 may_overtake |= is_ours && members.keys().any(|it| !held.is_meant_for(it));
-                undated.push((id, number, held.age(cx.now), is_ours));
+                undated.push((id, number, age, is_ours));
             }
         }
         let (tries, asks_at) = self.dating;
         if undated.is_empty() || tries == TRIES && cx.now >= asks_at {
             undated.into_iter().for_each(|(id, ..)| {
-                cx.board.get_mut(id).into_iter().for_each(|it| it.written_in = None)
+                cx.board.mark(cx.now, id, |marks| marks.memory.written_in = None);
             });
             self.dating = Default::default();
             return BTreeSet::new();
@@ -68,8 +88,10 @@ impl Courier {
             let short = trip.filter(|_| tries == 0 && undated.iter().all(|(.., is_ours)| *is_ours));
             let doubt = short.map_or(DOUBT[1], |trip| DOUBT[0] + 2 * trip);
             self.dating = (tries + 1, cx.now + doubt);
-            let ask =
-                |(id, number, age, _)| Word::Dates(id, number, [age, doubt.saturating_add(age)]);
+            let ask = |(id, number, age, _)| match age {
+                Ok(age) => Word::Dates(id, number, [age, doubt.saturating_add(age)]),
+                Err(moment) => Word::Recalls(id, number, moment),
+            };
             let words = Vec::from_iter(undated.into_iter().rev().map(ask));
             self.send(cx, &[senior], Delivery::Reliable, &words);
         }
@@ -117,6 +139,21 @@ impl Courier {
         })
     }
 
+    /// We may have got the moment's view late, and would then take a newcomer to have been there.
+    pub(super) fn recall_date(
+        &self,
+        cx: &Scope,
+        id: NoteId,
+        known: ViewNumber,
+        Moment { view, after }: Moment,
+    ) -> Option<Word> {
+        let since = self.audience(view).map_or(Duration::MAX, |it| cx.now - it.since);
+        let age = since.saturating_sub(after);
+        let ages = [age.saturating_sub(SKEW), age.saturating_add(SKEW)];
+        let Word::Dated { left, .. } = self.tell_date(cx, id, known, ages)? else { return None };
+        Some(Word::Dated { id, age, seated: Packed::new(&self.key()?.view, &Devices::new()), left })
+    }
+
     pub(super) fn take_date(
         &mut self,
         cx: &mut Scope,
@@ -124,9 +161,9 @@ impl Courier {
         mut seated: Devices,
         left: &Devices,
     ) {
-        let is_timely = |held: &&mut Held| held.age(cx.now) <= age;
-        let Some(held) = cx.board.get_mut(id).filter(is_timely) else { return };
-        if held.written_in.take().is_some() {
+        let is_timely = |held: &&Held| held.age(cx.now) <= Some(age);
+        let Some(held) = cx.board.get(id).filter(is_timely) else { return };
+        if held.marks.memory.written_in.is_some() {
             let is_ours = held.note.author == self.me.0;
             seated.retain(|it| {
                 is_ours
@@ -138,7 +175,10 @@ impl Courier {
             let left = &(held.owed() & left);
             let is_news = !seated.is_empty() || !left.is_empty();
             cx.board.strike(cx.now, id, left);
-            cx.board.mark(cx.now, id, |marks| marks.owed.extend(seated));
+            cx.board.mark(cx.now, id, |marks| {
+                marks.owed.extend(seated);
+                marks.memory.written_in = None;
+            });
             if is_news && is_ours {
                 cx.board.tell_count(id);
             }

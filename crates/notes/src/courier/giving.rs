@@ -96,6 +96,7 @@ impl Courier {
             self.fly(cx, view, &members, lane, &debts[lane]);
         }
         self.report(cx, &members);
+        self.hand_on(cx, view, &members);
         self.tally(cx, view, &members);
         if let Some(note) = self.position.take() {
             let to = Vec::from_iter(in_touch(&members).filter(|seat| note.is_for(&seat.device)));
@@ -305,7 +306,7 @@ impl Courier {
     }
 
     /// The flight of `ids`, if they are to be sent now.
-    fn next_try(
+    pub(super) fn next_try(
         &mut self,
         cx: &Scope,
         (seat, present_since): (&Seat, Option<Time>),
@@ -331,11 +332,11 @@ impl Courier {
         Some(Flight { ids, present_since, tries, due_at, stage: Stage::Given })
     }
 
-    fn flight(&mut self, seat: &Seat, queue: Queue) -> &mut Flight {
+    pub(super) fn flight(&mut self, seat: &Seat, queue: Queue) -> &mut Flight {
         self.contact(seat).flights.entry(queue).or_default()
     }
 
-    fn take_off(&mut self, cx: &mut Scope, seat: &Seat, queue: Queue, flight: Flight) {
+    pub(super) fn take_off(&mut self, cx: &mut Scope, seat: &Seat, queue: Queue, flight: Flight) {
         // Two who have only ever heard each other through others may have no address for each other.
         // A message then just waits.
         let is_lost = |link: Health| link.address.is_none() && link.relay.is_none();
@@ -365,7 +366,7 @@ impl Courier {
             cx.board.tell(cx.origin, news);
         }
         let words = Vec::from_iter(
-            notes.iter().map(|it| Word::give(cx.now, view, it, cx.board.get(it.id()), &self.me.0)),
+            notes.iter().map(|it| Word::give(cx.now, view, it, cx.board, &self.me.0)),
         );
         self.send_within(cx, audience.number, to, delivery, &words)
     }
@@ -377,7 +378,9 @@ impl Courier {
             let Some(&(seat, present)) = members.get(&held.note.author) else { continue };
             let (id, answered) = (held.note.id(), held.is_answered());
             match (self.contact(seat).noted.get(&id), present) {
-                (Some(known), _) if *known >= answered => told.push(id),
+                (Some(known), _) if *known >= answered => {
+                    told.extend(held.marks.memory.owes_answer.then_some(id))
+                }
                 (_, None) => self.wake_by(cx.now + WATCH),
                 // An author that has restarted gives it to all, which costs less.
                 (None, Some(since)) if !answered && cx.now < since + REPORT_WAIT => {
@@ -387,7 +390,7 @@ impl Courier {
             }
         }
         for id in told {
-            cx.board.get_mut(id).into_iter().for_each(|held| held.owes_answer = false);
+            cx.board.mark(cx.now, id, |marks| marks.memory.owes_answer = false);
         }
         // All may answer many alerts at once, so each report rests for a turn of every seat.
         let mut reports = Vec::from_iter(reports);

@@ -18,7 +18,7 @@ const STAGGER: Duration = ms(10);
 /// And this much longer for each reader that it looks past, up to a limit.
 const PASSING: [Duration; 2] = [ms(200), ms(2_000)];
 /// Whoever has not taken a note after so many tries cannot be relied on to pass it on.
-const STUCK: u32 = 3;
+pub(super) const STUCK: u32 = 3;
 /// Whoever has been in touch with a majority for so long would know if it had been dropped.
 const SETTLED: Duration = ms(3_000);
 
@@ -74,23 +74,26 @@ impl Courier {
     }
 
     /// Whoever shows an alert or a roll call that is over is owed what ended it, however they came by it.
-    /// If that is in another call, its author says so instead.
+    /// Without that, it is told the fact. If that is in another call, its author says so instead.
     pub(super) fn owe_endings(&mut self, cx: &mut Scope, members: &Members) {
         let mut bare = Vec::new();
         for (device, contact) in &mut self.contacts {
             let is_over = |id: &_| cx.board.get(*id).is_none_or(|held| !held.stands());
             for held in contact.shows.extract_if(.., is_over).filter_map(|id| cx.board.get(id)) {
-                match cx.board.ending_of(held, device) {
-                    Some(ending) => _ = contact.wants.insert(ending.note.id()),
-                    None if held.note.author == self.me.0 => {
-                        bare.extend(members.get(device).map(|it| (it.0, held.note.id())))
+                let id = held.note.id();
+                let word = match (cx.board.ending_of(held, device), cx.board.cancel_of(id)) {
+                    (Some(ending), _) => {
+                        contact.wants.insert(ending.note.id());
+                        None
                     }
-                    None => {}
-                }
+                    (None, Some(fact)) => Some(Word::Lore(vec![fact])),
+                    (None, None) => (held.note.author == self.me.0).then_some(Word::Over(id)),
+                };
+                bare.extend(members.get(device).map(|it| it.0).zip(word));
             }
         }
-        for (seat, id) in bare {
-            self.send(cx, &[seat], Delivery::Reliable, &[Word::Over(id)]);
+        for (seat, word) in bare {
+            self.send(cx, &[seat], Delivery::Reliable, &[word]);
         }
     }
 
@@ -111,13 +114,16 @@ impl Courier {
     }
 
     /// The members in touch, from the one after us, each with since when.
-    fn ring<'a>(&self, members: &'a Members) -> impl Iterator<Item = (DeviceId, Time)> + use<'a> {
+    pub(super) fn ring<'a>(
+        &self,
+        members: &'a Members,
+    ) -> impl Iterator<Item = (DeviceId, Time)> + use<'a> {
         let ring = members.range(self.me.0..).chain(members.range(..self.me.0));
         ring.filter_map(|(device, (_, since))| Some((*device, (*since)?)))
     }
 
     /// An alert may have been cancelled while we were away. So before it goes to anybody new, it goes
-    /// to this reader, who would know.
+    /// to this member, who would know: a reader, or else the one who has been seated longest.
     fn witness(&self, members: &Members, held: &Held) -> Option<(DeviceId, Time)> {
         let has_stayed =
             !held.is_second_hand && self.ring(members).any(|(_, since)| since <= held.came_at);
@@ -125,8 +131,13 @@ impl Courier {
         if has_stayed || others.any(|(_, it)| it.shows.contains(&held.note.id())) {
             return None;
         }
-        self.ring(members)
-            .find(|(device, _)| held.is_for(device) && !self.is_dead_end(device, held))
+        let may_know = |(device, _): &(DeviceId, _)| {
+            *device != held.note.author
+                && !held.marks.more.struck.contains(device)
+                && !self.is_dead_end(device, held)
+        };
+        let all = self.ring(members).filter(may_know);
+        all.min_by_key(|(it, _)| (!held.is_for(it)).then(|| members[it].0.since))
     }
 
     /// An author that has restarted may have lost a text that a member still lacks, and would let

@@ -8,7 +8,7 @@ use muster_net::Delivery;
 
 use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
-use crate::board::tenure;
+use crate::board::{Marks, tenure};
 use crate::envelope::{Envelope, Gloss, Word};
 use crate::note::Content;
 use crate::{Body, Held, Note, NoteId};
@@ -90,7 +90,8 @@ impl Courier {
             contact.turn = Some(contact.turn.map_or(turn, |earlier| earlier.min(turn)));
         }
         // Whoever misses that reports again.
-        let is_routine = letter.replies.iter().all(|word| matches!(word, Word::Noted(..)));
+        let is_routine =
+            letter.replies.iter().all(|word| matches!(word, Word::Noted(..) | Word::Learnt(..)));
         let delivery = if is_routine { Delivery::Once } else { Delivery::Reliable };
         self.send(cx, &[&from], delivery, &letter.replies);
         Some(true)
@@ -99,7 +100,9 @@ impl Courier {
     fn read(&mut self, cx: &mut Scope, letter: &mut Letter, word: Word) {
         let (now, origin, from) = (cx.now, cx.origin, letter.from);
         let id = match word {
-            Word::Give(..) | Word::Offers(_) if !(cx.is_heard)(&from.device) => return,
+            Word::Give(..) | Word::Offers(_) | Word::Lore(_) if !(cx.is_heard)(&from.device) => {
+                return;
+            }
             Word::Give(content, signature, gloss) => {
                 let content = content.map(|devices| devices.unpack(letter.view));
                 return self.take_note(cx, letter, (content, signature), &gloss);
@@ -107,6 +110,11 @@ impl Courier {
             Word::Dates(id, known, age) => {
                 return letter.replies.extend(self.tell_date(cx, id, known, age));
             }
+            Word::Recalls(id, known, moment) => {
+                return letter.replies.extend(self.recall_date(cx, id, known, moment));
+            }
+            Word::Lore(facts) => return letter.replies.push(self.take_lore(cx, from, &facts)),
+            Word::Learnt(some, all) => return self.take_learnt(cx, from, &some, all),
             Word::Dated { id, age, seated, left } => {
                 return self.take_date(
                     cx,
@@ -118,6 +126,7 @@ impl Courier {
             Word::Has { id, .. }
             | Word::Stands(id, _)
             | Word::Noted(id, _)
+            | Word::Shown(id, _)
             | Word::Over(id)
             | Word::Wants(id)
             | Word::Gone(id)
@@ -152,8 +161,15 @@ impl Courier {
                 }
                 if let Some(held) = cx.board.get_mut(id) {
                     held.has_left = true;
-                    held.was_taken_in_its_view |=
-                        held.written_in == Some((letter.view.call(), letter.view.number));
+                    held.was_taken_in_its_view |= held.marks.memory.written_in
+                        == Some((letter.view.call(), letter.view.number));
+                }
+            }
+            Word::Shown(_, is_read) => {
+                let note =
+                    |it: &mut Marks| *it.memory.shown.entry(from.device).or_default() |= is_read;
+                if held.is_some() && cx.board.mark(now, id, note) {
+                    cx.board.save_by(now, id);
                 }
             }
             Word::Stands(_, answered) if is_ours || held.is_none() => {
@@ -256,16 +272,24 @@ impl Courier {
                 let vouched_in = tenure(letter.view, &me).filter(|_| is_shut_out);
                 if let Some(held) = cx.board.get_mut(id) {
                     held.vouched_in = vouched_in;
-                    held.written_in = gloss.written.map(|(view, _)| (letter.view.call(), view));
-                    held.age_at_coming = gloss.written.unwrap_or_default().1;
+                    held.age_at_coming = gloss.written.and_then(|(_, age)| age);
+                    let (call, memory) = (letter.view.call(), &mut held.marks.memory);
+                    memory.written_in = gloss.written.map(|(view, _)| (call, view));
+                    memory.moment = gloss.moment.map(|moment| (call, moment));
+                    if held.note.body.length() > 0 {
+                        memory.shown.clone_from(&gloss.shown);
+                        held.marks.answered = gloss.shown.get(&me) == Some(&true);
+                    }
                 }
-                for twin in cx.board.cancelled_elsewhere(author) {
-                    cx.board.end(cx.now, twin.id());
-                }
+                cx.board.put_in_order(id);
+                cx.board.end_twins(cx.now, author);
                 id
             }
             _ => return,
         };
+        if !gloss.cancels.is_empty() {
+            self.take_lore(cx, from, &gloss.cancels);
+        }
         cx.board.strike(cx.now, id, &gloss.struck);
         let held = cx.board.get(id);
         let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());
@@ -312,6 +336,15 @@ impl Courier {
                         (held.is_some_and(Held::stands), !(cx.repeats && cx.gives));
                     words.push(Word::Has { id, saved, answered, shows, is_silent });
                     is_news |= std::mem::replace(is_excused, true);
+                }
+                let is_shown = |it: &&Held| !saved && it.is_told && it.note.body.length() > 0;
+                match held.filter(is_shown).map(Held::is_answered) {
+                    Some(is_read) if contact.shown.insert(id, is_read) != Some(is_read) => {
+                        words.push(Word::Shown(id, is_read));
+                        is_news = true;
+                    }
+                    Some(_) => {}
+                    None => _ = contact.shown.remove(&id),
                 }
                 !saved
             });

@@ -155,7 +155,7 @@ impl Session {
     }
 
     /// The call of this origin that the person is in, or asks to be.
-    fn shown_call(&self, origin: Origin) -> Option<CallId> {
+    pub(super) fn shown_call(&self, origin: Origin) -> Option<CallId> {
         self.call_of(origin).filter(|id| self.calls[id].is_shown())
     }
 

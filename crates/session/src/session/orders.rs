@@ -22,8 +22,6 @@ use crate::report::{MotionReport, Report, SoundPart};
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// How long the disk has to show that it could save a new call.
 const TRIAL: Duration = Duration::from_secs(8);
-const ALERT_WAITS: &str =
-    "nobody can hear this peer yet, but its alert is raised, and goes out as soon as it has a seat";
 
 impl Session {
     pub(super) fn obey(
@@ -71,11 +69,7 @@ impl Session {
             }
             CallRequest::Talk | CallRequest::TalkOn | CallRequest::Urgent => {
                 if status.view.is_none() && status.regroup_offer.is_none() {
-                    let is_urgent = matches!(order, CallRequest::Urgent);
-                    return Err(match is_urgent && self.raise_alert(cx, call, true).is_ok() {
-                        true => Reason::NotPossible.because(ALERT_WAITS),
-                        false => CommandError::NotSeated.into(),
-                    });
+                    return Err(CommandError::NotSeated.into());
                 }
                 self.open_microphone(cx, call)?;
                 match order {

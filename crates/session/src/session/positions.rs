@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use muster_node::{
-    Body, CallId, CallStatus, Context, DamagedSetting, DeviceId, Name, Note, Origin, Position,
+    Body, CallStatus, Context, DamagedSetting, DeviceId, Name, Note, NoteId, Origin, Position,
     Time, read_setting, save_setting,
 };
 use serde::{Deserialize, Serialize};
 
-use self::cot::Marker;
+use self::cot::{LIFE, Marker};
 use self::gpsd::Receiver;
 use self::map::Map;
 use super::notes::{stamp, time_of};
@@ -36,7 +36,7 @@ const MOVING: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(500
 const STILL: Duration = Duration::from_secs(60);
 /// About 10 m, in degrees.
 const MOVED: f64 = 1e-4;
-/// How often a standing alert is given to the map again, which may have been opened since.
+/// How often an alert, or its end, is given to the map again, which may have been opened since.
 const REMIND: Duration = Duration::from_secs(10);
 
 /// The person's choices. In a request, what is left out stays as it is, and an empty address removes one.
@@ -61,6 +61,8 @@ pub struct Positions {
     sent: BTreeMap<Origin, (Position, Time, u32)>,
     known: BTreeMap<(Origin, DeviceId), Known>,
     reminded_at: Time,
+    /// Since when the end of each alert has gone to the map with no trouble.
+    ending_since: BTreeMap<NoteId, Time>,
     /// What was last announced to be wrong.
     trouble: Vec<String>,
 }
@@ -81,9 +83,19 @@ impl Positions {
             read_setting(home, SETTING).map_err(|damage| damaged.push(damage)).ok().flatten();
         let sharing = text.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default();
         let (receiver, map, fix, sent, known, reminded_at, trouble) = Default::default();
-        let home = home.to_owned();
-        let mut positions =
-            Self { home, sharing, receiver, map, fix, sent, known, reminded_at, trouble };
+        let (home, ending_since) = (home.to_owned(), BTreeMap::new());
+        let mut positions = Self {
+            home,
+            sharing,
+            receiver,
+            map,
+            fix,
+            sent,
+            known,
+            reminded_at,
+            ending_since,
+            trouble,
+        };
         positions.connect();
         positions
     }
@@ -143,7 +155,7 @@ impl Positions {
         SharingReport { on: self.is_on(), gpsd, cot, position: self.fresh(now), trouble }
     }
 
-    fn is_on(&self) -> bool {
+    pub fn is_on(&self) -> bool {
         self.sharing.on == Some(true)
     }
 
@@ -154,6 +166,7 @@ impl Positions {
     fn connect(&mut self) {
         self.receiver = self.sharing.gpsd.clone().filter(|_| self.is_on()).map(Receiver::start);
         self.map = self.sharing.cot.as_deref().and_then(|it| it.parse().ok()).map(Map::start);
+        (self.reminded_at, self.ending_since) = Default::default();
     }
 }
 
@@ -215,16 +228,10 @@ impl Session {
             self.audience.announce(Report::Sharing(report));
         }
         let position = self.standby.positions.fresh(cx.now);
-        let reminds = self.standby.positions.map.is_some()
-            && cx.now - self.standby.positions.reminded_at >= REMIND;
+        self.remind_map(cx);
         for status in
             statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
         {
-            if reminds {
-                self.standby.positions.reminded_at = cx.now;
-                let alerts = cx.peer.board().notes(status.call.origin()).filter(|it| it.stands());
-                alerts.for_each(|held| self.mark(cx.now, status.call, &held.note, Marker::Alert));
-            }
             let Some((position, view)) = position.zip(status.view.as_ref()) else { continue };
             let is_due = self.standby.positions.sent.get(&status.call.origin()).is_none_or(
                 |(last, at, number)| {
@@ -248,8 +255,34 @@ impl Session {
             .then_some(cx.now + super::SECOND)
     }
 
+    /// Nothing confirms an alert's end, so that is repeated until the alert is stale anyway.
+    fn remind_map(&mut self, cx: &mut Context) {
+        let Positions { map, reminded_at, .. } = &mut self.standby.positions;
+        let Some(map) = map.as_ref().filter(|_| cx.now - *reminded_at >= REMIND) else { return };
+        *reminded_at = cx.now;
+        if map.trouble().is_some() {
+            self.standby.positions.ending_since.clear();
+        }
+        let alerts = cx.peer.board().all().filter(|it| it.is_standing_alert() || it.is_on_map());
+        for (note, stands) in Vec::from_iter(alerts.map(|it| (it.note.clone(), it.stands()))) {
+            let (id, endings) = (note.id(), &mut self.standby.positions.ending_since);
+            if stands {
+                if self.shown_call(note.origin).is_some() {
+                    self.mark(cx, &note, Marker::Alert);
+                }
+            } else if cx.peer.board().has_standing_like(&note)
+                || cx.now - *endings.entry(id).or_insert(cx.now) >= LIFE.unsigned_abs()
+            {
+                endings.remove(&id);
+                cx.peer.board_mut().set_on_map(cx.now, id, false);
+            } else {
+                self.mark(cx, &note, Marker::Cancelled);
+            }
+        }
+    }
+
     /// Keeps the position of a note that has been reported, and tells the map.
-    pub(super) fn show_on_map(&mut self, now: Time, call: CallId, note: &Note, report: &Report) {
+    pub(super) fn show_on_map(&mut self, cx: &mut Context, note: &Note, report: &Report) {
         let marker = match report {
             Report::Position { .. } => Marker::Person,
             Report::Alert(alert) if alert.state == AlertChange::Raised => Marker::Alert,
@@ -264,23 +297,21 @@ impl Session {
             borne_by(note).filter(|_| marker != Marker::Cancelled && !is_outdated)
         {
             let date = stamp() - i64::from(position.age);
-            let known = Known { position, came_at: now, date, note: note.clone() };
+            let known = Known { position, came_at: cx.now, date, note: note.clone() };
             self.standby.positions.known.insert((note.origin, note.author), known);
         }
-        self.mark(now, call, note, marker);
+        self.mark(cx, note, marker);
     }
 
-    fn mark(&self, now: Time, call: CallId, note: &Note, marker: Marker) {
-        let Some(map) = self.standby.positions.map.as_ref().filter(|_| note.body != Body::RollCall)
-        else {
-            return;
-        };
+    fn mark(&self, cx: &mut Context, note: &Note, marker: Marker) {
+        let Some(map) = &self.standby.positions.map else { return };
+        cx.peer.board_mut().set_on_map(cx.now, note.id(), true);
         let people = self.notes.people.get(&note.origin);
         let callsign = people.and_then(|people| people.callsign(&note.author)).map(Name::to_string);
         let callsign = callsign
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
-        let position = self.standby.positions.of_alert(now, note);
-        let title = self.calls.get(&call).map_or("", |call| call.title());
+        let position = self.standby.positions.of_alert(cx.now, note);
+        let title = self.call_of(note.origin).map_or("", |call| self.calls[&call].title());
         let xml = cot::event(
             marker,
             (&note.author, note.origin),

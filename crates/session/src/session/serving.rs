@@ -114,8 +114,12 @@ impl Session {
             ControlRequest::Order { call, order } => {
                 let is_urgent = matches!(order, CallRequest::Urgent);
                 let call = call.map(|name| if is_urgent { self.present_id(name) } else { name });
-                let status = self.pick(cx, call, Some(&order))?;
-                let reply = self.obey(cx, &status, order, &mut sink)?;
+                let status = self.pick(cx, call, Some(&order));
+                let call = status.as_ref().ok().map(|it| it.call);
+                let reply = match status.and_then(|it| self.obey(cx, &it, order, &mut sink)) {
+                    Err(failure) if is_urgent => Err(self.alert_instead(cx, call, failure)),
+                    reply => reply,
+                }?;
                 self.standby.save(cx);
                 reply
             }

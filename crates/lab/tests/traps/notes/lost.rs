@@ -242,49 +242,83 @@ fn an_expelled_senders_text_outlives_a_restart_of_all_who_hold_it() {
 
 #[test]
 fn a_returner_alarms_no_new_shift_with_a_cancelled_alert() {
-    muster_known::issue("A cancelled alert can come back", "it stands", || {
-        let mut call = Incident::with_members(4);
-        call.make("0", "alert").advance(1_000).split(&["3", "0-2,4-5"]).advance(4_000);
-        call.make("0", "cancel").advance(2_000).make("4-5", "join").advance(8_000);
-        call.make("0-2", "leave").advance(4_000).heal().advance(15_000);
-        assert!(standing(&mut call, &[3, 4, 5]) == [0; 3], "it stands");
-    });
+    let mut call = Incident::with_members(4);
+    call.make("0", "alert").advance(1_000).split(&["3", "0-2,4-5"]).advance(4_000);
+    call.make("0", "cancel").advance(2_000).make("4-5", "join").advance(8_000);
+    call.make("0-2", "leave").advance(4_000).heal().advance(15_000);
+    assert!(standing(&mut call, &[3, 4, 5]) == [0; 3], "it stands");
+    assert_eq!([4, 5].map(|it| held(&mut call, it, |_| Some(())).len()), [0; 2], "it has sounded");
 }
-
-const FORGETS: &str = "A device that has lost its memory can misplace a text";
 
 #[test]
 fn a_full_disk_is_shown_a_text_once_through_a_restart() {
-    muster_known::issue(FORGETS, "shown again", || {
-        let mut call = Incident::with_members(3);
-        call.step("do = 'disk', who = 2, full = true").make("0", "text");
-        call.within(1_000, |call| texts(call, 2).len() == 1);
-        let id = held(&mut call, 2, |it| Some(it.note.id()))[0];
-        call.operate(2, |peer, now| peer.answer_note(now, id));
-        call.advance(3_000).make("2", "kill").step("do = 'disk', who = 2, full = false");
-        call.restart("2", "intact").advance(3_000);
-        assert!(!held(&mut call, 2, |it| Some(it.is_answered())).contains(&false), "shown again");
-    });
+    let mut call = Incident::with_members(3);
+    call.step("do = 'disk', who = 2, full = true").make("0", "text");
+    call.within(1_000, |call| texts(call, 2).len() == 1);
+    let id = held(&mut call, 2, |it| Some(it.note.id()))[0];
+    call.operate(2, |peer, now| peer.answer_note(now, id));
+    call.advance(3_000).make("2", "kill").step("do = 'disk', who = 2, full = false");
+    call.restart("2", "intact").advance(3_000);
+    assert!(!held(&mut call, 2, |it| Some(it.is_answered())).contains(&false), "shown again");
 }
 
 #[test]
 fn a_text_from_a_dead_spot_misses_a_leaver_though_its_sender_restarts() {
-    muster_known::issue(FORGETS, "the leaver has it", || {
-        let mut call = Incident::with_members(5);
-        call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000);
-        call.make("3", "text").advance(500).restart("3", "intact").make("4", "join");
-        call.advance(2_000).heal().becomes_call_of("0-4", 8_000).advance(5_000);
-        assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
-    });
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000);
+    call.make("3", "text").advance(500).restart("3", "intact").make("4", "join");
+    call.advance(2_000).heal().becomes_call_of("0-4", 8_000).advance(5_000);
+    assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
+    assert_eq!(count(&mut call, 3), (3, 3));
+    call.finish();
 }
 
 #[test]
 fn an_old_disks_texts_keep_their_order_while_no_holder_is_in_reach() {
-    muster_known::issue(FORGETS, "out of order", || {
-        let mut call = Incident::with_members(5);
-        call.split(&["0-1", "2-4"]).make("1", "snapshot").make("1", "text").advance(300);
-        call.make("0", "kill").restart("1", "old").heal().advance(4_000).make("1", "text");
-        call.advance(500).restart("0", "intact").within(9_000, |call| texts(call, 2).len() == 2);
-        assert_eq!(texts(&mut call, 2)[0], texts(&mut call, 0)[0], "out of order");
-    });
+    let mut call = Incident::with_members(5);
+    call.split(&["0-1", "2-4"]).make("1", "snapshot").make("1", "text").advance(300);
+    call.make("0", "kill").restart("1", "old").heal().advance(4_000).make("1", "text");
+    call.advance(500).restart("0", "intact").within(9_000, |call| texts(call, 2).len() == 2);
+    assert_eq!(texts(&mut call, 2)[0], texts(&mut call, 0)[0], "out of order");
+    call.advance(500).restart("2", "intact").advance(500);
+    assert_eq!(texts(&mut call, 2)[0], texts(&mut call, 0)[0], "out of order on the disk");
+}
+
+#[test]
+fn a_cancel_among_many_outlives_two_shifts_and_their_restarts() {
+    let mut call = Incident::with_members(4);
+    call.make("0", "alert").advance(2_500).make("3", "kill").advance(4_000).make("0", "cancel");
+    for _ in 0..30 {
+        call.make("1", "alert").advance(100).make("1", "cancel").advance(100);
+    }
+    call.make("4-5", "join").advance(3_000).make("0-2", "leave").advance(3_000);
+    call.restart("4-5", "intact").advance(4_000).make("6-7", "join").advance(3_000);
+    call.make("4-5", "leave").advance(3_000).restart("3", "intact").make("3", "join");
+    call.becomes_call_of("3,6-7", 9_000).advance(4_000);
+    assert_eq!(standing(&mut call, &[3, 6, 7]), [0; 3]);
+    call.finish();
+}
+
+#[test]
+fn a_restarted_sender_still_gives_its_text_to_somebody_who_hung_up_after_it_was_written() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("3", "text").advance(200).make("4", "leave");
+    call.advance(3_000).restart("3", "intact").make("4", "join").advance(2_000).heal();
+    call.within(9_000, |call| texts(call, 4).len() == 1);
+    call.finish();
+}
+
+#[test]
+fn a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart() {
+    muster_known::issue(
+        "A text from a dead spot can go to an old list",
+        "the leaver has it",
+        || {
+            let mut call = Incident::with_members(5);
+            call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000);
+            call.make("3", "text").advance(500).make("4", "join").advance(2_000);
+            call.restart("0-2", "intact").advance(5_000).heal().becomes_call_of("0-4", 9_000);
+            assert!(texts(call.advance(5_000), 4).is_empty(), "the leaver has it");
+        },
+    );
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use muster_node::{Body, CallId, Context, DeviceId, Held, Note, NoteError, Origin};
 
 use super::stamp;
+use crate::failure::Failure;
 use crate::session::Session;
 
 /// Stands for the call of an alert that was raised in none.
@@ -45,6 +46,20 @@ impl Session {
             origin != note.origin && (!is_in_reach || copies.clone().any(|it| it.origin == origin))
         };
         Ok([vec![(call, note.clone())], self.copy_alert(cx, &note, is_due)].concat())
+    }
+
+    /// An urgent press that is refused is still a call for help.
+    pub(in crate::session) fn alert_instead(
+        &mut self,
+        cx: &mut Context,
+        call: Option<CallId>,
+        mut refusal: Failure,
+    ) -> Failure {
+        if self.raise_alert(cx, call, true).is_ok() {
+            refusal.message +=
+                ". Nobody hears it, but its alert is raised, and goes out as soon as it can";
+        }
+        refusal
     }
 
     /// Takes the latest alert to every call, if it is stranded.
@@ -103,8 +118,11 @@ impl Session {
         is_due: impl Fn(Origin) -> bool,
     ) -> Vec<(CallId, Arc<Note>)> {
         let others = self.calls_to_alert().filter(|id| is_due(id.origin()));
+        let is_shared = self.standby.positions.is_on();
         others
-            .filter_map(|call| Some((call, cx.peer.copy_alert(cx.now, call, alert).ok()?)))
+            .filter_map(|call| {
+                Some((call, cx.peer.copy_alert(cx.now, call, alert, is_shared).ok()?))
+            })
             .collect()
     }
 

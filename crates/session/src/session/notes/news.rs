@@ -48,10 +48,12 @@ impl Session {
             NoteNews::Listed(..) | NoteNews::Sealed(..) => return,
         };
         let Some(mut report) = self.report_of(call, note, change) else { return };
+        let shown = cx.peer.board().get(note.id()).filter(|it| it.was_shown_by(&self.device));
+        let was_read = shown.is_some_and(|it| it.is_answered());
         if let Report::Text(text) = &mut report {
-            text.again = matches!(news, NoteNews::Recalled(_));
+            text.again = matches!(news, NoteNews::Recalled(_)) || shown.is_some();
         }
-        self.show_on_map(cx.now, call, note, &report);
+        self.show_on_map(cx, note, &report);
         if matches!(report, Report::Position { .. }) {
             return self.audience.announce(report);
         }
@@ -68,7 +70,7 @@ impl Session {
         {
             call.hearing.unmark_urgent(cx.now, &note.author);
         }
-        if self.calls.get(&call).is_some_and(|it| it.is_played()) {
+        if !was_read && self.calls.get(&call).is_some_and(|it| it.is_played()) {
             self.sound_note(cx.now, note, change);
         }
         self.audience.announce(report);

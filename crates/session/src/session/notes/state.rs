@@ -39,8 +39,7 @@ impl Session {
             match note.body {
                 Body::Alert(_) if is_shown => state.alerts.push(self.standing(cx, held, name)),
                 Body::RollCall if is_shown => state.roll_calls.push(self.standing(cx, held, name)),
-                Body::Text(ref text) if texts.len() < MAX_TEXTS => texts.push((held, text)),
-                Body::Text(_) => state.earlier_texts += 1,
+                Body::Text(ref text) => texts.push((held, text)),
                 Body::Missed { times, seconds } if !is_mine && !held.is_cleared() => {
                     let (who, id) = (name(&note.author, Some(&note.name)), note.id().to_string());
                     state.missed_talk.push(MissedTalk {
@@ -54,16 +53,12 @@ impl Session {
                 _ => {}
             }
         }
-        for (held, text) in texts.into_iter().rev() {
-            let text = self.text_state(cx, held, text, name);
-            // One that was sent again has come after its author's later ones.
-            let is_late = !text.mine && !held.is_meant_for(&self.device);
-            let is_later =
-                |it: &TextState| is_late && it.who.device == text.who.device && it.time > text.time;
-            state
-                .texts
-                .insert(state.texts.iter().position(is_later).unwrap_or(state.texts.len()), text);
-        }
+        // One that has come late is among the last, wherever it has been put.
+        let mut texts = Vec::from_iter(texts.into_iter().rev().enumerate());
+        texts.sort_by_key(|(_, (held, _))| held.came_at());
+        state.earlier_texts = texts.drain(..texts.len().saturating_sub(MAX_TEXTS)).count();
+        texts.sort_by_key(|(place, _)| *place);
+        state.texts.extend(texts.into_iter().map(|(_, it)| self.text_state(cx, it.0, it.1, name)));
         state
     }
 

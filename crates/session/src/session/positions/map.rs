@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use muster_node::{DeviceId, Interface, Origin, interfaces};
 use socket2::{Domain, Socket, Type};
 
-use super::REMIND;
 use super::cot::{LIFE, Marker};
 use crate::sound::lock;
 
@@ -31,7 +30,6 @@ pub struct Event {
 struct Pending {
     event: Event,
     made: Instant,
-    due: Instant,
 }
 
 /// Where the map listens.
@@ -101,22 +99,20 @@ impl Address {
                 // Alerts go first.
                 let is_person = event.marker == Marker::Person;
                 let thing = (is_person, event.device, (!is_person).then_some(event.origin));
-                pending.insert(thing, Pending { event, made: now, due: now });
+                pending.insert(thing, Pending { event, made: now });
             }
             let mut is_reached = true;
-            pending.retain(|_, Pending { event, made, due }| {
+            pending.retain(|_, Pending { event, made }| {
                 if now - *made >= LIFE.unsigned_abs() {
                     return false;
-                } else if now < *due || !is_reached {
+                } else if !is_reached {
                     return true;
                 }
                 let failure = self.send(&mut stream, event).err();
                 is_reached = failure.is_none();
                 *lock(trouble) =
                     failure.map(|it| format!("Cannot reach the map at {}: {it}.", self.host));
-                *due = if is_reached { now + REMIND } else { now };
-                // Nothing confirms an alert's end, so that is repeated until the alert is stale anyway.
-                !is_reached || event.marker == Marker::Cancelled
+                !is_reached
             });
         }
     }

@@ -1,0 +1,95 @@
+//! Handing on a call's lore: each member answers for the next in touch, and the leader for newcomers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use muster_base::{DeviceId, Time, ms};
+use muster_consensus::{Seat, View};
+use muster_net::{Delivery, Work};
+
+use super::giving::Members;
+use super::pace::REPORTS;
+use super::ring::STUCK;
+use super::{Courier, Scope};
+use crate::board::Fact;
+use crate::envelope::Word;
+use crate::{Body, NoteId};
+
+/// How many facts go in the first envelope, whose reply mostly shows that no more are needed; and in others.
+const BATCHES: [usize; 2] = [3, 10];
+/// The least time between two envelopes for one member, which makes about 32 kbit/s.
+const REST: Duration = ms(200);
+
+/// What one incarnation of another member knows.
+#[derive(Default)]
+pub(super) struct Knowledge {
+    prints: BTreeSet<NoteId>,
+    rests_until: Time,
+}
+
+impl Courier {
+    pub(super) fn hand_on(&mut self, cx: &mut Scope, view: &View, members: &Members) {
+        if cx.board.facts(cx.origin).next().is_none() {
+            return;
+        }
+        self.look_later(cx.now);
+        let mut is_next = true;
+        for (device, since) in self.ring(members) {
+            let seat = members[&device].0;
+            if is_next || view.leader == self.me.0 && seat.since == view.number {
+                is_next &= !self.teach(cx, seat, since);
+            }
+        }
+    }
+
+    /// Sends a member what it may not know. Says whether it can be relied on to hand that on.
+    fn teach(&mut self, cx: &mut Scope, seat: &Seat, since: Time) -> bool {
+        let (queue, on_their_way) = ((REPORTS, self.me.0), on_their_way(cx, &seat.device, since));
+        let Knowledge { prints, rests_until } = &self.contact(seat).knowledge;
+        let is_new = |it: &Fact| !prints.contains(&it.print()) && !on_their_way.contains(&it.about);
+        let mut facts = Vec::from_iter(cx.board.facts(cx.origin).copied().filter(is_new));
+        if facts.is_empty() {
+            return true;
+        }
+        facts.sort_by_key(|it| std::cmp::Reverse(it.rank));
+        facts.truncate(BATCHES[usize::from(!prints.is_empty())]);
+        let free_at = (cx.now + cx.net.pace(cx.now, Work::Bulk)).max(*rests_until);
+        let ids = facts.iter().map(Fact::print).collect();
+        if cx.now < free_at {
+            self.wake_by(free_at);
+        } else if let Some(flight) = self.next_try(cx, (seat, Some(since)), queue, ids) {
+            let delivery = if flight.tries == 0 { Delivery::Once } else { Delivery::Reliable };
+            self.take_off(cx, seat, queue, flight);
+            self.contact(seat).knowledge.rests_until = cx.now + REST;
+            self.send(cx, &[seat], delivery, &[Word::Lore(facts)]);
+        }
+        self.flight(seat, queue).tries < STUCK
+    }
+
+    /// Gives the reply.
+    pub(super) fn take_lore(&mut self, cx: &mut Scope, from: &Seat, facts: &[Fact]) -> Word {
+        let facts = &facts[..facts.len().min(BATCHES[1])];
+        cx.board.learn(cx.now, cx.origin, facts);
+        cx.board.strike_machines(cx.now, cx.origin);
+        let prints = Vec::from_iter(facts.iter().map(Fact::print));
+        self.contact(from).knowledge.prints.extend(&prints);
+        Word::Learnt(prints, sum(cx))
+    }
+
+    pub(super) fn take_learnt(&mut self, cx: &Scope, from: &Seat, some: &[NoteId], all: u64) {
+        let (is_same, ours) = (all == sum(cx), cx.board.facts(cx.origin).map(Fact::print));
+        let prints = &mut self.contact(from).knowledge.prints;
+        *prints = ours.filter(|it| is_same || some.contains(it) || prints.contains(it)).collect();
+    }
+}
+
+/// Those whose ending came while this reader of it was in touch. That bears the fact too.
+fn on_their_way(cx: &Scope, reader: &DeviceId, since: Time) -> BTreeSet<NoteId> {
+    let ends = cx.board.notes(cx.origin).filter(|it| it.note.body == Body::End);
+    let ends = ends.filter(|it| since <= it.came_at && it.is_for(reader));
+    ends.filter_map(|it| it.note.ends.first().copied()).collect()
+}
+
+fn sum(cx: &Scope) -> u64 {
+    cx.board.facts(cx.origin).fold(0, |sum, it| sum ^ u64::from_le_bytes(it.print().0))
+}
