@@ -43,7 +43,7 @@ pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use keepsake::Keepsakes;
 pub use membership::{
-    Bars, ChannelBars, Estate, Liar, Membership, Newborn, Opening, Post, Regrouping, Who,
+    Bars, ChannelBars, Estate, Liar, Membership, Memento, Newborn, Opening, Post, Regrouping, Who,
 };
 pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;

@@ -7,7 +7,7 @@
 //! carries the newest notice, which is usually the only one missing. Whoever still differs, and
 //! holds no more than the other, asks that one member for the rest, a page at a time.
 //!
-//! Guests are given only the notices about devices that the call lists, as warnings.
+//! Guests are given the notices as warnings: first those about devices that the call lists.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,6 +42,18 @@ pub(crate) enum Papers {
     Warned(Vec<DeviceId>),
     /// Answers a showing: the sender has nothing to show.
     NoCard,
+    /// To or from a guest.
+    Share(Share),
+    /// Asks for the next page of the set with this summary, or says that the sender has had it all.
+    Shared(Summary, Option<NoticeRange>),
+}
+
+/// Some of a set of notices, and where the receiver should go on from, unless that was all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub summary: Summary,
+    pub notices: Vec<Notice>,
+    pub next: Option<Mark>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

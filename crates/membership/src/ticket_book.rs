@@ -1,5 +1,6 @@
 //! The ticket secrets that one peer holds. Views list only their public halves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time};
@@ -11,6 +12,9 @@ use crate::tuning::PROBE_EVERY;
 
 /// The most cancelled tickets that are remembered.
 const MAX_CANCELLED: usize = 8 * MAX_TICKETS;
+
+/// The public half of a ticket, and a revoked device that has never been given its secret.
+pub(crate) type Withheld = (DeviceId, DeviceId);
 
 #[derive(Default)]
 pub(crate) struct TicketBook {
@@ -26,6 +30,10 @@ pub(crate) struct TicketBook {
     cancelled: Vec<DeviceId>,
     /// Those who have been given a seat since, and have yet to be told of them.
     entrants: Vec<Incarnation>,
+    /// What we have been told of the open ones, or know from drawing one.
+    pub withheld: BTreeSet<Withheld>,
+    /// Whether we have drawn one, or a member has given us one, since they last changed.
+    pub is_briefed: bool,
     /// When to ask a member for a secret, and how often we have.
     asking: Option<(Time, usize)>,
 }
@@ -41,10 +49,12 @@ impl TicketBook {
         self.held.push((secret.clone(), secret.key()));
     }
 
-    pub fn learn_if_open(&mut self, secret: TicketSecret, view: &View) {
-        if view.tickets.contains(&secret.key().device()) {
+    pub fn learn_if_open(&mut self, secret: TicketSecret, view: &View) -> bool {
+        let is_open = view.tickets.contains(&secret.key().device());
+        if is_open {
             self.learn(secret);
         }
+        is_open
     }
 
     /// Draws a ticket for a proposal, and gives its public half.
@@ -55,7 +65,8 @@ impl TicketBook {
         public
     }
 
-    pub fn handle_view(&mut self, view: &View) {
+    /// Gives the ticket that `view` opens, if we have drawn it.
+    pub fn handle_view(&mut self, view: &View) -> Option<DeviceId> {
         let seats = view.seats.iter().filter(|_| !self.cancelled.is_empty());
         let unbriefed =
             seats.filter(|it| it.since == view.number || self.entrants.contains(&it.incarnation));
@@ -64,9 +75,16 @@ impl TicketBook {
         if !before.iter().any(|ticket| view.tickets.contains(ticket)) {
             self.note_cancelled(&before);
         }
-        std::mem::take(&mut self.proposed)
-            .into_iter()
-            .for_each(|secret| self.learn_if_open(secret, view));
+        if before != view.tickets {
+            self.withheld.retain(|(ticket, _)| view.tickets.contains(ticket));
+            self.asking.take_if(|_| self.is_briefed);
+            self.is_briefed = false;
+        }
+        let is_open = |secret: &TicketSecret| view.tickets.contains(&secret.key().device());
+        let drawn = std::mem::take(&mut self.proposed).into_iter().find(is_open)?;
+        self.is_briefed = true;
+        self.learn(drawn);
+        self.newest().map(Identity::device)
     }
 
     pub fn cancelled(&self) -> &[DeviceId] {

@@ -168,15 +168,13 @@ fn nor_if_its_holder_hides_who_gave_it() {
 
 #[test]
 fn nor_if_the_notice_comes_with_somebody_who_never_saw_that_device() {
-    muster_known::issue("Altered code can use a revoked device's ticket", "is let in", || {
-        let mut call = Incident::by_hand(6);
-        gather(call.issue_cards("1,4", &[]), 4, false);
-        let ticket = without_its_giver(&ticket_from_before_a_blackout(call.advance(3_000)));
-        let good = call.invite(0);
-        revoke(call.join("4", &good).becomes_call_of("0,2-4", 3_000), 4, LOST);
-        call.advance(1_000).join("5", &ticket).advance(10_000);
-        assert!(!call.members(4).contains(&5), "it is let in");
-    });
+    let mut call = Incident::by_hand(6);
+    gather(call.issue_cards("1,4", &[]), 4, false);
+    let ticket = without_its_giver(&ticket_from_before_a_blackout(call.advance(3_000)));
+    let good = call.invite(0);
+    revoke(call.join("4", &good).becomes_call_of("0,2-4", 3_000), 4, LOST);
+    call.advance(1_000).join("5", &ticket).advance(10_000);
+    assert!(!call.members(4).contains(&5), "it is let in");
 }
 
 #[test]
@@ -221,24 +219,91 @@ fn a_revoked_devices_yes_expels_nobody() {
 /// The card holder is out of reach while the guests vote.
 #[test]
 fn a_revoked_newcomer_hears_no_guest_before_the_warning() {
-    muster_known::issue("A revoked newcomer can hear guests", "has heard", || {
-        let mut call = Incident::by_hand(6);
-        gather(call.issue_cards("4-5", &[]), 5, false);
-        revoke(call.advance(3_000), 4, 5);
-        let ticket = call.advance(3_000).invite(0);
-        call.split(&["4", "0-3,5"]).join("5", &ticket).advance(500).heal().advance(3_000);
-        assert!(!call.hears(5, 0));
-        assert!(call.last_played_if_any(5, 0).is_none(), "it has heard a guest");
-    });
+    let mut call = Incident::by_hand(6);
+    gather(call.issue_cards("4-5", &[]), 5, false);
+    revoke(call.advance(3_000), 4, 5);
+    let ticket = call.advance(3_000).invite(0);
+    call.split(&["4", "0-3,5"]).join("5", &ticket).advance(500).heal().advance(3_000);
+    assert!(!call.hears(5, 0));
+    assert!(call.last_played_if_any(5, 0).is_none(), "it has heard a guest");
 }
 
 #[test]
 fn a_regrouper_is_warned_in_the_call_that_still_hears_it() {
-    muster_known::issue("A regrouper misses a revocation", "still hears", || {
-        let mut call = with_guests(6, 6);
-        call.make("3-5", "kill").advance(4_000).command(2, Peer::regroup).unwrap();
-        revoke(call.advance(1_000), 0, LOST);
-        assert!(call.advance(5_000).hears(0, 2));
-        assert!(!call.hears(LOST, 2), "it still hears the regrouper");
-    });
+    let mut call = with_guests(6, 6);
+    call.make("3-5", "kill").advance(4_000).command(2, Peer::regroup).unwrap();
+    revoke(call.advance(1_000), 0, LOST);
+    assert!(call.advance(5_000).hears(0, 2));
+    assert!(!call.hears(LOST, 2), "it still hears the regrouper");
+}
+
+#[test]
+fn so_is_one_who_has_a_card() {
+    let mut call = Incident::by_hand(6);
+    gather(call.issue_cards("0-2", &[]), 6, false);
+    call.advance(3_000).make("3-5", "kill").advance(4_000).command(2, Peer::regroup).unwrap();
+    revoke(call.advance(1_000), 0, LOST);
+    assert!(call.advance(2_000).hears(0, 2) && !call.hears(LOST, 2));
+}
+
+/// The card holder has many notices, and has gone before the last guest comes.
+#[test]
+fn guests_pass_on_the_notices_about_devices_that_they_have_never_met() {
+    for members in [3, 12] {
+        let (mut call, last) = (Incident::by_hand(members + 3), members + 1);
+        let ticket = call.issue_cards("0-1", &[]).start(0, false);
+        revoke(&mut call, 0, LOST);
+        let cards = (100..400).map(|it| muster_node::Person {
+            name: format!("P{it}").parse().unwrap(),
+            callsign: format!("P{it}").parse().unwrap(),
+            channels: Vec::new(),
+        });
+        let office = call.authority();
+        let notices =
+            Vec::from_iter(cards.map(|it| office.revoke(office.card(&it, 0).credential())));
+        call.operate(0, |peer, _| peer.take_notices(notices));
+        call.join(&format!("2-{members}"), &ticket)
+            .advance(10_000)
+            .command(0, Peer::leave)
+            .unwrap();
+        let ticket = call.advance(1_000).invite(2);
+        call.join(&last.to_string(), &ticket).advance(5_000);
+        for guest in 2..=members {
+            call.advance(500).command(guest, Peer::leave).unwrap();
+        }
+        let ticket = call.advance(1_000).invite(last);
+        call.join("1", &ticket).within(2_000, |it| it.members(LOST) == [LOST, last]);
+        assert_eq!(call.advance(2_000).last_played_if_any(LOST, last), None);
+    }
+}
+
+/// Person 5 has a card too, and comes after the new ticket has been made.
+#[test]
+fn a_ticket_from_after_the_revocation_stays_open() {
+    for (holder, lost, has_left, blackout) in
+        [(0, 1, true, false), (0, 1, false, false), (1, 0, false, false), (0, 1, true, true)]
+    {
+        let mut call = Incident::by_hand(7);
+        gather(call.issue_cards("0,1,5", &[]), 5, false);
+        if has_left {
+            call.advance(1_000).command(lost, Peer::leave).unwrap();
+        }
+        revoke(call.advance(2_000), holder, lost);
+        call.within(2_000, |it| it.command(holder, |peer, now, id| peer.invite(now, id)).is_ok());
+        let fresh = call.invite(holder);
+        revoke(&mut call, 5, lost);
+        call.join("5", &fresh).advance(5_000);
+        if blackout {
+            call.restart("0,2-5", "intact").advance(25_000);
+        }
+        call.join("6", &fresh).within(3_000, |it| it.members(holder).ends_with(&[5, 6]));
+    }
+}
+
+#[test]
+fn a_revoked_device_leads_no_longer_since_it_would_draw_the_next_ticket() {
+    let mut call = with_guests(4, 4);
+    revoke(&mut call, 1, 0);
+    let leader = call.advance(2_000).status(1).unwrap().view.unwrap().leader;
+    assert_ne!(leader, call.device(0));
 }

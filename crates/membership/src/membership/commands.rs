@@ -10,6 +10,7 @@ use muster_net::Net;
 
 use super::Membership;
 use crate::message::{Flag, Message};
+use crate::presence::Reach;
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
 use crate::{CommandError, Name, PollId, Ticket, View};
@@ -20,9 +21,13 @@ const BRIEFERS: usize = 2;
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
     pub fn invite(&self, net: &dyn Net, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
+        // A frozen call cancels nothing, and may need a ticket to get its members back.
+        let is_closing =
+            |view: &Arc<View>| self.has_quorum() && !self.revoked_ticket_holders(view).is_empty();
         match self.is_disowned() {
             true => Err(CommandError::Revoked),
             false if self.is_voted_out(&self.me.0) => Err(CommandError::VotedOut),
+            false if self.view().is_some_and(is_closing) => Err(CommandError::NotSeated),
             false => self.open_ticket(net, addresses).ok_or(CommandError::NotSeated),
         }
     }
@@ -144,9 +149,10 @@ impl Membership {
         Ok(())
     }
 
-    /// Asks for the secret of an open ticket, so that we can invite too.
+    /// Asks for the secret of an open ticket, so that we can invite too, or learn whom it is kept from.
     pub(super) fn want_ticket(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        if self.tickets.open(view).is_some()
+        let is_content = || self.tickets.is_briefed || self.revoked_ticket_holders(view).is_empty();
+        if self.tickets.open(view).is_some() && is_content()
             || view.seat_of(self.me).is_none()
             || self.is_disowned()
         {
@@ -156,24 +162,36 @@ impl Membership {
         let place = view.index(&self.me.0).map_or(0, usize::from).saturating_sub(FEW);
         let enters =
             view.number.0 > 1 && view.seat(&self.me.0).is_some_and(|it| it.since == view.number);
-        let place = if enters { 0 } else { place };
+        let place = if enters || self.tickets.open(view).is_some() { 0 } else { place };
         let (wait, trip) = (BUSY_TICK * place as u32, self.presence.round_trip());
         let Some(tries) = self.tickets.ask(now, wait, trip) else {
             return self.wake_by(now + PROBE_EVERY);
         };
-        let others =
-            self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0);
-        let mut holders: Vec<_> = others.filter(|seat| !seat.status.is(Flag::NoTicket)).collect();
+        // A secret is better than none, whoever has it.
+        let mut holders = self.ticket_givers();
+        if holders.is_empty() {
+            holders.extend(self.others_in_touch().filter(|seat| !seat.status.is(Flag::NoTicket)));
+            holders.retain(|_| self.tickets.open(view).is_none());
+        }
         holders.sort_by_key(|seat| seat.device != view.leader);
         if let Some(holder) = holders.get(tries % holders.len().max(1)).map(|seat| seat.voice) {
             self.send(now, net, holder, Message::WantTicket);
         }
     }
 
+    /// The members in good standing who have the secret of an open ticket.
+    pub(super) fn ticket_givers(&self) -> Vec<&Reach> {
+        let can_give = |it: &&Reach| !it.status.is(Flag::NoTicket) && !self.shuts_out(&it.device);
+        self.others_in_touch().filter(can_give).collect()
+    }
+
     pub(super) fn give_ticket(&mut self, now: Time, net: &mut dyn Net, view: &View, asker: Holder) {
-        let may_invite = view.seat_of(asker).is_some() && self.warning_of(&asker.0).is_none();
+        let withheld = self.withheld(view);
+        let may_invite = view.seat_of(asker).is_some()
+            && self.warning_of(&asker.0).is_none()
+            && withheld.iter().all(|(_, device)| *device != asker.0);
         if let Some(secret) = self.tickets.open(view).filter(|_| may_invite) {
-            self.send(now, net, asker.1, Message::Ticket(secret.clone()));
+            self.send(now, net, asker.1, Message::Ticket(secret.clone(), withheld));
         }
     }
 

@@ -54,14 +54,14 @@ impl Handicap {
         self <= Self { laden: true, ..Self::default() }
     }
 
-    pub fn of(seat: &Reach, expelled: &[DeviceId]) -> Self {
+    pub fn of(seat: &Reach, unfit: &[DeviceId]) -> Self {
         Self {
             restarted: seat.standing != Standing::Sure,
             no_quorum: seat.status.is(Flag::NoQuorum),
             choked: seat.status.is(Flag::Choked),
             laden: seat.status.is(Flag::Laden),
             keyless: seat.status.is(Flag::Keyless) || seat.standing != Standing::Sure,
-            departing: seat.status.is(Flag::Leaving) || expelled.contains(&seat.device),
+            departing: seat.status.is(Flag::Leaving) || unfit.contains(&seat.device),
             disk_trouble: seat.status.is(Flag::DiskTrouble),
         }
     }
@@ -99,7 +99,7 @@ impl Membership {
                 .any(|it| self.can_prove_to(&it.request.claim.incarnation));
         let suspected = me != leader
             && (replaced || stalls || open_for > self.ballot_patience() + self.deadline());
-        let expelled = self.being_expelled(view);
+        let unfit = self.unfit_to_lead(view);
         // Whoever has missed a beat and its probes may have died with the leader.
         // With no fresh bulletin all would seem to have, and each would take itself for the best.
         // So they would with that of a stand-in who has yet to hear most.
@@ -119,7 +119,7 @@ impl Membership {
         candidates.sort_by_key(|seat| {
             let reach = self.presence.reach(*seat);
             let is_passed = *seat < senior || senior > 0 && !reach.has_taken_seat;
-            (Handicap::of(reach, &expelled), *seat != leader, is_passed)
+            (Handicap::of(reach, &unfit), *seat != leader, is_passed)
         });
 
         let sure = |seat| self.presence.reach(seat).standing == Standing::Sure;
@@ -129,7 +129,8 @@ impl Membership {
         let rank =
             candidates.iter().position(|seat| *seat == me).expect("in touch with ourselves") as u32;
         // A leader that is still there hands over or acts by itself, which is quicker than a duel.
-        let expels_leader = expelled.contains(&view.leader);
+        let expels_leader =
+            unfit.contains(&view.leader) && self.being_expelled(view).contains(&view.leader);
         let courtesy = me != leader && !suspected && !expels_leader && sure(leader);
         // So does a stand-in, whose followers know less than it does.
         let rank = if replaced && hub != Some(self.me.0) && !informed { rank + 4 } else { rank };
@@ -149,6 +150,12 @@ impl Membership {
             && self.presence.reach(leader).status.is(Flag::Leaving)
             && view.absent.iter().any(|gone| !gone.dropped && gone.since == view.number);
         if is_shift { view.seats.len() as SeatIndex / 2 } else { 0 }
+    }
+
+    /// Those who are being expelled, and the revoked: a leader draws the next ticket's secret.
+    pub(super) fn unfit_to_lead(&self, view: &View) -> Vec<DeviceId> {
+        let revoked = view.seats.iter().map(|seat| seat.device).filter(|it| self.has_no_say(it));
+        self.being_expelled(view).into_iter().chain(revoked).collect()
     }
 
     pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {

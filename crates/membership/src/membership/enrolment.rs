@@ -3,17 +3,20 @@
 //! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
 //! removal is still a majority's. So no view is valid or not by who holds what.
 
+mod sharing;
+mod tickets;
 mod twin;
 mod warning;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Incarnation, Time, wire};
+use muster_base::{DeviceId, Incarnation, Retry, Time, wire};
 use muster_keys::Holder;
 use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
 use muster_org::{Credential, Mark, Notice, Notices};
 
+use self::sharing::Sharing;
 use self::twin::Twin;
 use self::warning::Warnings;
 use super::Membership;
@@ -30,8 +33,9 @@ pub(super) struct Enrolment {
     warnings: Warnings,
     acquaintances: Acquaintances,
     twin: Twin,
-    /// See [`Membership::take_revoked_ticket_holders`].
-    ticket_holders: Vec<DeviceId>,
+    sharing: Sharing,
+    /// See [`Membership::close_exposed_tickets`].
+    cancelling: Retry,
     due: Time,
     /// Until then the device's budget allows no paper.
     rests_until: Time,
@@ -41,13 +45,14 @@ pub(super) struct Enrolment {
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
-        let (notices, warnings, twin, ticket_holders, due) = Default::default();
+        let (notices, warnings, twin, sharing, cancelling, due) = Default::default();
         Self {
             notices,
             warnings,
             acquaintances: Acquaintances::new(me),
             twin,
-            ticket_holders,
+            sharing,
+            cancelling,
             due,
             rests_until: due,
             introduced: Default::default(),
@@ -124,7 +129,6 @@ impl Membership {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
                 self.expel_revoked(now, view);
-                self.note_ticket_holders(view);
                 self.introduce_ourselves(now, net, view);
                 let is_rested =
                     now >= self.enrolment.rests_until || !self.papers_can_wait(now, net, view);
@@ -138,6 +142,8 @@ impl Membership {
                 self.wake_by(self.enrolment.due);
             }
         }
+        self.offer_notices(now, net, view);
+        self.close_exposed_tickets(now, view);
     }
 
     /// Shows a crowd our credential while we talk, unless all who are there have been shown it that way.
@@ -187,27 +193,6 @@ impl Membership {
                 _ = self.expel(now, device);
             }
         }
-    }
-
-    /// The revoked devices that may know an open ticket's secret, and for which no ticket has been
-    /// cancelled yet. With altered code, whoever has that secret need not say who gave it.
-    pub fn take_revoked_ticket_holders(&mut self) -> Vec<DeviceId> {
-        std::mem::take(&mut self.enrolment.ticket_holders)
-    }
-
-    fn note_ticket_holders(&mut self, view: &View) {
-        let gone = view.absent.iter().map(|gone| gone.device);
-        let missed = self.remembered(|it| &it.missed).iter().map(|(device, _)| *device);
-        let known = view.seats.iter().map(|seat| seat.device).chain(gone).chain(missed);
-        // An expulsion cancels the tickets, and card holders vote for it unasked.
-        let is_settled = |device: &DeviceId| {
-            view.barred.contains(device)
-                || self.remembered(|it| &it.revoked).contains(device)
-                || self.polls.expelling(device).is_some()
-                    && self.verified().len() >= view.majority()
-        };
-        self.enrolment.ticket_holders =
-            known.filter(|it| self.revoked(it) && !is_settled(it)).collect();
     }
 
     /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio
@@ -268,6 +253,10 @@ impl Membership {
                 return self.handle_warnings(now, net, (device, from), notices);
             }
             Papers::Warned(subjects) => return self.handle_warned(from, &subjects),
+            Papers::Share(share) => return self.handle_share(now, net, (device, from), share),
+            Papers::Shared(summary, wanted) => {
+                return self.handle_shared(now, net, from, (summary, wanted));
+            }
             _ => {}
         }
         self.note_guest(now, net, (device, from), &papers);
@@ -304,6 +293,8 @@ impl Membership {
             | Papers::Out(_)
             | Papers::Warn(_)
             | Papers::Warned(_)
+            | Papers::Share(_)
+            | Papers::Shared(..)
             | Papers::NoCard => {}
         }
     }

@@ -103,7 +103,7 @@ impl Membership {
     }
 
     /// Whether we know that `member`, which may be this device, is revoked. Its yes then decides nothing.
-    fn has_no_say(&self, member: &DeviceId) -> bool {
+    pub(super) fn has_no_say(&self, member: &DeviceId) -> bool {
         self.warning_of(member).is_some() || *member == self.me.0 && self.is_disowned()
     }
 

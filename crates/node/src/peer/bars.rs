@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId};
-use muster_membership::{Event, Poll, Seat};
+use muster_membership::{Event, Memento, Poll, Seat};
 
-use super::remembering::Fate;
 use super::{Branch, Peer};
 
 impl Peer {
@@ -58,7 +57,7 @@ impl Peer {
             self.clear_suspects(id, |it| *it == device);
         }
         self.remember_suspects();
-        self.remember_ticket_holders();
+        self.gather_mementos();
     }
 
     /// See [`muster_membership::Membership::clear_suspects`].
@@ -69,19 +68,19 @@ impl Peer {
 
     pub(super) fn keep_bars(&mut self, call: CallId, devices: &[DeviceId], lifted: bool) {
         let Some(held) = self.calls.branch(call).map(|it| &it.membership) else { return };
-        let fate = |device: &DeviceId| {
+        let memento = |device: &DeviceId| {
             let mut relatives =
                 self.calls.branches().filter(|it| it.id().origin() == call.origin());
             if lifted {
-                Some(Fate::Lifted)
+                Some(Memento::Lifted)
             } else if relatives.any(|it| it.membership.has_gone_along(device)) {
-                Some(Fate::Barred)
+                Some(Memento::Barred)
             } else {
-                (!held.remembered(|it| &it.barred).contains(device)).then_some(Fate::Hearsay)
+                (!held.remembered(|it| &it.barred).contains(device)).then_some(Memento::Hearsay)
             }
         };
         let others = devices.iter().filter(|it| **it != self.who.identity.device());
-        let fates = Vec::from_iter(others.filter_map(|it| Some((*it, fate(it)?))));
-        self.remember_fates(held.family(), fates);
+        let mementos = Vec::from_iter(others.filter_map(|it| Some((*it, memento(it)?))));
+        self.remember_mementos(held.family(), mementos);
     }
 }

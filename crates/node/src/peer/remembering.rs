@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Time};
-use muster_membership::{Ending, Motion, Name, View};
+use muster_membership::{Ending, Memento, Motion, Name, View};
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Branch, Call, Kept, Peer};
@@ -19,22 +19,7 @@ pub struct Bar {
     gate: CallId,
     /// Or the public half of a ticket.
     device: DeviceId,
-    fate: Fate,
-}
-
-/// Homes before format 6 have a `bool` in its place, whose bytes are those of the first two.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Fate {
-    Barred,
-    Lifted,
-    /// Barred by a vote in which this device had no part, or was outvoted.
-    Hearsay,
-    Cancelled,
-    Missed(Name),
-    Suspected,
-    Cleared,
-    /// The tickets that it may hold have been cancelled.
-    Revoked,
+    memento: Memento,
 }
 
 impl Peer {
@@ -69,12 +54,16 @@ impl Peer {
         let ended = self.calls.branches().filter(|it| it.is_over() && it.membership.is_member());
         let estates = ended.map(|branch| {
             let cancelled = branch.membership.cancelled_tickets().iter();
-            let missed = self.missed(now, branch).map(|(it, name)| (it, Fate::Missed(name)));
-            let fates = cancelled.map(|it| (*it, Fate::Cancelled)).chain(missed);
-            (branch.membership.family(), Vec::from_iter(fates))
+            // The first closes only with all the others.
+            let first = branch.membership.view().map(|view| Memento::Holds(view.tickets[0]));
+            let missed = self.missed(now, branch).flat_map(|(device, name)| {
+                first.clone().into_iter().chain([Memento::Missed(name)]).map(move |it| (device, it))
+            });
+            let mementos = cancelled.map(|it| (*it, Memento::Cancelled)).chain(missed);
+            (branch.membership.family(), Vec::from_iter(mementos))
         });
-        for (gate, fates) in Vec::from_iter(estates) {
-            self.remember_fates(gate, fates);
+        for (gate, mementos) in Vec::from_iter(estates) {
+            self.remember_mementos(gate, mementos);
         }
         self.calls.sweep(&mut self.actions, &mut self.keepsakes)
     }
@@ -101,31 +90,27 @@ impl Peer {
         let mut news = Vec::new();
         for own in self.calls.iter_mut().filter_map(|call| call.own()).map(|it| &it.membership) {
             let (held, kept) = (own.suspects(), own.remembered(|it| &it.suspects));
-            let new = held.iter().filter(|it| !kept.contains(it)).map(|it| (*it, Fate::Suspected));
-            let gone = kept.iter().filter(|it| !held.contains(it)).map(|it| (*it, Fate::Cleared));
-            let fates = Vec::from_iter(gone.chain(new.take(MAX_REMEMBERED - kept.len())));
-            news.extend((!fates.is_empty()).then(|| (own.family(), fates)));
+            let new =
+                held.iter().filter(|it| !kept.contains(it)).map(|it| (*it, Memento::Suspected));
+            let gone =
+                kept.iter().filter(|it| !held.contains(it)).map(|it| (*it, Memento::Cleared));
+            let mementos = Vec::from_iter(gone.chain(new.take(MAX_REMEMBERED - kept.len())));
+            news.extend((!mementos.is_empty()).then(|| (own.family(), mementos)));
         }
-        news.into_iter().for_each(|(gate, fates)| self.remember_fates(gate, fates));
+        news.into_iter().for_each(|(gate, mementos)| self.remember_mementos(gate, mementos));
     }
 
-    /// Takes the tickets that a revoked device may hold for cancelled, so that each call that has one
-    /// open is asked to cancel it, through any restart.
-    pub(super) fn remember_ticket_holders(&mut self) {
-        let mut news = Vec::new();
-        for branch in self.calls.branches_mut().filter(|it| it.is_shown()) {
-            let holders = branch.membership.take_revoked_ticket_holders();
-            if let Some(view) = branch.membership.view().filter(|_| !holders.is_empty()) {
-                let tickets = view.tickets.iter().map(|it| (*it, Fate::Cancelled));
-                let fates = tickets.chain(holders.into_iter().map(|it| (it, Fate::Revoked)));
-                news.push((branch.membership.family(), Vec::from_iter(fates)));
-            }
-        }
-        news.into_iter().for_each(|(gate, fates)| self.remember_fates(gate, fates));
+    /// See [`muster_membership::Membership::take_mementos`].
+    pub(super) fn gather_mementos(&mut self) {
+        let held = self.calls.branches_mut().map(|it| &mut it.membership);
+        let news = held.map(|it| (it.family(), it.take_mementos())).filter(|it| !it.1.is_empty());
+        Vec::from_iter(news)
+            .into_iter()
+            .for_each(|(gate, mementos)| self.remember_mementos(gate, mementos));
     }
 
-    pub(super) fn remember_fates(&mut self, gate: CallId, fates: Vec<(DeviceId, Fate)>) {
-        let bars = fates.into_iter().map(|(device, fate)| Bar { gate, device, fate });
+    pub(super) fn remember_mementos(&mut self, gate: CallId, mementos: Vec<(DeviceId, Memento)>) {
+        let bars = mementos.into_iter().map(|(device, memento)| Bar { gate, device, memento });
         let new = Vec::from_iter(bars.filter(|bar| self.apply_bar(bar)).map(Kept::Bar));
         if !new.is_empty() {
             // Ahead of the record's own write or deletion, so that no crash keeps that without these.
@@ -135,33 +120,37 @@ impl Peer {
     }
 
     /// False if it changes nothing.
-    fn apply_bar(&mut self, Bar { gate, device, fate }: &Bar) -> bool {
+    fn apply_bar(&mut self, Bar { gate, device, memento }: &Bar) -> bool {
         let nothing = Default::default();
         let held = self.bars.get(gate).unwrap_or(&nothing);
-        let is_known = match fate {
-            Fate::Barred => held.barred.contains(device) && !held.hearsay.contains(device),
-            Fate::Lifted => !held.barred.contains(device),
-            Fate::Hearsay => held.barred.contains(device),
-            Fate::Cancelled => held.cancelled.contains(device),
-            Fate::Missed(name) => held.missed.iter().any(|it| (&it.0, &it.1) == (device, name)),
-            Fate::Suspected => held.suspects.contains(device),
-            Fate::Cleared => !held.suspects.contains(device),
-            Fate::Revoked => held.revoked.contains(device),
+        let is_known = match memento {
+            Memento::Barred => held.barred.contains(device) && !held.hearsay.contains(device),
+            Memento::Lifted => !held.barred.contains(device),
+            Memento::Hearsay => held.barred.contains(device),
+            Memento::Cancelled => held.cancelled.contains(device),
+            Memento::Missed(name) => held.missed.iter().any(|it| (&it.0, &it.1) == (device, name)),
+            Memento::Suspected => held.suspects.contains(device),
+            Memento::Cleared => !held.suspects.contains(device),
+            Memento::Revoked => true,
+            Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
+            Memento::Lacks(ticket) => held.withheld.contains(&(*ticket, *device)),
         };
         if is_known {
             return false;
         }
         let held = Arc::make_mut(&mut self.bars).entry(*gate).or_default();
-        match fate {
-            Fate::Barred | Fate::Lifted | Fate::Hearsay => {
-                set(&mut held.barred, *device, !matches!(fate, Fate::Lifted));
-                set(&mut held.hearsay, *device, matches!(fate, Fate::Hearsay));
+        match memento {
+            Memento::Barred | Memento::Lifted | Memento::Hearsay => {
+                set(&mut held.barred, *device, !matches!(memento, Memento::Lifted));
+                set(&mut held.hearsay, *device, matches!(memento, Memento::Hearsay));
             }
-            Fate::Cancelled => add(&mut held.cancelled, *device),
-            Fate::Missed(name) => add(&mut held.missed, (*device, name.clone())),
-            Fate::Suspected => add(&mut held.suspects, *device),
-            Fate::Cleared => set(&mut held.suspects, *device, false),
-            Fate::Revoked => set(&mut held.revoked, *device, true),
+            Memento::Cancelled => add(&mut held.cancelled, *device),
+            Memento::Missed(name) => add(&mut held.missed, (*device, name.clone())),
+            Memento::Suspected => add(&mut held.suspects, *device),
+            Memento::Cleared => set(&mut held.suspects, *device, false),
+            Memento::Revoked => {}
+            Memento::Holds(ticket) => add(&mut held.holders, (*ticket, *device)),
+            Memento::Lacks(ticket) => add(&mut held.withheld, (*ticket, *device)),
         }
         true
     }

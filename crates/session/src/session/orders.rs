@@ -34,9 +34,19 @@ impl Session {
         let (now, call) = (cx.now, status.call);
         Ok(match order {
             CallRequest::Invite => {
-                let report = ticket(cx, call)?;
-                self.calls.entry(call).and_modify(|call| call.invites = true);
-                ControlReply::Now(report)
+                let report = match ticket(cx, call) {
+                    // The tickets are being changed.
+                    Err(CommandError::NotSeated) if status.phase == Phase::Live => None,
+                    made => Some(made?),
+                };
+                self.calls.entry(call).and_modify(|call| {
+                    call.invites = true;
+                    call.owes_ticket |= report.is_none();
+                });
+                report.map_or(
+                    ControlReply::Later(call, Until::Ticket(now + PATIENCE)),
+                    ControlReply::Now,
+                )
             }
             CallRequest::CancelTickets => {
                 cx.peer.cancel_tickets(now, call)?;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Time};
 use muster_consensus::MAX_BARRED;
+use serde::{Deserialize, Serialize};
 
 use super::Membership;
 use crate::tuning::MOVE_AGAIN;
@@ -31,14 +32,44 @@ pub struct Remembered {
     pub missed: Vec<(DeviceId, Name)>,
     /// See [`Membership::suspect`].
     pub suspects: Vec<DeviceId>,
-    /// The revoked devices on whose account this device has cancelled their tickets.
-    pub revoked: Vec<DeviceId>,
+    /// A ticket that was open where each of the missed was listed, and that device.
+    pub holders: Vec<(DeviceId, DeviceId)>,
+    /// Tickets, each with a revoked device that has never been given its secret.
+    pub withheld: Vec<(DeviceId, DeviceId)>,
+}
+
+/// A change in what is [`Remembered`] of one device or ticket. Homes before format 6 have a `bool`
+/// in its place, whose bytes are those of the first two.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Memento {
+    /// It is expelled.
+    Barred,
+    /// The people have lifted its bar.
+    Lifted,
+    /// Barred by a vote in which this device had no part, or was outvoted.
+    Hearsay,
+    /// No call is to have the ticket open.
+    Cancelled,
+    /// A call listed it by this name, and the next did not.
+    Missed(Name),
+    /// See [`Membership::suspect`].
+    Suspected,
+    /// It is suspected no longer.
+    Cleared,
+    /// Only in homes of format 6, and of no effect.
+    Revoked,
+    /// It may know the secret of this ticket.
+    Holds(DeviceId),
+    /// It is revoked, and has never been given the secret of this ticket.
+    Lacks(DeviceId),
 }
 
 #[derive(Default)]
 pub(in crate::membership) struct Barring {
     /// `None` until the device has said.
     all: Option<ChannelBars>,
+    /// See [`Membership::take_mementos`].
+    mementos: Vec<(DeviceId, Memento)>,
     /// See [`Membership::take_pardons`].
     pub pardoned: Vec<DeviceId>,
     /// See [`Membership::note_leavers`].
@@ -59,6 +90,15 @@ impl Membership {
         if is_restored {
             self.barring.suspects = self.remembered(|it| &it.suspects).iter().copied().collect();
         }
+    }
+
+    /// What the device is to remember of this call's family.
+    pub fn take_mementos(&mut self) -> Vec<(DeviceId, Memento)> {
+        std::mem::take(&mut self.barring.mementos)
+    }
+
+    pub(in crate::membership) fn remember(&mut self, subject: DeviceId, memento: Memento) {
+        self.barring.mementos.push((subject, memento));
     }
 
     /// What names this call and all its relatives: the oldest of them, or their channel's gate.

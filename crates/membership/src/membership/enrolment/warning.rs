@@ -17,10 +17,11 @@ use muster_org::{Notice, Notices};
 
 use super::Enrolment;
 use crate::membership::Membership;
-use crate::message::{Application, Message};
+use crate::message::{Application, Flag, Message};
 use crate::papers::Papers;
+use crate::presence::Reach;
 use crate::ticket::mark;
-use crate::tuning::FEW;
+use crate::tuning::{FEW, GUEST_LIFE};
 use crate::{Output, View, ViewNumber};
 
 /// The most notices in one message.
@@ -31,7 +32,7 @@ const REPEAT: Duration = ms(1_000);
 #[derive(Default)]
 pub(super) struct Warnings {
     /// The notices of other organisations than ours, with which members have warned this device.
-    held: Notices,
+    pub held: Notices,
     /// The one about this device. It keeps its seat, since its removal may take its vote.
     own: Option<Notice>,
     /// What has come from devices that our view does not seat yet.
@@ -40,8 +41,8 @@ pub(super) struct Warnings {
     pub hearsay: BTreeSet<DeviceId>,
     /// What we owe each member, by its subject.
     debts: BTreeMap<(Incarnation, DeviceId), Debt>,
-    /// The view, and the numbers of notices and proposals, for which those were drawn up.
-    basis: (ViewNumber, u16, usize),
+    /// The view, and the numbers of notices, proposals and movers, for which those were drawn up.
+    basis: (ViewNumber, u16, usize, usize),
     repeated_at: Time,
 }
 
@@ -51,6 +52,12 @@ enum Debt {
     /// We sent it then, or somebody else is thought to have.
     Sent(Time),
     Known,
+}
+
+impl Warnings {
+    pub fn count(&self) -> u16 {
+        self.held.summary().count
+    }
 }
 
 impl Membership {
@@ -138,7 +145,7 @@ impl Membership {
         self.send(now, net, voice, Message::Papers(Papers::Warned(subjects)));
     }
 
-    fn take_warning(&mut self, notice: Notice) {
+    pub(super) fn take_warning(&mut self, notice: Notice) {
         let (subject, card) = (notice.device, self.who.card.as_ref());
         if subject == self.me.0 {
             if card.is_some_and(|card| card.heeds(&notice)) {
@@ -169,7 +176,12 @@ impl Membership {
     }
 
     /// Takes the warnings whose view has come, and sends those that are owed.
-    pub(super) fn tend_warnings(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+    pub(in crate::membership) fn tend_warnings(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+    ) {
         for (sender, notices) in std::mem::take(&mut self.enrolment.warnings.early) {
             self.handle_warnings(now, net, sender, notices);
         }
@@ -186,7 +198,9 @@ impl Membership {
             repeats
                 && *debt != Debt::Known
                 && reach(voice).is_some_and(|it| {
-                    it.in_touch && (it.device == subject || !is_verified(&it.device))
+                    let has_no_papers = self.retired || !is_verified(&it.device);
+                    it.in_touch && (it.device == subject || has_no_papers)
+                        || has_moved(it) && it.silence < GUEST_LIFE
                 })
         });
         let oldest = overdue.min_by_key(|(_, debt)| **debt).map(|((voice, _), _)| *voice);
@@ -207,13 +221,19 @@ impl Membership {
         }
     }
 
-    /// Our own organisation's people get all its notices with their papers, and are owed no warning.
+    /// Our own organisation's people get all its notices with their papers, and are owed no warning. But
+    /// papers stop at a move, and the mover is heard here for some seconds more.
     fn draw_up_debts(&mut self, view: &View) {
         let Warnings { held, own, basis, .. } = &mut self.enrolment.warnings;
         let count = self.enrolment.notices.summary().count
             + held.summary().count
             + u16::from(own.is_some());
-        let before = std::mem::replace(basis, (view.number, count, self.round.proposals.len()));
+        let movers = self.presence.seats().iter().filter(|it| count > 0 && has_moved(it));
+        let movers = Vec::from_iter(movers.map(|it| it.device));
+        let before = std::mem::replace(
+            basis,
+            (view.number, count, self.round.proposals.len(), movers.len()),
+        );
         if count == 0 || before == *basis {
             return;
         }
@@ -226,7 +246,11 @@ impl Membership {
             let can_wait = view.seats.len() > FEW && (has_entered || hearsay.contains(&subject));
             for seat in view.seats.iter().filter(|seat| seat.device != self.me.0) {
                 let is_verified = self.enrolment.acquaintances.verified.contains_key(&seat.device);
-                if seat.device == subject || !is_verified {
+                if seat.device == subject
+                    || !is_verified
+                    || self.retired
+                    || movers.contains(&seat.device)
+                {
                     let key = (seat.incarnation, subject);
                     // Each member has an order of its own, so that a warning fans out.
                     let mut turn =
@@ -237,4 +261,8 @@ impl Membership {
             }
         }
     }
+}
+
+fn has_moved(seat: &Reach) -> bool {
+    seat.status.is(Flag::Retired)
 }

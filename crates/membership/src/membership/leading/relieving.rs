@@ -38,11 +38,11 @@ impl Membership {
         let worthwhile = self.presence.slack() >= WORTH_RELIEF
             && far.count() > MIN_WELCOMERS.max(view.seats.len() / 3);
         let thin_for = now - self.presence.thin_since.filter(|_| worthwhile)?;
-        let expelled = self.being_expelled(view);
+        let unfit = self.unfit_to_lead(view);
         let able = |seat: &&SeatIndex| {
             let reach = self.presence.reach(**seat);
             net.way(now, &reach.voice).idle
-                && Handicap::of(reach, &expelled) == Handicap::default()
+                && Handicap::of(reach, &unfit) == Handicap::default()
                 && view.seats[usize::from(**seat)].since < view.number
         };
         let is_wide = |seat: &Reach| seat.status.thin_kbit == 0;

@@ -1,0 +1,100 @@
+//! Closing the tickets whose secrets a revoked device may know. With altered code, whoever it gives
+//! one to need not say who did.
+//!
+//! A ticket is safe from a device only if it was drawn by a member who knew of the revocation. That
+//! word travels with the secret, so whoever comes later asks for it before cancelling anything.
+
+use muster_base::{DeviceId, Retry, Time, ms};
+use muster_keys::Holder;
+
+use crate::membership::Membership;
+use crate::ticket::TicketSecret;
+use crate::ticket_book::Withheld;
+use crate::{Memento, View};
+
+impl Membership {
+    /// Each open ticket, with each revoked device that has been where it was open.
+    fn exposures(&self, view: &View) -> Vec<Withheld> {
+        if self.enrolment.notices.summary().count + self.enrolment.warnings.count() == 0 {
+            return Vec::new();
+        }
+        let is_revoked =
+            |device: &DeviceId| *device != self.me.0 && self.warning_of(device).is_some();
+        let gone = view.absent.iter().map(|gone| gone.device);
+        let listed = view.seats.iter().map(|seat| seat.device).chain(gone).filter(is_revoked);
+        let here = listed.flat_map(|device| view.tickets.iter().map(move |open| (*open, device)));
+        let before = self.remembered(|it| &it.holders).iter().copied();
+        here.chain(
+            before.filter(|(ticket, device)| is_revoked(device) && view.tickets.contains(ticket)),
+        )
+        .collect()
+    }
+
+    /// The revoked devices that may know the secret of an open ticket.
+    pub(in crate::membership) fn revoked_ticket_holders(&self, view: &View) -> Vec<DeviceId> {
+        let is_exposed = |pair: &Withheld| !self.is_withheld(pair);
+        self.exposures(view).into_iter().filter(is_exposed).map(|(_, device)| device).collect()
+    }
+
+    pub(in crate::membership) fn is_withheld(&self, pair: &Withheld) -> bool {
+        self.tickets.withheld.contains(pair) || self.remembered(|it| &it.withheld).contains(pair)
+    }
+
+    /// What we know to be withheld, of the tickets that `view` has open.
+    pub(in crate::membership) fn withheld(&self, view: &View) -> Vec<Withheld> {
+        let saved = self.remembered(|it| &it.withheld).iter();
+        let saved =
+            saved.filter(|it| view.tickets.contains(&it.0) && !self.tickets.withheld.contains(it));
+        self.tickets.withheld.iter().chain(saved).copied().collect()
+    }
+
+    /// Notes that `view` opens a `ticket` whose secret has yet to leave this device.
+    pub(in crate::membership) fn note_drawn(&mut self, view: &View, ticket: DeviceId) {
+        self.withhold(self.exposures(view).into_iter().filter(|(open, _)| *open == ticket));
+    }
+
+    pub(in crate::membership) fn handle_ticket(
+        &mut self,
+        view: &View,
+        (giver, _): Holder,
+        secret: TicketSecret,
+        withheld: Vec<Withheld>,
+    ) {
+        let is_believed = view.seat(&giver).is_some() && !self.shuts_out(&giver);
+        if self.tickets.learn_if_open(secret, view) && is_believed {
+            self.tickets.is_briefed = true;
+            let counts =
+                |(ticket, device): &Withheld| *device != giver && view.tickets.contains(ticket);
+            self.withhold(withheld.into_iter().filter(counts));
+        }
+    }
+
+    fn withhold(&mut self, pairs: impl Iterator<Item = Withheld>) {
+        for (ticket, device) in pairs {
+            self.tickets.withheld.insert((ticket, device));
+            self.remember(device, Memento::Lacks(ticket));
+        }
+    }
+
+    /// Takes such tickets for cancelled, so that each call that has one open is asked to cancel it,
+    /// through any restart. If the next is drawn by one who does not know, that is done ever less often.
+    pub(super) fn close_exposed_tickets(&mut self, now: Time, view: &View) {
+        // An expulsion cancels the tickets, and card holders vote for it unasked.
+        let is_going = |device: &DeviceId| {
+            self.polls.expelling(device).is_some() && self.verified().len() >= view.majority()
+        };
+        let is_doomed = |open: &DeviceId| self.remembered(|it| &it.cancelled).contains(open);
+        let can_ask = || !self.tickets.is_briefed && !self.ticket_givers().is_empty();
+        if self.revoked_ticket_holders(view).iter().all(is_going) {
+            self.enrolment.cancelling = Retry::default();
+        } else if view.seat_of(self.me).is_some()
+            && !(self.tried_from.is_some() || self.is_disowned())
+            && !(view.tickets.iter().all(is_doomed) || can_ask())
+        {
+            if self.enrolment.cancelling.poll(now, ms(300), ms(600_000), &mut self.random) {
+                view.tickets.iter().for_each(|open| self.remember(*open, Memento::Cancelled));
+            }
+            self.wake_by(self.enrolment.cancelling.due_at());
+        }
+    }
+}
