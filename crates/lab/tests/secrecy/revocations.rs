@@ -71,14 +71,17 @@ fn a_warning_outlasts_the_restart_and_the_hang_up_of_every_guest() {
     warn_and_go(&mut call);
     let before = overheard(&mut call, 2..4);
     call.make("2,3", "power_loss").restart("2,3", "intact").advance(500);
-    call.within(10_000, |it| it.all_hear("2,3") && it.members(LOST) == [1, 2, 3]);
+    call.within(10_000, |it| it.all_hear("2,3") && it.calls(LOST).is_empty());
     assert_eq!(overheard(call.advance(3_000), 2..4), before);
 
+    let mut call = with_guests(4, 4);
+    warn_and_go(&mut call);
+    let before = overheard(&mut call, 2..4);
     let ticket = call.invite(2);
     for guest in [2, 3] {
         call.advance(2_000).command(guest, Peer::leave).unwrap();
     }
-    call.advance(3_000).restart("2", "intact").join("2", &ticket);
+    call.advance(3_000).make("2", "power_loss").restart("2", "intact").join("2", &ticket);
     call.within(3_000, |it| it.members(2) == [1, 2]);
     assert_eq!(overheard(call.advance(3_000), 2..4), before);
 }
