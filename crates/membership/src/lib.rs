@@ -42,9 +42,7 @@ mod tuning;
 pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use keepsake::Keepsakes;
-pub use membership::{
-    Bars, ChannelBars, Estate, Liar, Membership, Memento, Newborn, Opening, Post, Regrouping, Who,
-};
+pub use membership::{Bars, Estate, Liar, Membership, Newborn, Opening, Post, Regrouping, Who};
 pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
@@ -54,6 +52,6 @@ pub use muster_consensus::{
 pub use neighbours::Neighbours;
 pub use output::*;
 use presence::Standing;
-pub use record::Place;
+pub use record::{ChannelBars, Memento, Place};
 pub use telling::TELL_BY;
 pub use ticket::{Ticket, TicketError};

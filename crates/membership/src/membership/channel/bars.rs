@@ -4,65 +4,15 @@
 //! A call that this device opens starts with them. In one that it enters they are only its opinion:
 //! it asks the people, and meanwhile keeps its sound from those of the barred who have a seat.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use muster_base::{CallId, DeviceId, Time};
 use muster_consensus::MAX_BARRED;
-use serde::{Deserialize, Serialize};
 
 use super::Membership;
+use crate::record::{ChannelBars, Memento, Remembered};
 use crate::tuning::MOVE_AGAIN;
 use crate::{Motion, Name, Poll, View};
-
-/// What the device remembers of each channel or family of calls, by its gate or its oldest call.
-pub type ChannelBars = Arc<BTreeMap<CallId, Remembered>>;
-
-/// What outlives the records of one family's calls. Each list has the oldest first.
-#[derive(Clone, Debug, Default)]
-pub struct Remembered {
-    /// Whom they have barred.
-    pub barred: Vec<DeviceId>,
-    /// Those of them on whom this device had no vote, or was outvoted. It asks about these bars, but
-    /// does not answer for its person: else each device that is shown one would add a yes.
-    pub hearsay: Vec<DeviceId>,
-    /// The public halves of the tickets that they have cancelled.
-    pub cancelled: Vec<DeviceId>,
-    /// Whom one of them listed and the next did not, so that they can still be expelled by name.
-    pub missed: Vec<(DeviceId, Name)>,
-    /// See [`Membership::suspect`].
-    pub suspects: Vec<DeviceId>,
-    /// A ticket that was open where each of the missed was listed, and that device.
-    pub holders: Vec<(DeviceId, DeviceId)>,
-    /// Tickets, each with a revoked device that has never been given its secret.
-    pub withheld: Vec<(DeviceId, DeviceId)>,
-}
-
-/// A change in what is [`Remembered`] of one device or ticket. Homes before format 6 have a `bool`
-/// in its place, whose bytes are those of the first two.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Memento {
-    /// It is expelled.
-    Barred,
-    /// The people have lifted its bar.
-    Lifted,
-    /// Barred by a vote in which this device had no part, or was outvoted.
-    Hearsay,
-    /// No call is to have the ticket open.
-    Cancelled,
-    /// A call listed it by this name, and the next did not.
-    Missed(Name),
-    /// See [`Membership::suspect`].
-    Suspected,
-    /// It is suspected no longer.
-    Cleared,
-    /// Only in homes of format 6, and of no effect.
-    Revoked,
-    /// It may know the secret of this ticket.
-    Holds(DeviceId),
-    /// It is revoked, and has never been given the secret of this ticket.
-    Lacks(DeviceId),
-}
 
 #[derive(Default)]
 pub(in crate::membership) struct Barring {
