@@ -162,7 +162,7 @@ impl Membership {
         let place = view.index(&self.me.0).map_or(0, usize::from).saturating_sub(FEW);
         let enters =
             view.number.0 > 1 && view.seat(&self.me.0).is_some_and(|it| it.since == view.number);
-        let place = if enters || self.tickets.open(view).is_some() { 0 } else { place };
+        let place = if enters { 0 } else { place };
         let (wait, trip) = (BUSY_TICK * place as u32, self.presence.round_trip());
         let Some(tries) = self.tickets.ask(now, wait, trip) else {
             return self.wake_by(now + PROBE_EVERY);

@@ -48,6 +48,11 @@ impl Membership {
         if summary.count == 0 || rests || !self.has_voice() {
             return;
         }
+        // However many there are, only a few offer at a time.
+        self.enrolment.sharing.offered_at = now;
+        if is_large && self.random.below(view.seats.len()) >= FEW {
+            return;
+        }
         let known = &self.enrolment.acquaintances;
         let is_owed = |it| {
             self.who.card.is_none() || known.guests.contains(it) && !known.verified.contains_key(it)
@@ -72,7 +77,6 @@ impl Membership {
         let sharing = &mut self.enrolment.sharing;
         sharing.offered.retain(|voice, _| self.presence.contact(voice).is_some());
         sharing.offered.extend(due.iter().map(|voice| (*voice, (summary, Some(now)))));
-        sharing.offered_at = now;
         due.into_iter()
             .for_each(|voice| self.send(now, net, voice, Message::Papers(offer.clone())));
     }
