@@ -1,6 +1,6 @@
 //! The organisation that a run's seed founds, and the cards of those who are on its channels.
 
-use muster_node::{Authority, Card, Channel, Person};
+use muster_node::{Authority, Card, Channel, Notice, Person};
 
 use crate::dice;
 use crate::orders::name;
@@ -20,4 +20,9 @@ pub fn channel(call: CallIndex) -> Channel {
 pub fn card(seed: u64, peer: PeerIndex, channels: Vec<Channel>) -> Card {
     let callsign = format!("K{peer}").parse().expect("short and plain");
     authority(seed).card(&Person { name: name(peer), callsign, channels }, 0)
+}
+
+/// The notice that revokes it.
+pub fn notice(seed: u64, peer: PeerIndex) -> Notice {
+    authority(seed).revoke(card(seed, peer, Vec::new()).credential())
 }

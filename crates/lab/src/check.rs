@@ -26,6 +26,7 @@ mod left_out;
 mod mute;
 mod notes;
 mod removed;
+mod revoked;
 mod script;
 mod seating;
 mod secrecy;

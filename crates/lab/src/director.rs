@@ -125,6 +125,7 @@ impl Director {
             name: call.name.clone(),
             group: call.group.clone(),
             channel: call.channel,
+            guests: call.guests.iter().flat_map(Peers::iter).collect(),
             late_ms: deeds::millis(call.media.late),
             muted_arrivals: call.media.arrivals == scenario::Arrivals::Listen,
             must_carry: call.media.must_carry,

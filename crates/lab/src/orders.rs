@@ -96,6 +96,8 @@ pub enum Chore {
     Stance(DeviceId, bool),
     /// Propose to expel the device.
     Expel(DeviceId),
+    /// Take this notice, as `muster notice` does.
+    Notice(muster_node::Notice),
     /// Regroup.
     Regroup,
     /// On a channel, take the offer of this successor, which a step has had somebody start.

@@ -56,6 +56,8 @@ pub struct CallSpec {
     pub members: Vec<PeerIndex>,
     /// Whether it is a standing channel, which cards open.
     pub channel: bool,
+    /// Who has no card, and comes by ticket. If that is said, the rest have cards even off a channel.
+    pub guests: Option<Peers>,
     /// What is said in it.
     pub media: MediaSpec,
 }
@@ -135,6 +137,13 @@ pub enum StepAction {
     /// Is put to the people.
     Expel {
         /// Who votes against.
+        vote_no: Peers,
+    },
+    /// Revokes its card.
+    Revoke {
+        /// Who is given the notice.
+        to: Peers,
+        /// Who votes against expelling it.
         vote_no: Peers,
     },
     /// Regroups the call.

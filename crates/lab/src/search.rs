@@ -4,6 +4,7 @@ pub(crate) mod cli;
 mod faults;
 mod findings;
 mod former;
+mod guests;
 mod invent;
 mod lasting;
 mod notes;

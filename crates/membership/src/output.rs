@@ -427,6 +427,9 @@ pub enum Sabotage {
     /// A write counts as saved as soon as it is issued.
     #[cfg(feature = "sabotage")]
     ReportSaveEarly,
+    /// A guest talks to a device of which it has been warned.
+    #[cfg(feature = "sabotage")]
+    IgnoreWarnings,
 }
 
 /// What the lab may see and break. The default sees and breaks nothing.

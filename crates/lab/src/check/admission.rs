@@ -98,9 +98,11 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
 /// Whether a step asked for the expulsion, and a majority of the deciding view had said yes.
 pub fn was_voted_out(case: &Case, before: &Commit, subject: CastIndex, by: Micros) -> bool {
     let Case { cast, .. } = case;
-    let asked = cast[subject].part.deeds.iter().any(|(at, deed)| {
-        *at <= by + STEP_SLACK && matches!(deed, Deed::Expel(_, call, _) if *call == cast.call)
-    });
+    let asked = cast[subject]
+        .part
+        .deeds
+        .iter()
+        .any(|(at, deed)| *at <= by + STEP_SLACK && deed.accuses_in(cast.call));
     let yes = Note::Agreed(cast[subject].device);
     let agreed = |&&who: &&CastIndex| {
         let notes = cast[who].notes_until(by + STEP_SLACK);

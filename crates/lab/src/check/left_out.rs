@@ -30,8 +30,9 @@ struct Screen {
 
 pub fn check(case: &Case, findings: &mut Findings) {
     let Case { script, cast, .. } = case;
-    let on_channel = script.log.calls[cast.call].channel;
+    let plan = &script.log.calls[cast.call];
     for who in 0..cast.len() {
+        let on_channel = plan.channel && !plan.guests.contains(&cast[who].peer);
         let untold = when(case, who, |screen| screen.is_untold(on_channel));
         for span in untold.iter().filter(|it| it.end - it.start > TOLD_WITHIN) {
             let others = (0..cast.len()).filter(|&other| other != who);

@@ -13,7 +13,6 @@ use super::chain::Commit;
 use super::findings::Findings;
 use super::witness::{CastIndex, Memoed};
 use super::{Case, Micros};
-use crate::record::Deed;
 use crate::record::entry::Note;
 use crate::record::memo::{Memo, Wording};
 
@@ -122,9 +121,7 @@ impl<'a> Post<'a> {
 
     /// Whether somebody has moved to expel the peer, so that some may shut it out.
     fn is_accused(&self, who: CastIndex) -> bool {
-        let accuses =
-            |deed: &Deed| matches!(deed, Deed::Expel(_, call, _) if *call == self.case.cast.call);
-        self.case.cast[who].part.deeds.iter().any(|(_, deed)| accuses(deed))
+        self.case.cast[who].part.deeds.iter().any(|(_, deed)| deed.accuses_in(self.case.cast.call))
     }
 
     /// Whether by `time` its disk has lost or refused anything.

@@ -1,14 +1,14 @@
 //! Holds every frame that was played against what its speaker knew when it sealed it: nobody hears a
-//! seated speaker from outside that speaker's newest view, or one who knows them to be barred, or any
+//! seated speaker from outside that speaker's newest view, or one who knows them to be barred or revoked, or any
 //! from outside the view whose key it used. One that has lost its seat goes back behind no view that it sat in.
 
 use std::collections::BTreeMap;
 
 use muster_node::{CallId, DeviceId};
 
-use super::bars::known_bars;
 use super::chain::Commit;
 use super::findings::Findings;
+use super::revoked::known_outcasts;
 use super::witness::{CastIndex, SealedLane};
 use super::{Case, Micros};
 use crate::record::entry::{DELAY_UNIT_US, Note};
@@ -38,7 +38,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
             let seats = seats
                 .entry((life, call))
                 .or_insert_with(|| seat_changes(case, speaker, life, call));
-            bars.entry(life).or_insert_with(|| known_bars(case, speaker, life));
+            bars.entry(life).or_insert_with(|| known_outcasts(case, speaker, life));
             for &(sequence, latest) in frames {
                 // The record rounds times up, so any view that was the newest within that may be the one.
                 let earliest = latest - DELAY_UNIT_US as Micros;
@@ -87,7 +87,7 @@ fn flaw(
     bars: &BTreeMap<DeviceId, Micros>,
 ) -> Option<&'static str> {
     if bars.get(device).is_some_and(|since| *since <= seal.at) {
-        return Some("who knew it to be barred");
+        return Some("who knew it to be barred or revoked");
     }
     let omits = |view: &Commit| !view.seats.contains_key(&listener);
     if seal.seated_in.is_some_and(omits) {

@@ -16,7 +16,8 @@ impl Director {
     /// Whether `peer` gets into `call` by its card. An intruder has only a counterfeit ticket.
     pub(super) fn uses_card(&self, call: CallIndex, peer: PeerIndex) -> bool {
         let member = self.cast.calls[call].members.get(&peer);
-        self.scenario.calls[call].channel && member.is_some_and(|member| !member.intruder)
+        self.scenario.calls[call].is_channel_of(peer)
+            && member.is_some_and(|member| !member.intruder)
     }
 
     /// Has `peer` wait on the channel, if the scenario wants it there.

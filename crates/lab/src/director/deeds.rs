@@ -33,6 +33,7 @@ impl Director {
             Join { via, invalid } => self.join(call(), peer, *via, *invalid),
             Leave => self.leave(call(), peer),
             Expel { vote_no } => self.expel(call(), peer, vote_no),
+            Revoke { to, vote_no } => self.revoke(call(), peer, to, vote_no),
             Regroup => self.regroup(call(), peer),
             Open => self.open(call(), peer),
             Steal => self.steal(call(), peer),
@@ -125,13 +126,32 @@ impl Director {
             return self.note(Deed::Other);
         }
         self.note(Deed::Expel(subject, call, vote_no.iter().collect()));
+        self.cast.calls[call].expulsions.insert(subject);
+        self.take_sides(call, subject, vote_no);
+        self.propose_expulsion(call, subject);
+    }
+
+    fn revoke(&mut self, call: CallIndex, subject: PeerIndex, to: &Peers, vote_no: &Peers) {
+        if self.cast.peers[subject].channels.is_empty() {
+            return self.note(Deed::Other);
+        }
+        self.attend(call, subject);
+        self.note(Deed::Revoke(subject));
+        self.take_sides(call, subject, vote_no);
+        let notice = crate::cards::notice(self.scenario.seed, subject);
+        to.iter().for_each(|holder| self.order(call, holder, Chore::Notice(notice.clone())));
+        for call in self.cast.peers[subject].calls.clone() {
+            self.cast.member(call, subject).revoked = true;
+            self.review_talk(call);
+        }
+    }
+
+    fn take_sides(&mut self, call: CallIndex, subject: PeerIndex, vote_no: &Peers) {
         let state = &mut self.cast.calls[call];
-        state.expulsions.insert(subject);
         state.defenders.insert(subject, vote_no.clone());
         for voter in state.members.keys().copied().collect::<Vec<_>>() {
             self.brief_voter(call, voter);
         }
-        self.propose_expulsion(call, subject);
     }
 
     pub(super) fn propose_expulsion(&mut self, call: CallIndex, subject: PeerIndex) {
@@ -227,7 +247,7 @@ impl Director {
                 .map(|on| &self.scenario.radios[on])
                 .filter(|radio| radio.has_router)
                 .map(|radio| muster_node::Site::of(&radio.name)),
-            parts: person.calls.iter().map(|&call| self.part(call)).collect(),
+            parts: person.calls.iter().map(|&call| self.part(call, peer)).collect(),
         };
         let person = &mut self.cast.peers[peer];
         (person.process, person.lives) = (ProcessState::Starting, person.lives + 1);
@@ -372,7 +392,7 @@ impl Director {
             self.cast.peers[peer].calls.push(call);
             self.cast.calls[call].members.insert(peer, Member::default());
             if self.cast.peers[peer].process != ProcessState::Down {
-                self.command(Directive::Order(peer, Order::Attend(self.part(call))));
+                self.command(Directive::Order(peer, Order::Attend(self.part(call, peer))));
             }
             self.brief(call, peer);
         }
@@ -395,11 +415,11 @@ impl Director {
         }
     }
 
-    fn part(&self, call: CallIndex) -> CallBrief {
+    fn part(&self, call: CallIndex, peer: PeerIndex) -> CallBrief {
         let media = self.scenario.calls[call].media;
         CallBrief {
             call,
-            channel: self.scenario.calls[call].channel,
+            channel: self.scenario.calls[call].is_channel_of(peer),
             frames: crate::record::FrameSize {
                 bytes: media.frame_bytes,
                 steps_down: media.steps_down,

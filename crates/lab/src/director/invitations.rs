@@ -245,7 +245,7 @@ impl Director {
         let asked_for = self.cast.member(call, guest).bound_for.filter(|_| apart);
         let best_first: [&dyn Fn(&Member) -> bool; 3] =
             [&|member| member.has_key() && member.id == id, &Member::has_key, &|member| {
-                !member.barred && member.phase.is_some()
+                !member.barred && !member.revoked && member.phase.is_some()
             }];
         best_first.into_iter().find_map(|test| {
             let outside = |member: &Member| {

@@ -110,6 +110,8 @@ pub(crate) enum Note {
     Offered(CallId),
     /// The peer shows a majority's yes to expelling this device, or with `false` that noes have defeated it.
     Condemned(DeviceId, bool),
+    /// The peer has been given the notice about this device, by its person or a member.
+    Warned(DeviceId),
 }
 
 /// What a person does to get into a call.

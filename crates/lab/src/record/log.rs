@@ -51,6 +51,9 @@ pub struct CallPlan {
     pub group: String,
     /// Whether it is a standing channel.
     pub channel: bool,
+    /// Who has no card for it.
+    #[serde(default)]
+    pub guests: Vec<PeerIndex>,
     /// The scenario's `late_ms` for this call.
     pub late_ms: f64,
     /// Whether newcomers and returners come in muted.
@@ -135,9 +138,16 @@ pub enum Deed {
     Other,
     /// A thief has a copy of the peer's disk.
     Steal(PeerIndex),
+    /// The peer's card is revoked, so whoever has the notice proposes to expel it.
+    Revoke(PeerIndex),
 }
 
 impl Deed {
+    /// Whether it puts its peer's expulsion from `call` to the people.
+    pub fn accuses_in(&self, call: CallIndex) -> bool {
+        matches!(self, Self::Revoke(_)) || matches!(self, Self::Expel(_, from, _) if *from == call)
+    }
+
     /// The one peer that it concerns, if it is that kind.
     pub fn peer(&self) -> Option<PeerIndex> {
         match *self {
@@ -156,6 +166,7 @@ impl Deed {
             | Self::Mend(peer)
             | Self::Move(peer)
             | Self::Steal(peer)
+            | Self::Revoke(peer)
             | Self::Disk { peer, .. } => Some(peer),
             Self::Split { .. } | Self::Heal | Self::Network(..) | Self::Other => None,
         }

@@ -172,11 +172,8 @@ impl<S: Sink> Recorder<S> {
     pub fn action(&mut self, now: Time, action: &Action) {
         let call = match action {
             Action::Send(transmit) => return self.sent(now, transmit),
-            Action::Groups(_)
-            | Action::Archive(..)
-            | Action::Keep(_)
-            | Action::TryDisk
-            | Action::Ring(_) => return,
+            Action::Keep(kept) => return self.kept(now, kept),
+            Action::Groups(_) | Action::Archive(..) | Action::TryDisk | Action::Ring(_) => return,
             Action::SaveNotes(Write::Append(page) | Write::Replace(page)) => {
                 return self.page.clone_from(page);
             }
@@ -328,6 +325,18 @@ impl<S: Sink> Recorder<S> {
             self.out.put(&RecordEntry::Sample { lane: lane.id, sframe: &sealed.sframe });
         }
         (lane.sequence, lane.counter, lane.frames) = (sequence, counter, lane.frames + 1);
+    }
+
+    /// A notice holds in all of the scenario's calls.
+    fn kept(&mut self, now: Time, kept: &[muster_node::Kept]) {
+        let slots = self.calls.iter().enumerate().map(|(slot, call)| (call.index, slot));
+        for slot in std::collections::BTreeMap::from_iter(slots).into_values() {
+            for kept in kept {
+                if let muster_node::Kept::Notice(notice) = kept {
+                    self.note(now, slot, Note::Warned(notice.device));
+                }
+            }
+        }
     }
 
     fn event(&mut self, now: Time, slot: CallSlot, event: &Event) {

@@ -37,7 +37,7 @@ pub(super) fn calls(root: TomlTable, peers: usize, seed: u64) -> Result<Vec<Call
     let mut seats = vec![0_u32; peers];
 
     for table in root.tables("call", "[[call]]")? {
-        table.only(&[&["name", "members", "channel", "media"], MEDIA_KEYS])?;
+        table.only(&[&["name", "members", "channel", "guests", "media"], MEDIA_KEYS])?;
         let (name, listed) = (table.need("name")?, table.need("members")?);
         let name = claim(name, name.text()?.to_owned())?;
         let members: Vec<_> = listed.peers(peers)?.iter().collect();
@@ -46,7 +46,8 @@ pub(super) fn calls(root: TomlTable, peers: usize, seed: u64) -> Result<Vec<Call
         }
         members.iter().for_each(|&peer| seats[peer] += 1);
         let (channel, media) = (is_channel(table)?, own_media(table)?);
-        calls.push(CallSpec { group: name.clone(), name, members, channel, media });
+        let guests = table.read("guests", |set| set.peers(peers))?;
+        calls.push(CallSpec { group: name.clone(), name, members, channel, guests, media });
     }
 
     let mut dice = crate::dice::new(seed, "deal", 0);
@@ -70,7 +71,14 @@ pub(super) fn calls(root: TomlTable, peers: usize, seed: u64) -> Result<Vec<Call
                 deck.push(ranked(peer, seats[peer], &mut dice));
             }
             let name = claim(name, format!("{group}-{number}"))?;
-            calls.push(CallSpec { name, group: group.clone(), members, channel, media });
+            calls.push(CallSpec {
+                name,
+                group: group.clone(),
+                members,
+                channel,
+                guests: None,
+                media,
+            });
         }
     }
     if calls.is_empty() {

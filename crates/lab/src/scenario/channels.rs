@@ -1,11 +1,22 @@
-//! Who is given a card for each call that has `channel = true`.
+//! Who is given a card for each call that has `channel = true`, or `guests`.
 
 use std::collections::BTreeSet;
 
 use muster_node::MAX_CHANNELS;
 
 use super::fields::{Result, TomlTable};
-use super::{CallIndex, PeerIndex, Scenario, StepAction, StepTarget};
+use super::{CallIndex, CallSpec, PeerIndex, Scenario, StepAction, StepTarget};
+
+impl CallSpec {
+    fn has_card(&self, peer: PeerIndex) -> bool {
+        self.guests.as_ref().map_or(self.channel, |guests| !guests.contains(peer))
+    }
+
+    /// Whether `peer` gets in by its card.
+    pub fn is_channel_of(&self, peer: PeerIndex) -> bool {
+        self.channel && self.has_card(peer)
+    }
+}
 
 impl Scenario {
     /// For each peer, the channels that it starts on or that a step may make it join.
@@ -29,9 +40,9 @@ impl Scenario {
             }
         }
         let mut cards = vec![Vec::new(); self.peers];
-        for (call, holders) in holders.iter().enumerate().filter(|(at, _)| self.calls[*at].channel)
-        {
-            holders.iter().for_each(|&peer| cards[peer].push(call));
+        for (call, (holders, spec)) in holders.iter().zip(&self.calls).enumerate() {
+            let carded = holders.iter().filter(|peer| spec.has_card(**peer));
+            carded.for_each(|&peer| cards[peer].push(call));
         }
         cards
     }

@@ -14,10 +14,11 @@ use super::{
 type ReadDeed = fn(TomlTable, usize) -> Result<StepAction>;
 
 /// Each `do`, with the keys that only it takes.
-const DEEDS: [(&str, (&[&str], ReadDeed)); 25] = [
+const DEEDS: [(&str, (&[&str], ReadDeed)); 26] = [
     ("join", (&["via", "invite"], join)),
     ("leave", (&[], |_, _| Ok(StepAction::Leave))),
     ("expel", (&["vote_no"], expel)),
+    ("revoke", (&["to", "vote_no"], revoke)),
     ("regroup", (&[], |_, _| Ok(StepAction::Regroup))),
     ("open", (&[], |_, _| Ok(StepAction::Open))),
     ("steal", (&[], |_, _| Ok(StepAction::Steal))),
@@ -117,6 +118,7 @@ pub(super) fn step(
             StepAction::Join { .. }
                 | StepAction::Leave
                 | StepAction::Expel { .. }
+                | StepAction::Revoke { .. }
                 | StepAction::Regroup
         )
         || matches!(deed, StepAction::Open | StepAction::Steal | StepAction::Errand(_));
@@ -169,6 +171,11 @@ fn join(table: TomlTable, peers: usize) -> Result<StepAction> {
 fn expel(table: TomlTable, peers: usize) -> Result<StepAction> {
     let vote_no = table.read("vote_no", |field| field.peers(peers))?;
     Ok(StepAction::Expel { vote_no: vote_no.unwrap_or_default() })
+}
+
+fn revoke(table: TomlTable, peers: usize) -> Result<StepAction> {
+    let vote_no = table.read("vote_no", |field| field.peers(peers))?.unwrap_or_default();
+    Ok(StepAction::Revoke { to: table.need("to")?.peers(peers)?, vote_no })
 }
 
 fn restart(table: TomlTable, _: usize) -> Result<StepAction> {

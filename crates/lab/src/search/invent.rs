@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
 use super::setting::{Setting, multicast_trouble, write_setting};
-use super::{former, lasting, notes, sites};
+use super::{former, guests, lasting, notes, sites};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
 
@@ -38,6 +38,9 @@ const FIRST_NOTES_SEED: u64 = 10_000_000_000;
 
 /// Seeds below this draw no crowd, for the same reason. Of the rest, this share do, of these sizes.
 const CROWDS: (u64, f64, Range<usize>) = (1_000_000_000_000, 0.004, CROWD + 1..CROWD + 33);
+/// Seeds from this on, and no others, mix guests with card holders and revoke cards.
+const FIRST_GUEST_SEED: u64 = 100_000_000_000_000;
+
 /// A call of more members shares out its work. Faults soon take one just above that back and forth.
 pub(super) const CROWD: usize = 128;
 
@@ -55,6 +58,8 @@ pub(super) struct Sketch {
     pub setting: Setting,
     /// Whether the main call is a channel, and its people have cards.
     pub channel: bool,
+    /// Who has no card, if the others do.
+    pub guests: Option<Peers>,
     /// Whether some of its bad disks are copied homes.
     pub copies: bool,
     /// Whether it is spread over sites, each behind a link of its own.
@@ -73,6 +78,7 @@ pub fn invent(seed: u64) -> String {
     let mut draft = Sketch::new(seed);
     let duels = dice::new(seed, "duels", 0).random_bool(0.15);
     let faults = draft.choose_faults(duels);
+    draft.guests = (seed >= FIRST_GUEST_SEED).then(|| guests::choose(&mut draft));
     draft.write_calls();
     if draft.members >= 3 && dice::new(seed, "turnover", 0).random_bool(0.1) {
         turnover(&mut draft);
@@ -81,7 +87,15 @@ pub fn invent(seed: u64) -> String {
         let episodes = if draft.channel { former::ON_A_CHANNEL } else { former::ANY_CALL };
         draft.pick(episodes)(&mut draft);
     }
-    for _ in 0..draft.range(3..16) {
+    let episodes = draft.range(3..16);
+    let lost_at = draft.guests.is_some().then(|| draft.range(0..episodes));
+    for episode in 0..episodes {
+        if lost_at == Some(episode) {
+            guests::revocation(&mut draft);
+            draft.now += draft.gap();
+        } else if lost_at.is_some() && draft.chance(0.12) {
+            draft.pick(guests::EPISODES)(&mut draft);
+        }
         let fault = *faults.choose(&mut draft.dice).expect("some faults are chosen");
         fault(&mut draft);
         if draft.on_sites && draft.chance(0.25) {
@@ -134,6 +148,7 @@ impl Sketch {
             ),
             setting: Setting::default(),
             channel: dice::new(seed, "channel", 0).random_bool(0.35),
+            guests: None,
             copies: seed >= FIRST_COPYING_SEED && dice::new(seed, "copies", 0).random_bool(0.3),
             end: 0,
             text: String::new(),
@@ -162,6 +177,9 @@ impl Sketch {
         self.write(format_args!("\n[[call]]\nname = 'ops'\nmembers = '0-{last}'"));
         let channel = self.channel;
         self.write(format_args!("channel = {channel}"));
+        if let Some(guests) = self.guests.clone() {
+            self.write(format_args!("guests = '{guests}'"));
+        }
         if has_side_call {
             let members = self.some(4);
             self.write(format_args!("\n[[call]]\nname = 'side'\nmembers = '{members}'"));

@@ -1,7 +1,8 @@
 //! Persons 0 and 1 hold cards, and person 1's is revoked. Everybody else is a guest.
 
-use muster_lab::sim::Incident;
-use muster_node::{CommandError, Ending, Event, Peer, Refusal, Ticket};
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Incident, Options, Sim};
+use muster_node::{CommandError, Ending, Event, Peer, Refusal, Sabotage, Ticket};
 
 use crate::{gather, revoke};
 
@@ -309,4 +310,21 @@ fn a_revoked_device_leads_no_longer_since_it_would_draw_the_next_ticket() {
     revoke(&mut call, 1, 0);
     let leader = call.advance(2_000).status(1).unwrap().view.unwrap().leader;
     assert_ne!(leader, call.device(0));
+}
+
+#[test]
+fn the_checker_notices_a_guest_who_has_been_warned_and_talks_on() {
+    let text = "duration_s = 8\npeers = 5\nnetwork.delay_ms = 10
+        call = [{ name = 'ops', members = '0-4', guests = '2-4', channel = true, talk = 'all' }]
+        step = [
+          { at_s = 1, do = 'revoke', who = 1, to = 0, vote_no = '2-4' },
+          { at_s = 4, do = 'restart', who = 2 },
+        ]";
+    let play = |sabotage| {
+        let options = Options { sabotage, ..Options::default() };
+        Sim::new(Scenario::parse(text, None).unwrap(), options).run().check()
+    };
+    let [sound, broken] = [None, Some(Sabotage::IgnoreWarnings)].map(play);
+    assert_eq!(sound.exit_status(), 0, "{sound}");
+    assert!(broken.violations.iter().any(|it| it.detail.contains("or revoked")), "{broken}");
 }

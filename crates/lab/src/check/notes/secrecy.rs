@@ -3,8 +3,8 @@
 use muster_node::DeviceId;
 
 use super::Post;
-use crate::check::bars::known_bars;
 use crate::check::findings::Findings;
+use crate::check::revoked::known_outcasts;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
 use crate::record::entry::ViewId;
 use crate::record::memo::Memo;
@@ -40,7 +40,7 @@ fn leak(
     else {
         return Some(format!("under view {}, which was not its newest", under.number));
     };
-    let bars = known_bars(post.case, who, it.life);
+    let bars = known_outcasts(post.case, who, it.life);
     // An alert is for whoever comes. An ending says nothing but that.
     let limited = post.written.get(&it.id).filter(|it| it.wording.is_text);
     // A sender learns nothing from what it has sealed itself.
@@ -48,7 +48,7 @@ fn leak(
         let opener = post.case.cast.who(device).filter(|it| view.seats.contains_key(it));
         let Some(opener) = opener else { return Some("to a device with no seat".into()) };
         let flaw = if bars.get(device).is_some_and(|since| *since < it.at) {
-            "whom it knew to be barred"
+            "whom it knew to be barred or revoked"
         } else if limited.is_some_and(|written| !written.is_for(opener, it.at)) {
             "who had no seat when it was written"
         } else {

@@ -91,6 +91,7 @@ impl Story {
                 name: "ops".into(),
                 group: "ops".into(),
                 channel: false,
+                guests: Vec::new(),
                 late_ms: 150.0,
                 muted_arrivals: false,
                 must_carry: None,

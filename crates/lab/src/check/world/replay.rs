@@ -97,13 +97,18 @@ impl<'a> Builder<'a> {
 
     fn suffer(&mut self, at: Micros, who: CastIndex, deed: &Deed) {
         let (state, witness) = (&mut self.now.peers[who], &self.cast[who]);
-        let expelled = || expelled_at(self.cast, self.chain, who) <= at;
+        let revokes =
+            |(since, deed): &(Micros, &Deed)| *since <= at && matches!(deed, Deed::Revoke(_));
+        let expelled = || {
+            expelled_at(self.cast, self.chain, who) <= at || witness.part.deeds.iter().any(revokes)
+        };
         match *deed {
             Deed::Found(_, call) | Deed::Join(_, call) if call == self.cast.call && !expelled() => {
                 (state.wanted, state.joins) = (true, state.joins + u32::from(!state.wanted));
             }
             Deed::Leave(_, call) if call == self.cast.call => state.wanted = false,
             Deed::Expel(_, call, _) if call == self.cast.call && expelled() => state.wanted = false,
+            Deed::Revoke(_) => state.wanted = false,
             Deed::Kill(_) | Deed::Blackout(_) => state.dead = true,
             Deed::Restart(..) => {
                 (state.dead, state.paused) = (false, false);
@@ -483,9 +488,8 @@ fn has_had_no_seat(witness: &Witness, view: &Commit) -> bool {
 /// When the step was applied that got the peer barred. An expulsion that fails takes nobody away.
 pub fn expelled_at(cast: &Cast, chain: &Commits, who: CastIndex) -> Micros {
     let Some(&barred) = chain.barred.get(&cast[who].device) else { return NEVER };
-    let step = cast[who].part.deeds.iter().rfind(|(at, deed)| {
-        *at <= barred && matches!(deed, Deed::Expel(_, call, _) if *call == cast.call)
-    });
+    let step =
+        cast[who].part.deeds.iter().rfind(|(at, deed)| *at <= barred && deed.accuses_in(cast.call));
     step.map_or(barred, |(at, _)| *at)
 }
 

@@ -12,7 +12,7 @@ use muster_consensus::MAX_BARRED;
 use super::Membership;
 use crate::record::{ChannelBars, Memento, Remembered};
 use crate::tuning::MOVE_AGAIN;
-use crate::{Motion, Name, Poll, View};
+use crate::{Motion, Poll, View};
 
 #[derive(Default)]
 pub(in crate::membership) struct Barring {
@@ -158,6 +158,10 @@ impl Membership {
 
     /// Whether `device` may hear what is said here.
     pub fn may_hear(&self, device: &DeviceId) -> bool {
+        #[cfg(feature = "sabotage")]
+        if self.who.probe.breaks(crate::Sabotage::IgnoreWarnings) && self.who.card.is_none() {
+            return true;
+        }
         !self.shuts_out(device) && !self.barring.suspects.contains(device)
     }
 
