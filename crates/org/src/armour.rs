@@ -71,6 +71,12 @@ impl Letters {
         papers.collect()
     }
 
+    /// Whether the body of such a paper comes before the first of the kind `next`, whatever has become of its label.
+    pub fn has_body<T: DeserializeOwned>(&self, kind: &str, next: &str) -> bool {
+        let before = self.0.split(&label(next)).next().unwrap_or_default().as_bytes();
+        (0..before.len()).any(|at| decode::<T>(kind, &before[at..]).is_some())
+    }
+
     /// The first whole paper of that kind.
     pub fn read<T: DeserializeOwned>(&self, kind: &'static str) -> Result<T, PaperError> {
         let first = self.read_all(kind).into_iter().min_by_key(Result::is_err);

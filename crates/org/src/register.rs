@@ -149,6 +149,9 @@ impl Register {
         };
         let issued = issued.into_iter().map(|entry| (entry.device, entry)).collect();
         let plan = match letters.read(PLAN) {
+            Err(PaperError::Missing(kind)) if letters.has_body::<Plan>(PLAN, KIND) => {
+                return Err(PaperError::Damaged(kind));
+            }
             Err(PaperError::Missing(_)) => Plan::default(),
             plan => plan?,
         };

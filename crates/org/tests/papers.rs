@@ -136,3 +136,17 @@ fn paging_gives_exactly_what_is_missing() {
         assert!(ours.iter().eq(union.iter()) && ours.summary() == union.summary());
     }
 }
+
+#[test]
+fn a_backup_with_any_bit_flipped_is_refused_or_whole() {
+    let mut register = Register::new(authority(1));
+    register.declare(["MED-1".parse().unwrap()].into());
+    let text = register.text();
+    for bit in 0..8 * text.len() {
+        let mut bytes = text.as_bytes().to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        if let Ok(read) = Register::read_whole(&String::from_utf8_lossy(&bytes)) {
+            assert_eq!(read.text(), text, "bit {bit}");
+        }
+    }
+}
