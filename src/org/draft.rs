@@ -6,11 +6,11 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use data_encoding::HEXLOWER;
-use muster_node::files::{FileId, create_new, id_at, open_to_sync};
+use muster_node::files::{create_new, open_to_sync};
 use muster_node::{Digest, OrgId, fresh_random};
 use muster_session::failure::Failure;
 
-use super::files::unwritable;
+use super::files::{contents, unwritable};
 use crate::signals::uninterrupted;
 
 const PREFIX: &str = "muster-";
@@ -21,11 +21,11 @@ const DIGITS: usize = 16;
 /// waits for the disk. A crash leaves either, and perhaps a draft, which the organisation's next
 /// replacement in that folder removes.
 ///
-/// False, with nothing replaced, if the file is no longer the one that was `seen`: another office has written it.
+/// False, with nothing replaced, if the file no longer holds what was `seen`: another office has written it.
 pub fn replace(
     organisation: OrgId,
     path: &Path,
-    seen: Option<FileId>,
+    seen: Option<Digest>,
     bytes: &[u8],
 ) -> Result<bool, Failure> {
     let mut is_ours = false;
@@ -40,13 +40,15 @@ pub fn replace(
             // It waits only for a sweep's look. Where there are no locks, nothing is swept.
             let _ = file.lock();
             let written = file.write_all(bytes).and_then(|()| file.sync_all());
-            is_ours = id_at(&path).ok() == seen;
+            // Offices take turns from the look to the renaming, where a folder can be locked.
+            let turn = open_to_sync(folder).inspect(|folder| _ = folder.lock());
+            is_ours = contents(&path).is_ok_and(|now| now == seen);
             written
                 .and_then(
                     |()| if is_ours { fs::rename(&draft, &path) } else { fs::remove_file(&draft) },
                 )
                 .inspect_err(|_| _ = fs::remove_file(&draft))?;
-            open_to_sync(folder)?.sync_all()
+            turn?.sync_all()
         })
     };
     write().map(|()| is_ours).map_err(|error| unwritable(path, error))

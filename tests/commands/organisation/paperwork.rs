@@ -405,3 +405,21 @@ fn cards_whose_sync_has_failed_are_not_there_for_a_rerun_to_trust() {
     assert_eq!(Vec::from_iter(office.files().into_keys()), [""; 0]);
     assert_eq!(office.device.ask(&enrol)["new"], 4);
 }
+
+#[test]
+fn offices_that_back_up_at_once_lose_no_revocation() {
+    let rows = String::from_iter((0..120).map(|n| format!("Person {n},P{n},MED\n")));
+    let (office, other) =
+        (Office::new(&format!("name,callsign,channels\n{rows}")), Office::empty());
+    let file = office.path("shared.key");
+    office.device.ask(&["org", "backup", &file]);
+    other.device.ask(&["org", "restore", &file]);
+    for round in 0..60 {
+        office.revoke(&format!("P{}", 2 * round));
+        other.revoke(&format!("P{}", 2 * round + 1));
+        let mut both = [&office, &other].map(|it| it.device.run(&["org", "backup", &file]));
+        assert_eq!(both.each_mut().map(|it| it.exit()), [0; 2]);
+        let backup: Register = fs::read_to_string(&file).unwrap().parse().unwrap();
+        assert_eq!(backup.notices().iter().count(), 2 * round + 2);
+    }
+}
