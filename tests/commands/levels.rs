@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::process::{Command, Stdio};
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::sound::{drone, peer};
 use crate::support::{Process, enrolled, eventually};
 
@@ -51,4 +52,16 @@ fn a_channel_goes_to_one_ear_of_the_sound_card_or_is_muted_but_a_recorder_takes_
     assert_eq!(dots.exit(), 0);
     let _recorder = Process::spawn(peer(&dot, &[&up[..], &["--speaker", "out.wav"]].concat()));
     eventually(|| crate::sound::recorded(&dot).iter().any(|it| *it > 8_000).then_some(()));
+}
+
+#[test]
+fn a_level_is_confirmed_only_once_it_is_saved() {
+    let [dot] = enrolled([("Dot", "DISP-1", "MED-1")]);
+    let disk = BadDisk::at(&dot.home);
+    let mut dots = Process::spawn(disk.under(peer(&dot, &["up", "--no-discovery"])));
+    dots.next("started");
+    dot.ask(&["listen", "MED-1", "--mute"]);
+    disk.begin(Fault::NoSync);
+    dot.run(&["listen", "MED-1", "--unmute"]).fails(23, "bad_home");
+    assert_eq!(dot.ask(&["listen", "MED-1"])["muted"], false);
 }

@@ -116,7 +116,7 @@ impl KeptDesk {
         self.notes.missed.clear();
     }
 
-    fn save(&mut self, cx: &mut Context) {
+    pub fn save(&mut self, cx: &mut Context) {
         if self.saved != self.notes {
             self.saved.clone_from(&self.notes);
             let text = serde_json::to_string(&self.notes).expect("it is only text");

@@ -29,7 +29,7 @@ pub enum Ear {
 }
 
 /// What is not given stays as it is.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct LevelChange {
     pub muted: Option<bool>,
     pub volume: Option<u8>,
@@ -83,6 +83,7 @@ impl Session {
             ear: change.ear.unwrap_or(old.ear),
         };
         self.standby.desk.set_level(channel.clone(), level);
+        self.standby.desk.save(cx);
         Ok(Report::Level { channel: channel.to_string(), level })
     }
 

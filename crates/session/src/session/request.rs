@@ -85,8 +85,10 @@ pub enum CallRequest {
 impl ControlRequest {
     /// Whether its last reply waits for the peer's disk.
     pub fn waits_for_disk(&self) -> bool {
-        matches!(self, Self::Sync | Self::Order { order: CallRequest::Leave, .. })
-            || matches!(self, Self::Note { request, .. } if request.waits_for_disk())
+        matches!(
+            self,
+            Self::Sync | Self::Listen(..) | Self::Order { order: CallRequest::Leave, .. }
+        ) || matches!(self, Self::Note { request, .. } if request.waits_for_disk())
     }
 
     /// Whether being stopped is how it is meant to end.

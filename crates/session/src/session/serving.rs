@@ -86,7 +86,11 @@ impl Session {
             }
             ControlRequest::Via(addresses) => ControlReply::Now(self.add_typed(cx, addresses)),
             ControlRequest::Listen(channel, change) => {
-                ControlReply::Now(self.set_level(cx, channel, change)?)
+                sink.send(self.set_level(cx, channel, change)?);
+                if change != Default::default() {
+                    fail_unless_kept(cx, sink);
+                }
+                return Ok(());
             }
             ControlRequest::Network => ControlReply::Now(self.network(cx)),
             ControlRequest::Notices(notices) => {
