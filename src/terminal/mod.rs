@@ -133,11 +133,7 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
         view.backlog.note_look(muster_node::now(), !burst.is_empty());
         let (is_text, was_typing) = (is_text(&burst), view.takes_text());
         // A stall bunches all that was typed in it. A call for help at its end still counts.
-        let ends_in_alert =
-            view.backlog.is_old() && letters_of(&burst).to_lowercase().ends_with("ey");
-        let alert_at = burst
-            .iter()
-            .rposition(|it| ends_in_alert && letters_of([it]).eq_ignore_ascii_case("e"));
+        let alert_at = call_for_help(&burst).filter(|_| view.backlog.is_bunched());
         for (at, event) in burst.into_iter().enumerate() {
             let is_text = is_text && alert_at.is_none_or(|alert_at| at < alert_at);
             match event {
@@ -184,6 +180,13 @@ fn read(bursts: &SyncSender<Vec<Event>>) -> io::Result<()> {
 fn letters_of<'a>(events: impl IntoIterator<Item = &'a Event>) -> String {
     let letters = events.into_iter().filter_map(|event| event.as_key_event()?.code.as_char());
     letters.filter(|letter| *letter != ' ').collect()
+}
+
+/// Where the alert or the urgent press begins, if the keys end with one.
+fn call_for_help(burst: &[Event]) -> Option<usize> {
+    let typed = letters_of(burst).to_lowercase();
+    let key = ["e", "u"].into_iter().find(|key| typed.ends_with(&format!("{key}y")))?;
+    burst.iter().rposition(|it| letters_of([it]).eq_ignore_ascii_case(key))
 }
 
 /// Some terminals do not mark a paste. But no command is more than a letter and its `y`, and an

@@ -40,6 +40,19 @@ fn an_alert_that_follows_other_keys_in_a_stall_is_raised() {
 }
 
 #[test]
+fn either_call_for_help_counts_at_the_end_of_a_short_stall() {
+    for keys in ["uyey", "eyuy", "ouy"] {
+        let mut window = Window::open("");
+        window.shows("e: alert");
+        window.bobs.signal(Signal::SIGSTOP);
+        sleep(Duration::from_secs(1));
+        window.types(keys);
+        window.bobs.signal(Signal::SIGCONT);
+        assert_eq!(window.anns.next("alert")["name"], "Bob", "{keys}");
+    }
+}
+
+#[test]
 fn no_stray_key_keeps_the_microphone_from_being_muted() {
     let mut window = Window::open("");
     window.open_microphone();

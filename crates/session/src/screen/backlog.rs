@@ -6,25 +6,31 @@ use muster_voice::ASLEEP;
 use super::Gesture;
 use crate::failure::{Failure, Reason};
 
+/// Keys that were typed one by one come in a bunch after a stall of this length.
+const STALL: std::time::Duration = std::time::Duration::from_millis(400);
+
 /// Follows one reader of input, which must look for more at least once a second.
 pub struct Backlog {
     looked_at: Time,
     is_old: bool,
+    is_bunched: bool,
 }
 
 impl Backlog {
     pub fn new(now: Time) -> Self {
-        Self { looked_at: now, is_old: false }
+        Self { looked_at: now, is_old: false, is_bunched: false }
     }
 
     /// After a sleep all input is old, until a look that began since then has found none.
     pub fn note_look(&mut self, now: Time, has_found: bool) {
         self.is_old = now - self.looked_at > ASLEEP || self.is_old && has_found;
+        self.is_bunched = now - self.looked_at > STALL || self.is_bunched && has_found;
         self.looked_at = now;
     }
 
-    pub fn is_old(&self) -> bool {
-        self.is_old
+    /// Whether it may have waited long enough to look like a paste.
+    pub fn is_bunched(&self) -> bool {
+        self.is_bunched
     }
 
     /// Refuses an old act that would put the room on the air with nobody holding a button.
