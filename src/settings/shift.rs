@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::{env, io};
 
-use muster_node::Card;
+use muster_node::{Card, Home, Store};
 use muster_session::failure::Failure;
 
 use crate::org::{check_card, end_shift, take_card};
@@ -22,13 +22,22 @@ impl ShiftChange {
         Ok(Self::Begin(check_card(home, text)?.into()))
     }
 
-    /// The peer must have let go of `home`.
+    /// The peer must have let go of `home`. An alert that was raised as it hung up calls the change off.
     pub fn make(self, home: &Path) -> Result<(), Failure> {
         match self {
+            _ if has_own_alert(home)? => Ok(()),
             Self::Begin(card) => take_card(home, &card, true),
             Self::End => end_shift(home),
         }
     }
+}
+
+fn has_own_alert(home: &Path) -> Result<bool, Failure> {
+    let home = Home::open(home)?;
+    let me = home.identity().device();
+    let board = Store::new(home.calls()?).peek_notes(me);
+    let mut own = board.all().filter(|it| it.is_standing_alert() && it.note.author == me);
+    Ok(own.any(|it| board.title(it.note.origin).is_some()))
 }
 
 pub fn is_restarted() -> bool {
