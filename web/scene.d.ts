@@ -212,6 +212,7 @@ export type SettingsAct =
   | { card: string }
   | { anyway: SettingsAct }
   | "end_shift"
+  | "stop_picking"
   | { add_handset: string }
   | { pair: string }
   | { remove_handset: string }

@@ -182,7 +182,10 @@ function draw({ shift, handsets, buttons }, send) {
   for (const role of /** @type {const} */ (["talk", "alert"])) {
     const row = find(dialog, `[data-role=${role}]`);
     write(find(row, "span"), buttons[role].words);
-    findButton(row, ".pick").onclick = () => send({ pick_button: role });
+    findButton(row, ".pick").onclick = () => {
+      send({ pick_button: role });
+      dialog.addEventListener("close", () => send("stop_picking"), { once: true });
+    };
     findButton(row, ".forget").hidden = !buttons[role].chosen;
     findButton(row, ".forget").onclick = () => send({ forget_button: role });
   }

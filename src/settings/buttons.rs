@@ -50,6 +50,9 @@ struct Key {
 enum Input {
     /// With the system's own time for it, since a peer that has stood still reads it late.
     Down(Key, Duration),
+    /// It is still down. That may be the first that is heard of it.
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    Repeat(Key, Duration),
     Up(Key, Duration),
     /// The device has gone, or some of its news has.
     Lost(String),
@@ -121,6 +124,10 @@ impl Buttons {
         self.read_in_background();
     }
 
+    pub fn stop_picking(&self) {
+        lock(&self.state).picking = None;
+    }
+
     pub fn forget(&self, role: Role) -> Result<(), Failure> {
         self.change(|chosen| _ = chosen.remove(&role))
     }
@@ -142,6 +149,8 @@ impl Buttons {
     fn read(&self) {
         let (mut inputs, mut looked_at) = (Inputs::default(), None::<Instant>);
         let (mut talking, mut alerting) = (None::<Key>, None::<(Key, Instant, Duration)>);
+        // Whether the present hold has had its alert.
+        let mut has_alerted = false;
         loop {
             if looked_at.is_none_or(|at| at.elapsed() >= LOOK_EVERY) {
                 looked_at = Some(Instant::now());
@@ -163,17 +172,31 @@ impl Buttons {
                 _ => chosen.get(&role) != Some(key),
             };
             if talking.take_if(|key| is_ended(Role::Talk, key)).is_some() {
-                let _ = self.screens.act(Gesture::Release);
+                let _ = self.screens.act(Gesture::Pedal(false));
             }
             let was_held = |(key, since, down_at): &mut (Key, Instant, Duration)| match &input {
                 Some(Input::Up(up, at)) if up == key => at.saturating_sub(*down_at) >= ALERT_HOLD,
                 _ => !is_ended(Role::Alert, key) && since.elapsed() >= ALERT_HOLD,
             };
             if alerting.take_if(was_held).is_some() {
+                has_alerted = true;
                 let _ = self.screens.act(Gesture::Note(None, NoteRequest::Alert));
             }
             alerting.take_if(|(key, ..)| is_ended(Role::Alert, key));
-            let Some(Input::Down(key, at)) = input else { continue };
+            let alert = chosen.get(&Role::Alert);
+            has_alerted &= alert.is_some_and(|key| !is_ended(Role::Alert, key));
+            // No pick for talk takes the alert's key: the person may have walked away from that.
+            let is_alert = |key| alert == Some(key) && !matches!(picking, Some((Role::Alert, _)));
+            let key = match &input {
+                Some(Input::Down(key, at) | Input::Repeat(key, at)) if is_alert(key) => {
+                    if !has_alerted {
+                        alerting.get_or_insert((key.clone(), Instant::now(), *at));
+                    }
+                    continue;
+                }
+                Some(Input::Down(key, _)) => key.clone(),
+                _ => continue,
+            };
             if let Some((role, Some(_))) = picking {
                 let saved = self.change(|chosen| {
                     chosen.retain(|_, other| *other != key);
@@ -183,9 +206,7 @@ impl Buttons {
             } else if chosen.get(&Role::Talk) == Some(&key)
                 && talking.replace(key.clone()).is_none()
             {
-                let _ = self.screens.act(Gesture::Press);
-            } else if chosen.get(&Role::Alert) == Some(&key) {
-                alerting.get_or_insert((key, Instant::now(), at));
+                let _ = self.screens.act(Gesture::Pedal(true));
             }
         }
     }

@@ -52,6 +52,7 @@ enum Act {
     RemoveHandset(String),
     /// Take the next key that goes down.
     PickButton(Role),
+    StopPicking,
     ForgetButton(Role),
     /// Do that, though the person has been told what it loses.
     Anyway(Box<Act>),
@@ -145,6 +146,7 @@ impl Settings for DeviceSettings {
                 None => handsets()?.remove(&id)?,
             },
             Act::PickButton(role) => buttons()?.pick(role),
+            Act::StopPicking => buttons()?.stop_picking(),
             Act::ForgetButton(role) => buttons()?.forget(role)?,
         }
         Ok(json!({"restarting": lock(&self.change).is_some()}))

@@ -183,6 +183,14 @@ test("a pedal talks while it is held, a second raises an alert, and losing it mu
   await isUsable(page);
   await shoot(page, "settings");
 
+  // A pick that was given up takes no key.
+  await button(page, "Pick the talk key").tap();
+  await sees(page, "Press it now");
+  for (const value of [1, 0]) key(48, value);
+  await page.locator("#settings .close").tap();
+  await sleep(1500);
+  for (const value of [1, 0]) key(31, value);
+
   // It lasts through a restart.
   await ana.stop("SIGKILL");
   await ana.start("join");
@@ -229,4 +237,46 @@ test("a pedal talks while it is held, a second raises an alert, and losing it mu
   ];
   fs.writeSync(plug, new Uint16Array([0, 1].flatMap(event)));
   await eventually("the alert is raised again", isAlerted);
+
+  // A hold whose start was lost shows by its repeats, and raises one alert.
+  ana.ask("alert", "--cancel");
+  await eventually("that one is cancelled", () => !isAlerted());
+  key(48, 2);
+  await eventually("the repeats raise it", isAlerted);
+  ana.ask("alert", "--cancel");
+  key(48, 2);
+  await sleep(1500);
+  await eventually("the same hold raises no second", () => !isAlerted());
+});
+
+/** Ana ends her shift with nobody to record it, which takes 3 s. @param {import("node:test").TestContext} t */
+async function endShiftUnheard(t) {
+  const [ana, ben] = enrol(t, "Ana,A-1,MED-1", "Ben,B-2,MED-1");
+  await ana.up(await ben.up());
+  const page = await ana.page();
+  await button(page, "Ben").waitFor();
+  await button(page, "This device").tap();
+  await button(page, "End shift").tap();
+  await sees(page, "End your shift?");
+  await sleep(1500);
+  ben.child?.kill("SIGSTOP");
+  await confirm(page, "End shift");
+  await sleep(300);
+  return ana;
+}
+
+test("a request to stop is not forgotten as a shift ends", async (t) => {
+  const ana = await endShiftUnheard(t);
+  ana.child?.kill("SIGTERM");
+  await eventually("it has ended", () => ana.child?.exitCode === 0);
+});
+
+test("an alert that is raised as a shift ends calls that off", async (t) => {
+  const ana = await endShiftUnheard(t);
+  let printed = "";
+  ana.child?.stdout?.on("data", (data) => (printed += data));
+  assert.throws(() => ana.ask("alert"), /It goes to the first that it joins/);
+  await eventually("it has started again", () => printed.includes('"event":"started"'));
+  assert.equal(ana.ask("status").name, "Ana");
+  ana.ask("alert", "--cancel");
 });

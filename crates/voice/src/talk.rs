@@ -24,11 +24,20 @@ pub struct Talk {
     /// Those that were selected before it, the latest last.
     previous: Vec<CallId>,
     microphone: Microphone,
+    /// Whether each [`Hand`] has a part in the present press.
+    hands: [bool; 2],
     ticked_at: Time,
     /// The target at the last tick.
     last_target: Option<CallId>,
     /// Older sound may have been meant for another call, or for none.
     settled_at: Time,
+}
+
+/// What can hold the button down.
+#[derive(Clone, Copy)]
+enum Hand {
+    Screen,
+    Pedal,
 }
 
 /// Whether the microphone is live, and why.
@@ -56,17 +65,40 @@ impl Talk {
     /// The button is down, which always talks: an open microphone stays live until it is let go.
     /// Repeating this does not extend [`PRESS_LIMIT`].
     pub fn press(&mut self, now: Time) {
+        self.press_by(now, Hand::Screen);
+    }
+
+    /// The same for a pedal. A press lasts for as long as either is down.
+    pub fn press_pedal(&mut self, now: Time) {
+        self.press_by(now, Hand::Pedal);
+    }
+
+    fn press_by(&mut self, now: Time, hand: Hand) {
         self.tick(now);
         if matches!(self.microphone, Microphone::Muted | Microphone::Open) {
-            self.microphone = Microphone::Pressed(now);
+            (self.microphone, self.hands) = (Microphone::Pressed(now), [false; 2]);
         }
+        self.hands[hand as usize] = true;
     }
 
     /// The button is up, or its window has lost the focus. An open microphone stays open.
     pub fn release(&mut self) {
-        if matches!(self.microphone, Microphone::Pressed(_) | Microphone::Stuck) {
-            self.microphone = Microphone::Muted;
-        }
+        self.release_by(Hand::Screen);
+    }
+
+    /// The pedal is up, or has gone.
+    pub fn release_pedal(&mut self) {
+        self.release_by(Hand::Pedal);
+    }
+
+    fn release_by(&mut self, hand: Hand) {
+        self.hands[hand as usize] = false;
+        self.microphone = match self.microphone {
+            Microphone::Pressed(_) if self.hands == [false; 2] => Microphone::Muted,
+            // One that has jammed must not keep the other from working.
+            Microphone::Stuck => Microphone::Muted,
+            other => other,
+        };
     }
 
     /// Opens the microphone until [`Self::mute`], a sleep, or a change of call.

@@ -71,6 +71,7 @@ impl Inputs {
             (KEY, 0x110 | 0x140..=0x14f, _) => None,
             (KEY, _, 0) => Some(Input::Up(Key { device, code }, at)),
             (KEY, _, 1) => Some(Input::Down(Key { device, code }, at)),
+            (KEY, _, 2) => Some(Input::Repeat(Key { device, code }, at)),
             _ => None,
         }
     }

@@ -10,6 +10,9 @@ use crate::session::{CallRequest, Dial, LevelChange, NoteRequest};
 pub enum Gesture {
     Press,
     Release,
+    /// The pedal has gone down, or come up. No page can say so.
+    #[serde(skip)]
+    Pedal(bool),
     Open,
     Mute,
     /// Do that only while the button talks on the call that [it named](super::button::Button::call).

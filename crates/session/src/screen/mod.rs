@@ -173,9 +173,11 @@ impl Screens {
         let now = muster_node::now();
         match act {
             // Letting go would end the urgent press, which needs no button.
-            Gesture::Press if self.is_urgent() => {}
+            Gesture::Press | Gesture::Pedal(true) if self.is_urgent() => {}
             Gesture::Press => self.go_live(now, Talk::press),
             Gesture::Release => self.talk(Talk::release),
+            Gesture::Pedal(true) => self.go_live(now, Talk::press_pedal),
+            Gesture::Pedal(false) => self.talk(Talk::release_pedal),
             Gesture::Open => self.go_live(now, Talk::open),
             Gesture::Mute => self.talk(Talk::mute),
             Gesture::On(call, act) => {

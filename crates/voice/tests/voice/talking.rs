@@ -271,3 +271,30 @@ fn sound_that_came_after_its_call_had_ended_stays_out_of_the_next() {
     assert_eq!(talk.target_of(at(1_200)), None);
     assert_eq!(talk.target_of(at(1_505)), Some(MEDICS));
 }
+
+#[test]
+fn a_press_lasts_while_either_the_screen_or_the_pedal_holds_it() {
+    for [first, last] in
+        [[Talk::release, Talk::release_pedal], [Talk::release_pedal, Talk::release]]
+    {
+        let mut talk = in_both_calls();
+        talk.press(at(0));
+        talk.press_pedal(at(10));
+        first(&mut talk);
+        assert_eq!(talk.target(), Some(OPS));
+        last(&mut talk);
+        assert_eq!(talk.target(), None);
+    }
+}
+
+#[test]
+fn a_jammed_pedal_neither_blocks_nor_prolongs_the_next_press() {
+    let mut talk = in_both_calls();
+    talk.press_pedal(at(0));
+    talk.mute();
+    talk.release();
+    talk.press(at(10));
+    assert_eq!(talk.target(), Some(OPS));
+    talk.release();
+    assert_eq!(talk.target(), None);
+}
