@@ -8,7 +8,7 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 
 ## The checks of 0.5.0
 
-**No build of 0.5.0 has had a whole run here. Time broke in both runs of 33/27, and one report of hearing too much is untraced.** One bug of the gateway was found, and is open.
+**No build of 0.5.0 has had a whole run here. Time broke in both runs of 33/27, and one report of hearing too much was a bug.** One bug of the gateway was found, and is open.
 
 The judge was a model that wrote none of the product. Every run had seed 1 unless it says otherwise, on a shared 32-core virtual machine with a load of 40 to 160. Nothing ran on several machines, on a radio or on Windows.
 
@@ -44,7 +44,7 @@ At `02ea9608` the call of 60 got under two cores. Neither large call ever became
 Want of CPU is the likely cause of these, and of the gaps at `52010206`, when the load was about 150. But **neither story was played on a quiet machine, or on 0.4.0 under that load,** so a regression is not ruled out.
 
 - **Secrecy raised 95 alarms in the split.** In 93 the speaker's view seated the listener, who had played no more in all than was spoken to it. That fits frames that were played late.
-- **The other two are of one report, which that does not explain.** A newcomer played 63 frames of a speaker who had logged its seat 1.09 s before, which is time for 55. The starved speaker may have sealed earlier frames late. That would break B4, and was not ruled out.
+- **The other two are of one report, which that does not explain.** A newcomer played 63 frames of a speaker who had logged its seat 1.09 s before, which is time for 55. The starved speaker may have sealed earlier frames late. That would break B4. It has since been [shown, and mended](bugs/synthetic-frames-from-before-a-seat.md).
 - **43 rows of logs have more talk than was heard,** such as 67.8 s for 43. They were not read.
 
 ## The check at `a12075dc`

@@ -24,6 +24,7 @@ macro_rules! found {
 }
 
 mod apart;
+mod crowds;
 mod gaps;
 mod lab;
 mod marks;

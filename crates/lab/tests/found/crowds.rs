@@ -1,0 +1,29 @@
+//! Calls of 256, from `scenarios/crowd`. Each takes minutes, so it has only its own seed.
+
+use std::path::Path;
+
+use muster_lab::scenario::Scenario;
+
+use crate::marks::{Mark, Symptom, may_show};
+
+/// The bounds of speed under `[expect]` are no promises.
+fn keeps_every_promise(name: &str, marks: &[Mark]) {
+    assert!(marks.iter().all(|it| muster_known::titles().contains(&it.title.into())));
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/crowd");
+    let mut report = crate::play(Scenario::load(&folder.join(name), None).unwrap());
+    report.missed.clear();
+    assert_eq!(crate::fault(&report, marks), None, "{report}");
+}
+
+#[test]
+fn busload() {
+    keeps_every_promise(
+        "busload.toml",
+        &[may_show("A radio can fill itself", &[Symptom::Gap], 0.9..=6.0)],
+    );
+}
+
+#[test]
+fn eight_camps() {
+    keeps_every_promise("eight_camps.toml", &[]);
+}
