@@ -43,6 +43,9 @@ pub trait Net: Any + Send {
     /// Gives up the reliable messages for `peer` that are `moot`.
     fn withdraw(&mut self, peer: &Incarnation, moot: &dyn Fn(&[u8]) -> bool);
 
+    /// Sends `peer` no more of any reliable message that begins with `tag`, however short.
+    fn recall(&mut self, peer: &Incarnation, tag: u8);
+
     /// Sends `peer` our [status](Fact::Status). A reply refreshes both ends' [`Health`].
     fn ping(&mut self, now: Time, peer: &Incarnation, ping: Ping);
 

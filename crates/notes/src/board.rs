@@ -73,6 +73,8 @@ pub struct Held {
     /// The seat in which we knew it to be older than its author's bar. Once that is lost we may have
     /// been behind, and have had it from the author afterwards.
     pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
+    /// The last seat in which we have held it while its author was surely in good standing.
+    pub(crate) trusted_in: Option<(CallId, ViewNumber)>,
     /// A reader has had no newer view either.
     pub(crate) was_taken_in_its_view: bool,
     /// How old its giver said that it was. A restart loses that.
@@ -458,13 +460,14 @@ impl Held {
             is_second_hand: false,
             has_left: false,
             vouched_in: None,
+            trusted_in: None,
             was_taken_in_its_view: false,
             age_at_coming: None,
         }
     }
 
     /// How long ago it was written, less its time on the network.
-    pub(crate) fn age(&self, now: Time) -> Option<Duration> {
+    pub fn age(&self, now: Time) -> Option<Duration> {
         Some((now - self.came_at).saturating_add(self.age_at_coming?))
     }
 

@@ -34,6 +34,8 @@ const MAX_WAITING: usize = 256 * 1024;
 const MAX_ENVELOPE: usize = 32 * 1024;
 /// A text that has waited for more views goes to each reader apart.
 const MAX_AUDIENCES: usize = 128;
+/// For how long a link may go on repeating an envelope, and how often we look whether it still should.
+const REPEATING: [Duration; 2] = [ms(120_000), ms(20)];
 
 /// The notes' part of one incarnation in one call.
 ///
@@ -42,7 +44,7 @@ const MAX_AUDIENCES: usize = 128;
 pub struct Courier {
     me: (DeviceId, Incarnation),
     /// The newest certified view.
-    newest: ViewNumber,
+    newest: Option<Arc<View>>,
     /// Oldest first, each with when it is erased. Only the newest view's has no such time.
     keys: Vec<(ViewKey, Option<Time>)>,
     /// Those of the last views whose keys we have had, oldest first.
@@ -50,10 +52,15 @@ pub struct Courier {
     sealed: u64,
     inbox: VecDeque<Arrival>,
     contacts: BTreeMap<DeviceId, Contact>,
+    /// Those to whom links may be repeating envelopes, and when each was last sent one.
+    posted: BTreeMap<(DeviceId, Incarnation), Time>,
+    recalled_at: Time,
     /// For our own notes, how many receipts their readers have not been told of, and since when.
     untallied: BTreeMap<NoteId, (usize, Time)>,
-    /// Our latest position, until it is sent.
-    position: Option<Arc<Note>>,
+    /// Our latest position and when it was written, until it is sent.
+    position: Option<(Arc<Note>, Time)>,
+    /// Whether we have said that our leave is no hang-up.
+    has_stepped_out: bool,
     /// Texts that a later one need not wait for.
     waived: Lately,
     /// Notes that came while their author was shut out, from the author itself.
@@ -118,6 +125,8 @@ impl Lately {
 
 struct Arrival {
     at: Time,
+    /// It may have waited through a sleep of ours.
+    is_old: bool,
     /// Whose link vouches for it. Any member may have made up a spread.
     from: Option<Incarnation>,
     envelope: Vec<u8>,
@@ -161,6 +170,9 @@ impl Courier {
             sealed,
             inbox,
             contacts,
+            posted: BTreeMap::new(),
+            recalled_at: Time::default(),
+            has_stepped_out: false,
             untallied,
             position,
             waived: Lately::default(),
@@ -176,15 +188,15 @@ impl Courier {
 
     /// Takes a certified view, and its secret once there is one. Nothing more is sealed under an older view.
     pub fn handle_view(&mut self, now: Time, view: &Arc<View>, secret: Option<&EpochSecret>) {
-        if view.number > self.newest {
-            self.newest = view.number;
+        if view.number > self.newest() {
+            self.newest = Some(view.clone());
             self.keys.iter_mut().for_each(|(_, until)| _ = until.get_or_insert(now + GRACE));
             self.contacts.retain(|it, _| view.seat(it).is_some() || view.dropped(it));
         }
         let seat = view.seat_of(self.me).and_then(|_| view.index(&self.me.0));
         if let Some((secret, seat)) = secret.zip(seat).filter(|_| self.awaits(view.number)) {
             // Whoever catches up has the keys of views that are over, and envelopes may wait for those.
-            let until = (view.number < self.newest).then_some(now + GRACE);
+            let until = (view.number < self.newest()).then_some(now + GRACE);
             let key = ViewKey { view: view.clone(), secret: secret.clone(), seat };
             self.audiences.drain(..(self.audiences.len() + 1).saturating_sub(MAX_AUDIENCES));
             self.audiences.push_back(Audience::of(now, &key));
@@ -193,23 +205,47 @@ impl Courier {
         }
     }
 
-    /// Takes an event of the links, or gives it back if it is no envelope.
-    pub fn handle_link(&mut self, now: Time, event: LinkEvent) -> Option<LinkEvent> {
+    /// Takes an event of the links, or gives it back if it is no envelope. It `is_old` if it may have
+    /// waited through a sleep.
+    pub fn handle_link(&mut self, now: Time, event: LinkEvent, is_old: bool) -> Option<LinkEvent> {
         let (from, envelope) = match event {
             LinkEvent::Message(from, bytes) if bytes.first() == Some(&TAG) => (Some(from), bytes),
             LinkEvent::Spread(_, bytes) if bytes.first() == Some(&TAG) => (None, bytes),
             other => return Some(other),
         };
         if envelope.len() <= MAX_ENVELOPE {
-            self.inbox.push_back(Arrival { at: now, from, envelope });
+            self.inbox.push_back(Arrival { at: now, is_old, from, envelope });
             self.stirred = true;
         }
         None
     }
 
-    /// Sends a position of ours once, at the next chance.
-    pub fn show_position(&mut self, note: Arc<Note>) {
-        (self.position, self.stirred) = (Some(note), true);
+    /// Stops the links repeating envelopes to those who have lost their seats, or `may_hear` no more.
+    /// Call it before they transmit, and say if membership `has_changed` anything.
+    pub fn recall(
+        &mut self,
+        now: Time,
+        has_changed: bool,
+        net: &mut dyn Net,
+        may_hear: impl Fn(&DeviceId) -> bool,
+    ) {
+        let is_due = has_changed || now - self.recalled_at >= REPEATING[1];
+        let Some(view) = self.newest.as_ref().filter(|_| is_due) else { return };
+        self.recalled_at = now;
+        self.posted.retain(|&(device, incarnation), at| {
+            let stays = view.seat_of((device, incarnation)).is_some()
+                && may_hear(&device)
+                && now - *at < REPEATING[0];
+            if !stays {
+                net.recall(&incarnation, TAG);
+            }
+            stays
+        });
+    }
+
+    /// Sends a position of ours once, if a chance comes soon.
+    pub fn show_position(&mut self, now: Time, note: Arc<Note>) {
+        (self.position, self.stirred) = (Some((note, now)), true);
     }
 
     /// Erases old keys, and says whether [`Self::work`] has anything to do.
@@ -240,6 +276,10 @@ impl Courier {
     /// When [`Self::work`] is next due.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.wake_at
+    }
+
+    fn newest(&self) -> ViewNumber {
+        self.newest.as_ref().map(|it| it.number).unwrap_or_default()
     }
 
     /// The newest view's.
@@ -293,7 +333,7 @@ impl Courier {
 
     /// Seals `words` for those of `to` whom the newest view seats. Gives the envelope's length.
     fn send(&mut self, cx: &mut Scope, to: &[&Seat], delivery: Delivery, words: &[Word]) -> usize {
-        self.send_within(cx, self.newest, to, delivery, words)
+        self.send_within(cx, self.newest(), to, delivery, words)
     }
 
     /// The same, but only those can open it who were also seated in the view `audience`.
@@ -316,7 +356,11 @@ impl Courier {
             Delivery::Once | Delivery::Aloud if envelope.len() > MAX_POST => Delivery::Reliable,
             delivery => delivery,
         };
-        cx.net.send(cx.now, &Vec::from_iter(to.map(|it| it.incarnation)), delivery, &envelope);
+        let to = Vec::from_iter(to.map(|it| (it.device, it.incarnation)));
+        cx.net.send(cx.now, &Vec::from_iter(to.iter().map(|it| it.1)), delivery, &envelope);
+        if matches!(delivery, Delivery::Reliable | Delivery::Spread) {
+            self.posted.extend(to.into_iter().map(|it| (it, cx.now)));
+        }
         envelope.len()
     }
 }

@@ -61,8 +61,9 @@ pub(crate) struct Gloss {
     pub predates_bar: bool,
     /// See [`crate::board::MoreMarks`].
     pub struck: Devices,
-    /// The view of this call that named a text's readers, if that may have been out of date; and its age.
-    pub written: Option<(ViewNumber, Option<Duration>)>,
+    /// The view of this call that named a text's readers, if that may have been out of date.
+    pub written: Option<ViewNumber>,
+    pub age: Option<Duration>,
     /// If it was written in this call.
     pub moment: Option<Moment>,
     /// See [`crate::board::Memory`].
@@ -125,7 +126,8 @@ impl Word {
             stands: it.stands(),
             predates_bar: it.predates_bar(view, me),
             struck: it.marks.more.struck.clone(),
-            written: in_call(view, it.marks.memory.written_in).map(|view| (view, it.age(now))),
+            written: in_call(view, it.marks.memory.written_in),
+            age: it.age(now),
             moment: in_call(view, it.moment()),
             shown: it.marks.memory.shown.clone(),
             cancels: board.cancels_in(note),

@@ -1,6 +1,7 @@
 //! Alerts and texts among faults. The checker judges each run too.
 
 mod lost;
+mod missing;
 
 use std::cell::Cell;
 use std::rc::Rc;

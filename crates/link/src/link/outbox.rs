@@ -127,6 +127,10 @@ impl Outbox {
         });
     }
 
+    pub fn recall(&mut self, tag: u8) {
+        self.messages.retain(|it| it.body.message().first() != Some(&tag));
+    }
+
     /// Whether a fragment of a bulk message is due, or else of a small one.
     pub fn has_due(&self, bulk: bool) -> bool {
         self.messages.iter().any(|message| message.is_due(bulk))

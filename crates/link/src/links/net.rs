@@ -59,6 +59,10 @@ impl Net for Links {
             .for_each(|slot| self.table[slot].withdraw(moot, &self.common));
     }
 
+    fn recall(&mut self, peer: &Incarnation, tag: u8) {
+        self.table.find(peer).into_iter().for_each(|slot| self.table[slot].recall(tag));
+    }
+
     fn ping(&mut self, now: Time, peer: &Incarnation, ping: Ping) {
         match ping {
             Ping::Tell => self.send_status(now, peer),

@@ -231,6 +231,8 @@ impl Branch {
         if self.membership.awaits_press() && self.is_shown() && shared.consent.warn(now) {
             actions.push_back(Action::Event(self.id(), Event::Unverified));
         }
+        let has_changed = self.changing_until == now + CHANGE;
+        self.courier.recall(now, has_changed, &mut self.links, |it| self.membership.may_hear(it));
         actions.extend(std::iter::from_fn(|| self.links.poll_transmit(now)).map(Action::Send));
     }
 
@@ -269,7 +271,11 @@ impl Branch {
                     LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
                     LinkEvent::Multicast(from, packet) => self.hear(now, (from, true), &packet),
                     event => {
-                        let Some(event) = self.courier.handle_link(now, event) else { continue };
+                        let Some(event) =
+                            self.courier.handle_link(now, event, self.links.reads_backlog)
+                        else {
+                            continue;
+                        };
                         self.membership.handle_link(now, &mut self.links, event);
                         if self.membership.has_mail() {
                             self.changing_until = now + CHANGE;

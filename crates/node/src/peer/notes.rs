@@ -6,7 +6,7 @@ use muster_base::{CallId, DeviceId, Incarnation, Origin, Time};
 use muster_membership::{KeyEvent, Write};
 use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
 
-use super::branch::Line;
+use super::branch::{Line, Role};
 use super::{Action, Branch, Peer};
 
 impl Peer {
@@ -28,7 +28,7 @@ impl Peer {
                 board.write(now, it, body)
             })?;
         if let Some(call) = self.shown(call).ok().filter(|_| is_position) {
-            call.courier.show_position(note.clone());
+            call.courier.show_position(now, note.clone());
         }
         Ok(note)
     }
@@ -111,10 +111,10 @@ impl Peer {
             if gives {
                 call.show_view(now, &mut self.board, self.who.identity.device());
             }
-            if call.courier.is_due(now, &self.board, origin) {
-                has_worked = true;
+            let is_due = call.courier.is_due(now, &self.board, origin);
+            if is_due || matches!(call.role, Role::Tried(_)) && !call.membership.is_off_hook() {
                 let line = Line::of(&call.membership, &call.role, call.awaits_bars);
-                call.courier.work(Scope {
+                let cx = Scope {
                     now,
                     net: &mut call.links,
                     board: &mut self.board,
@@ -124,7 +124,13 @@ impl Peer {
                     gives,
                     repeats: line.is_open(),
                     traces: self.who.probe.trace,
-                });
+                };
+                if is_due {
+                    call.courier.work(cx);
+                    has_worked = true;
+                } else {
+                    has_worked |= call.courier.step_out(cx);
+                }
             }
         }
         let tell = |(origin, news): (Origin, _)| Action::Note(origin, news);

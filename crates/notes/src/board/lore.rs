@@ -1,10 +1,11 @@
 //! What the members of a call hand on to whoever comes, so that it outlives all who saw it happen:
-//! which alerts and roll calls have been ended, and which of the dropped are no people.
+//! which alerts and roll calls have been ended, which of the dropped are no people, and who is missing
+//! though no view says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_base::{CallId, DeviceId, Digest, Identity, Origin, Signature, Time};
-use muster_consensus::Absentee;
+use muster_base::{CallId, DeviceId, Digest, Identity, Name, Origin, Signature, Time};
+use muster_consensus::{Absentee, Seat, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::Board;
@@ -15,14 +16,32 @@ const MAX_FACTS: usize = 1_000;
 const PURPOSE: &str = "muster cancel";
 
 /// It means nothing to somebody who does not know what it is about.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Fact {
-    /// The note that is over, or the [`seat_id`] of a recorder or a gateway.
+    /// The note that is over, or a [`seat_id`].
     pub about: NoteId,
     /// By that note's author. It is checked once the note is at hand.
     signature: Option<Signature>,
+    missing: Option<Missing>,
     /// Later facts rank higher, and the lowest is forgotten first.
     pub rank: i64,
+}
+
+/// A person whom one branch of a call does not list as dropped, and who has not hung up.
+#[derive(Clone, Serialize, Deserialize)]
+struct Missing {
+    device: DeviceId,
+    name: Name,
+    /// The view that gave their last seat there, or 0.
+    since: ViewNumber,
+}
+
+/// What is said of one seat.
+#[derive(Serialize)]
+enum SeatWord {
+    Machine,
+    Missing,
+    Found,
 }
 
 /// Each call's facts, by what they are about and by [`Fact::print`]. So a false one hides no true one.
@@ -33,6 +52,21 @@ impl Fact {
     /// Tells it from every other.
     pub fn print(&self) -> NoteId {
         self.signature.map_or(self.about, |it| NoteId(*it.0.first_chunk().expect("it is longer")))
+    }
+
+    /// That the person who gives up this seat is still in a relative of the call.
+    pub fn stepped_out(call: CallId, Seat { device, name, since, .. }: &Seat) -> Self {
+        Self::missing(call, Missing { device: *device, name: name.clone(), since: *since })
+    }
+
+    fn missing(call: CallId, who: Missing) -> Self {
+        let bare = Self::bare(seat_id(SeatWord::Missing, call, who.device, who.since));
+        Self { missing: Some(who), ..bare }
+    }
+
+    /// It has no rank until it is kept.
+    fn bare(about: NoteId) -> Self {
+        Self { about, signature: None, missing: None, rank: 0 }
     }
 
     fn is_by(&self, author: &DeviceId) -> bool {
@@ -72,7 +106,7 @@ impl Board {
 
     /// Its author's word that a note which we hold has been ended.
     pub(crate) fn cancel_of(&self, id: NoteId) -> Option<Fact> {
-        self.lore.about(id).next().map(|(_, fact)| *fact)
+        self.lore.about(id).next().map(|(_, fact)| fact.clone())
     }
 
     /// Takes what a member of this call has told us.
@@ -82,10 +116,10 @@ impl Board {
             let is_it = |(of, it): (Origin, &Fact)| of == origin && it.print() == fact.print();
             match self.get(fact.about).map(|held| held.note.clone()) {
                 _ if self.lore.about(fact.about).any(is_it) => {}
-                None => self.keep(origin, *fact),
+                None => self.keep(origin, fact.clone()),
                 Some(note) if fact.is_by(&note.author) => {
-                    self.keep(origin, *fact);
-                    self.keep(note.origin, *fact);
+                    self.keep(origin, fact.clone());
+                    self.keep(note.origin, fact.clone());
                     self.end(now, note.id());
                     self.save_by(now, note.id());
                     authors.insert(note.author);
@@ -109,37 +143,71 @@ impl Board {
     pub(super) fn cancel(&mut self, identity: &Identity, origin: Origin, stamp: i64, id: NoteId) {
         if self.cancel_of(id).is_none() {
             let (signature, rank) = (identity.sign(PURPOSE, &id), self.next_rank(origin));
-            let fact = Fact { about: id, signature: Some(signature), rank: rank.max(stamp) };
+            let fact = Fact { signature: Some(signature), rank: rank.max(stamp), ..Fact::bare(id) };
             for origin in [vec![origin], self.calls_to_tell(id)].concat() {
-                self.keep(origin, fact);
+                self.keep(origin, fact.clone());
             }
         }
     }
 
-    pub(super) fn is_machine(&self, call: CallId, dropped: &Absentee) -> bool {
-        !self.lore.0.is_empty() && self.lore.about(seat_id(call, dropped)).next().is_some()
+    pub(super) fn is_machine(&self, call: CallId, gone: &Absentee) -> bool {
+        !self.lore.0.is_empty()
+            && self.knows(seat_id(SeatWord::Machine, call, gone.device, gone.since))
     }
 
-    pub(super) fn note_machine(&mut self, call: CallId, dropped: &Absentee) {
-        if !self.is_machine(call, dropped) {
-            let (about, rank) = (seat_id(call, dropped), self.next_rank(call.origin()));
-            self.keep(call.origin(), Fact { about, signature: None, rank });
+    pub(super) fn note_machine(&mut self, call: CallId, gone: &Absentee) {
+        self.note(call, Fact::bare(seat_id(SeatWord::Machine, call, gone.device, gone.since)));
+    }
+
+    pub(super) fn note_missing(&mut self, call: CallId, device: DeviceId, name: Name) {
+        self.note(call, Fact::missing(call, Missing { device, name, since: ViewNumber(0) }));
+    }
+
+    /// Who is said to be missing from the call of `view`. It notes those whom that has found, since
+    /// later views will forget them.
+    pub(super) fn review_missing(&mut self, view: &View) -> Vec<(DeviceId, Name)> {
+        let id = |word, who: &Missing| seat_id(word, view.call(), who.device, who.since);
+        let is_open = |fact: &Fact, who: &Missing| {
+            fact.about == id(SeatWord::Missing, who) && !self.knows(id(SeatWord::Found, who))
+        };
+        let facts = self.facts(view.call().origin());
+        let open = facts.filter_map(|it| it.missing.clone().filter(|who| is_open(it, who)));
+        let (found, missing): (Vec<_>, Vec<_>) =
+            open.partition(|Missing { device, since, .. }| {
+                view.seat(device).is_some_and(|it| it.since > *since)
+                    || view.absentee(device).is_some() && *since == ViewNumber(0)
+                    || view.barred.contains(device)
+            });
+        found.iter().for_each(|who| self.note(view.call(), Fact::bare(id(SeatWord::Found, who))));
+        missing.into_iter().map(|it| (it.device, it.name)).collect()
+    }
+
+    fn knows(&self, about: NoteId) -> bool {
+        self.lore.about(about).next().is_some()
+    }
+
+    fn note(&mut self, call: CallId, fact: Fact) {
+        if !self.knows(fact.about) {
+            self.keep(call.origin(), fact);
         }
     }
 
     fn next_rank(&self, origin: Origin) -> i64 {
-        self.facts(origin).map(|it| it.rank.saturating_add(1)).max().unwrap_or(0)
+        self.facts(origin).map(|it| it.rank).max().unwrap_or(0).saturating_add(1)
     }
 
-    fn keep(&mut self, origin: Origin, fact: Fact) {
-        if self.lore.insert(origin, fact) {
+    fn keep(&mut self, origin: Origin, mut fact: Fact) {
+        if fact.rank == 0 {
+            fact.rank = self.next_rank(origin);
+        }
+        if self.lore.insert(origin, fact.clone()) {
             *self.revisions.entry(origin).or_default() += 1;
             self.saving.note_fact(origin, fact);
         }
     }
 }
 
-/// Names one seat, since its device may come back with a person.
-fn seat_id(call: CallId, Absentee { device, since, .. }: &Absentee) -> NoteId {
-    NoteId::of(Digest::of("muster machine", &(call, device, since)))
+/// It names one seat, since a device may come back, and with or without a person.
+fn seat_id(word: SeatWord, call: CallId, device: DeviceId, since: ViewNumber) -> NoteId {
+    NoteId::of(Digest::of("muster seat's fact", &(word, call, device, since)))
 }

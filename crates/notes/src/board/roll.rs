@@ -3,13 +3,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Name, Origin, Time};
+use muster_base::{CallId, DeviceId, Name, Origin, Time, ms};
 use muster_consensus::{Absentee, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Held, News};
 use crate::note::{Body, Devices, Note, NoteId, Position};
+
+/// Whoever has not followed a move in this time is told of as missing.
+const FOLLOWING: Duration = ms(10_000);
 
 pub(crate) type Roll = BTreeMap<DeviceId, RollLine>;
 
@@ -40,6 +44,10 @@ pub(super) struct Company {
     view: Arc<View>,
     /// Those of an earlier branch, whom this one has never listed.
     left_behind: BTreeMap<DeviceId, Name>,
+    /// When those of them who may yet follow are told of.
+    tells_at: Option<Time>,
+    /// Those who are missing by the call's lore.
+    said_missing: BTreeMap<DeviceId, Name>,
     /// Recorders and gateways. A view does not say what its dropped were.
     machines: Devices,
     /// Of the dropped: those whose last seats we have seen, so that no hearsay counts.
@@ -50,7 +58,13 @@ impl Board {
     /// Takes the newest view of a call that the person is in.
     pub fn follow(&mut self, now: Time, view: &Arc<View>) {
         let origin = view.call().origin();
-        if self.companies.get(&origin).is_some_and(|it| Arc::ptr_eq(&it.view, view)) {
+        if let Some(same) = self.companies.get_mut(&origin).filter(|it| Arc::ptr_eq(&it.view, view))
+        {
+            if same.tells_at.take_if(|at| *at <= now).is_some() {
+                for (device, name) in same.left_behind.clone() {
+                    self.note_missing(view.call(), device, name);
+                }
+            }
             return;
         }
         self.vouch(view);
@@ -63,24 +77,47 @@ impl Board {
                 for (device, line) in gone.filter(|(it, _)| was_meant(it)) {
                     marks.more.roll.entry(device).or_insert(line);
                 }
-                note_leavers(&mut marks.more.roll, view);
             });
         }
-        let company = Company::after(before, view);
-        for id in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.id())) {
-            let me = self.me;
-            self.mark(now, id, |marks| company.call_over(&mut marks.more.roll, me));
-            self.tell_roll(id);
+        let last = before.as_ref().map(|it| it.view.clone()).filter(|it| it.call() != view.call());
+        let mut company = Company::after(before, view);
+        for (last, (device, name)) in last.iter().cycle().zip(&company.left_behind) {
+            match last.seat(device) {
+                Some(_) => company.tells_at = Some(now + FOLLOWING),
+                None => self.note_missing(view.call(), *device, name.clone()),
+            }
         }
         for gone in view.absent.iter().filter(|it| company.machines.contains(&it.device)) {
             self.note_machine(view.call(), gone);
         }
         self.companies.insert(origin, company);
+        self.heed_lore(now, origin);
+    }
+
+    /// Brings the rolls of our standing notes into line with the newest view, and with the call's lore.
+    pub(crate) fn heed_lore(&mut self, now: Time, origin: Origin) {
         self.strike_machines(now, origin);
+        let Some(mut company) = self.companies.remove(&origin) else { return };
+        company.said_missing = self.review_missing(&company.view).into_iter().collect();
+        company.said_missing.retain(|it, _| company.view.seat(it).is_none());
+        for id in Vec::from_iter(self.standing(origin, &Body::ALERT).map(|it| it.note.id())) {
+            self.mark(now, id, |marks| company.note_leavers(&mut marks.more.roll));
+        }
+        for id in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.id())) {
+            let me = self.me;
+            self.mark(now, id, |marks| company.call_over(&mut marks.more.roll, me));
+            self.tell_roll(id);
+        }
+        self.companies.insert(origin, company);
+    }
+
+    /// Whether the person is in some branch of that call.
+    pub(crate) fn is_in(&self, origin: Origin) -> bool {
+        self.companies.contains_key(&origin)
     }
 
     /// Takes those off our rolls whom others have known to be no people.
-    pub(crate) fn strike_machines(&mut self, now: Time, origin: Origin) -> Option<()> {
+    fn strike_machines(&mut self, now: Time, origin: Origin) -> Option<()> {
         let Company { view, machines, seen, .. } = self.companies.get(&origin)?;
         let is_unknown = |it: &DeviceId| !machines.contains(it) && !seen.contains(it);
         let unknown = view.absent.iter().filter(|it| it.dropped && is_unknown(&it.device));
@@ -184,6 +221,7 @@ impl Company {
     fn after(before: Option<Self>, view: &Arc<View>) -> Self {
         let (mut left_behind, mut machines, mut seen) =
             <(BTreeMap<_, _>, Devices, Devices)>::default();
+        let tells_at = before.as_ref().and_then(|it| it.tells_at);
         if let Some(before) = before {
             let same = view.absent.iter().filter(|it| it.dropped && before.has_listed(view, it));
             for device in same.map(|it| it.device) {
@@ -199,7 +237,14 @@ impl Company {
             left_behind.retain(|it, _| !view.barred.contains(it));
         }
         machines.extend(view.seats.iter().filter(|it| !it.kind.is_person()).map(|it| it.device));
-        Self { view: view.clone(), left_behind, machines, seen }
+        Self {
+            view: view.clone(),
+            left_behind,
+            tells_at,
+            said_missing: BTreeMap::new(),
+            machines,
+            seen,
+        }
     }
 
     /// Whether somebody who is absent from a `later` view has had no seat since the one that we know of.
@@ -213,7 +258,10 @@ impl Company {
     fn dropped(&self) -> impl Iterator<Item = (DeviceId, RollLine)> {
         let listed =
             self.view.absent.iter().filter(|it| it.dropped).map(|it| (&it.device, &it.name));
-        let all = listed.chain(&self.left_behind).filter(|it| !self.machines.contains(it.0));
+        let all = listed
+            .chain(&self.left_behind)
+            .chain(&self.said_missing)
+            .filter(|it| !self.machines.contains(it.0));
         all.map(|(device, name)| (*device, RollLine::new(name)))
     }
 
@@ -227,16 +275,17 @@ impl Company {
         for (device, line) in self.people().filter(|(device, _)| *device != me) {
             roll.entry(device).or_insert(line).has_left = false;
         }
-        note_leavers(roll, &self.view);
+        self.note_leavers(roll);
         roll.retain(|device, _| !self.machines.contains(device));
     }
-}
 
-fn note_leavers(roll: &mut Roll, view: &View) {
-    for (device, line) in roll {
-        line.has_left &= view.seat(device).is_none();
-        line.has_left |=
-            view.absentee(device).is_some_and(|it| !it.dropped) || view.barred.contains(device);
+    fn note_leavers(&self, roll: &mut Roll) {
+        let Self { view, said_missing, .. } = self;
+        for (device, line) in roll {
+            line.has_left |=
+                view.absentee(device).is_some_and(|it| !it.dropped) || view.barred.contains(device);
+            line.has_left &= view.seat(device).is_none() && !said_missing.contains_key(device);
+        }
     }
 }
 

@@ -265,7 +265,7 @@ impl Board {
     }
 
     fn lore(&self) -> Vec<Change> {
-        self.lore.all().map(|(origin, fact)| Change::Fact(origin, *fact)).collect()
+        self.lore.all().map(|(origin, fact)| Change::Fact(origin, fact.clone())).collect()
     }
 
     /// `part` says of each note whether it has a part in the page, and whether that is all of it.

@@ -35,7 +35,11 @@ impl Board {
             ends.insert(0, ends[0]);
             ends.truncate(MAX_ENDED);
         }
-        Ok(self.sign_with(now, Writer { stamp: first.stamp, ..writer }, first.salt, ends, body))
+        let age = self.get(first.id()).and_then(|it| it.age(now));
+        let copy =
+            self.sign_with(now, Writer { stamp: first.stamp, ..writer }, first.salt, ends, body);
+        self.get_mut(copy.id()).into_iter().for_each(|it| it.age_at_coming = age);
+        Ok(copy)
     }
 
     /// An author's standing alerts that have been cancelled in another call. A copy that has taken the

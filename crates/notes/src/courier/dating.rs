@@ -131,6 +131,8 @@ impl Courier {
             left.retain(|it| has_left(first, it) && has_left(last, it));
             left.retain(|it| named.is_none_or(|named| named.view.seat(it).is_some()));
         }
+        // Its author knows its age better than any other holder.
+        left.extend(cx.board.get(id).into_iter().flat_map(|it| &it.marks.more.struck));
         Some(Word::Dated {
             id,
             age,

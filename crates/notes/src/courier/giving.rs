@@ -9,7 +9,7 @@ use muster_consensus::{Seat, View};
 use muster_net::{Delivery, Health, Ping, Work};
 
 use super::pace::{Load, ORDINARY, REPORTS, SHORT, URGENT};
-use super::{Contact, Courier, Scope};
+use super::{Contact, Courier, GRACE, Scope};
 use crate::envelope::{Packed, Word};
 use crate::{Held, News, Note, NoteId};
 
@@ -90,6 +90,7 @@ impl Courier {
         self.repeat_standing(cx, &members);
         self.strike_shut_out(cx, view);
         self.owe_endings(cx, &members);
+        self.vouch(cx, view);
         self.settle_vouches(cx, view, &members);
         let debts = self.debts(cx, view, &members);
         for lane in [URGENT, ORDINARY] {
@@ -98,7 +99,7 @@ impl Courier {
         self.report(cx, &members);
         self.hand_on(cx, view, &members);
         self.tally(cx, view, &members);
-        if let Some(note) = self.position.take() {
+        if let Some((note, _)) = self.position.take().filter(|(_, at)| cx.now - *at < GRACE) {
             let to = Vec::from_iter(in_touch(&members).filter(|seat| note.is_for(&seat.device)));
             let audience = self.audience_of(view, &members, |device| note.is_for(device));
             let delivery = if audience.is_some() { Delivery::Aloud } else { Delivery::Once };

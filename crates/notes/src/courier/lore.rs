@@ -19,6 +19,8 @@ use crate::{Body, NoteId};
 const BATCHES: [usize; 2] = [3, 10];
 /// The least time between two envelopes for one member, which makes about 32 kbit/s.
 const REST: Duration = ms(200);
+/// So many are told besides the leader by somebody who steps out.
+const SENIORS: usize = 2;
 
 /// What one incarnation of another member knows.
 #[derive(Default)]
@@ -46,8 +48,9 @@ impl Courier {
     fn teach(&mut self, cx: &mut Scope, seat: &Seat, since: Time) -> bool {
         let (queue, on_their_way) = ((REPORTS, self.me.0), on_their_way(cx, &seat.device, since));
         let Knowledge { prints, rests_until } = &self.contact(seat).knowledge;
-        let is_new = |it: &Fact| !prints.contains(&it.print()) && !on_their_way.contains(&it.about);
-        let mut facts = Vec::from_iter(cx.board.facts(cx.origin).copied().filter(is_new));
+        let is_new =
+            |it: &&Fact| !prints.contains(&it.print()) && !on_their_way.contains(&it.about);
+        let mut facts = Vec::from_iter(cx.board.facts(cx.origin).filter(is_new).cloned());
         if facts.is_empty() {
             return true;
         }
@@ -66,11 +69,26 @@ impl Courier {
         self.flight(seat, queue).tries < STUCK
     }
 
+    /// We give up a seat in a relative that we were only trying. Its members would take that for a hang-up.
+    /// True if that has been sent just now.
+    pub fn step_out(&mut self, mut cx: Scope) -> bool {
+        let Some(view) = self.key().map(|it| it.view.clone()) else { return false };
+        let own = view.seat(&self.me.0).filter(|it| it.kind.is_person());
+        let Some(own) = own.filter(|_| !self.has_stepped_out && cx.board.is_in(cx.origin)) else {
+            return false;
+        };
+        self.has_stepped_out = true;
+        let others = view.seats.iter().filter(|it| it.device != self.me.0).enumerate();
+        let to = others.filter(|(place, it)| *place < SENIORS || it.device == view.leader);
+        let word = Word::Lore(vec![Fact::stepped_out(view.call(), own)]);
+        self.send(&mut cx, &Vec::from_iter(to.map(|it| &**it.1)), Delivery::Reliable, &[word]) > 0
+    }
+
     /// Gives the reply.
     pub(super) fn take_lore(&mut self, cx: &mut Scope, from: &Seat, facts: &[Fact]) -> Word {
         let facts = &facts[..facts.len().min(BATCHES[1])];
         cx.board.learn(cx.now, cx.origin, facts);
-        cx.board.strike_machines(cx.now, cx.origin);
+        cx.board.heed_lore(cx.now, cx.origin);
         let prints = Vec::from_iter(facts.iter().map(Fact::print));
         self.contact(from).knowledge.prints.extend(&prints);
         Word::Learnt(prints, sum(cx))

@@ -9,6 +9,7 @@ use muster_net::Delivery;
 use super::giving::{Members, lane_of};
 use super::{Courier, Scope};
 use crate::Held;
+use crate::board::tenure;
 use crate::envelope::Word;
 
 /// How long a reader leaves a note to an author who is in touch, and to one who is not.
@@ -21,6 +22,8 @@ const PASSING: [Duration; 2] = [ms(200), ms(2_000)];
 pub(super) const STUCK: u32 = 3;
 /// Whoever has been in touch with a majority for so long would know if it had been dropped.
 const SETTLED: Duration = ms(3_000);
+/// A member has the call's notices within this time of its seat.
+const INFORMED: Duration = ms(1_500);
 
 impl Courier {
     /// Those for whom we answer, if they may lack another's note and its author has had its turn.
@@ -94,6 +97,28 @@ impl Courier {
         }
         for (seat, word) in bare {
             self.send(cx, &[seat], Delivery::Reliable, &[word]);
+        }
+    }
+
+    /// A revocation may come with no view. What we have held since before it is older, if we have kept our
+    /// seat. One that is new proves nothing yet, since the notices follow it.
+    pub(super) fn vouch(&mut self, cx: &mut Scope, view: &View) {
+        let seat = tenure(view, &self.me.0);
+        let first = self.audiences.iter().find(|it| tenure(&it.view, &self.me.0) == seat);
+        let is_informed = first.is_some_and(|it| cx.now - it.since >= INFORMED);
+        let is_open = |it: &&Held| {
+            it.note.author != self.me.0
+                && it.owed().iter().any(|it| view.seat(it).is_some() || view.dropped(it))
+                && !it.predates_bar(view, &self.me.0)
+        };
+        for id in Vec::from_iter(cx.board.notes(cx.origin).filter(is_open).map(|it| it.note.id())) {
+            self.look_later(cx.now);
+            let Some(held) = cx.board.get_mut(id) else { continue };
+            if (cx.may_hear)(&held.note.author) {
+                held.trusted_in = seat.filter(|_| is_informed);
+            } else if held.trusted_in == seat {
+                held.vouched_in = seat;
+            }
         }
     }
 

@@ -28,6 +28,8 @@ struct Letter<'a> {
     from: &'a Seat,
     /// It was spread to others. An author who has just come back knows of few who are in touch.
     is_overheard: bool,
+    /// Nothing tells how long it has waited, so a position in it would pass for new.
+    is_old: bool,
     /// The lane of the notes in it that want a receipt.
     lane: Option<usize>,
     replies: Vec<Word>,
@@ -66,8 +68,14 @@ impl Courier {
             && newest.is_none_or(|seat| seat.incarnation == from.incarnation)
             && (cx.may_hear)(&from.device);
         let is_spread = arrival.from.is_none();
-        let mut letter =
-            Letter { view: &view, from: &from, is_overheard, lane: None, replies: Vec::new() };
+        let mut letter = Letter {
+            view: &view,
+            from: &from,
+            is_overheard,
+            is_old: arrival.is_old,
+            lane: None,
+            replies: Vec::new(),
+        };
         for word in words.into_iter().take(MAX_WORDS) {
             if !is_believed {
                 if let Word::Give(content, ..) = word
@@ -252,6 +260,7 @@ impl Courier {
             || content.body.is_urgent() && !is_shut_out;
         let is_welcome = content.origin == cx.origin
             && is_for_us
+            && !(letter.is_old && matches!(content.body, Body::Position(_)))
             && match is_shut_out {
                 true => cx.gives && gloss.predates_bar && !self.refused.has(content.id()),
                 false => author == me || (cx.is_heard)(&author),
@@ -272,9 +281,9 @@ impl Courier {
                 let vouched_in = tenure(letter.view, &me).filter(|_| is_shut_out);
                 if let Some(held) = cx.board.get_mut(id) {
                     held.vouched_in = vouched_in;
-                    held.age_at_coming = gloss.written.and_then(|(_, age)| age);
+                    held.age_at_coming = gloss.age.filter(|_| !letter.is_old);
                     let (call, memory) = (letter.view.call(), &mut held.marks.memory);
-                    memory.written_in = gloss.written.map(|(view, _)| (call, view));
+                    memory.written_in = gloss.written.map(|view| (call, view));
                     memory.moment = gloss.moment.map(|moment| (call, moment));
                     if held.note.body.length() > 0 {
                         memory.shown.clone_from(&gloss.shown);

@@ -124,12 +124,12 @@ impl Positions {
     }
 
     /// Where the author of an alert last was.
-    pub fn of_alert(&self, now: Time, note: &Note) -> Option<Position> {
+    pub fn of_alert(&self, cx: &Context, note: &Note) -> Option<Position> {
         let is_later =
             self.known.get(&(note.origin, note.author)).is_some_and(|it| it.note.follows(note));
-        let borne = borne_by(note);
+        let borne = borne_by(cx, note);
         // Where somebody was before an alert that has no position may be anywhere.
-        self.of(now, note.origin, &note.author).filter(|_| is_later || borne.is_some()).or(borne)
+        self.of(cx.now, note.origin, &note.author).filter(|_| is_later || borne.is_some()).or(borne)
     }
 
     pub fn reports(
@@ -197,7 +197,7 @@ impl Session {
                 (positions.home.clone(), serde_json::to_string(&sharing).expect("it is only text"));
             cx.keep(SETTING, move || save_setting(&home, SETTING, &text));
             positions.sharing = sharing;
-            positions.fix = positions.fix.filter(|_| positions.is_on());
+            positions.fix = positions.own(cx.now).map(|last| (last, cx.now));
             positions.sent.clear();
             positions.connect();
             self.audience.announce(Report::Sharing(self.standby.positions.report(cx.now)));
@@ -267,7 +267,8 @@ impl Session {
         for (note, stands) in Vec::from_iter(alerts.map(|it| (it.note.clone(), it.stands()))) {
             let (id, endings) = (note.id(), &mut self.standby.positions.ending_since);
             if stands {
-                if self.shown_call(note.origin).is_some() {
+                let is_cleared = cx.peer.board().get(id).is_some_and(|it| it.is_cleared());
+                if self.shown_call(note.origin).is_some() && !(is_cleared && self.has_gone(&note)) {
                     self.mark(cx, &note, Marker::Alert);
                 }
             } else if cx.peer.board().has_standing_like(&note)
@@ -294,7 +295,7 @@ impl Session {
         let known = self.standby.positions.known.get(&(note.origin, note.author));
         let is_outdated = marker == Marker::Alert && known.is_some_and(|it| it.note.follows(note));
         if let Some(position) =
-            borne_by(note).filter(|_| marker != Marker::Cancelled && !is_outdated)
+            borne_by(cx, note).filter(|_| marker != Marker::Cancelled && !is_outdated)
         {
             let date = stamp() - i64::from(position.age);
             let known = Known { position, came_at: cx.now, date, note: note.clone() };
@@ -310,7 +311,7 @@ impl Session {
         let callsign = people.and_then(|people| people.callsign(&note.author)).map(Name::to_string);
         let callsign = callsign
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
-        let position = self.standby.positions.of_alert(cx.now, note);
+        let position = self.standby.positions.of_alert(cx, note);
         let title = self.call_of(note.origin).map_or("", |call| self.calls[&call].title());
         let xml = cot::event(
             marker,
@@ -327,9 +328,12 @@ impl Session {
 }
 
 /// The position in a note, as old as it is now. Only an alert can have waited on its way.
-fn borne_by(note: &Note) -> Option<Position> {
-    let waited = if note.body.can_stand() { stamp().saturating_sub(note.stamp) } else { 0 };
-    Some(older(note.body.position()?, waited.try_into().unwrap_or(0)))
+/// Two clocks are compared only if a restart has lost how long.
+fn borne_by(cx: &Context, note: &Note) -> Option<Position> {
+    let by_dates = if note.body.can_stand() { stamp().saturating_sub(note.stamp) } else { 0 };
+    let age = cx.peer.board().get(note.id()).and_then(|it| it.age(cx.now));
+    let waited = age.map_or(by_dates.try_into().unwrap_or(0), |it| it.as_secs());
+    Some(older(note.body.position()?, waited))
 }
 
 fn older(position: Position, seconds: u64) -> Position {

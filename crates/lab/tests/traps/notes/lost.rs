@@ -322,3 +322,38 @@ fn a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart() {
         },
     );
 }
+
+#[test]
+fn no_link_goes_on_repeating_a_text_to_somebody_who_has_been_expelled() {
+    let mut call = Incident::with_members(5);
+    call.advance(2_000).split(&["0-3", "4"]).make("0", "text").advance(100).make("4", "expel");
+    call.within(1_500, |call| call.members(0) == [0, 1, 2, 3]);
+    assert!(!call.heal().advance(5_000).has_on_disk(4, b"Text 0 of"));
+    call.finish();
+}
+
+#[test]
+fn a_text_outlives_the_revocation_of_a_sender_whom_no_view_bars() {
+    let mut call = Incident::by_hand(5);
+    let ticket = call.issue_cards("0,3-4", &[]).start(0, false);
+    call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).advance(3_000).split(&["3", "0-2,4"]);
+    let text = (Body::Text("road closed".into()), 0);
+    call.command(4, |peer, now, id| peer.write_note(now, id, text, None)).unwrap();
+    let card = call.operate(4, |peer, _| peer.card().cloned()).unwrap();
+    call.advance(4_000).command(4, muster_node::Peer::leave).unwrap();
+    call.advance(2_000).restart("0-2", "intact").advance(7_000);
+    let notices = [call.authority().revoke(card.credential())];
+    call.operate(0, |peer, _| peer.take_notices(notices));
+    call.advance(5_000).heal().becomes_call_of("0-3", 9_000);
+    call.within(9_000, |call| texts(call, 3).len() == 1);
+}
+
+#[test]
+fn a_companion_gives_no_text_to_somebody_who_hung_up_just_before_it() {
+    let mut call = Incident::with_members(6);
+    call.split(&["3-4", "0-2,5"]).advance(4_000).make("5", "leave").advance(700).make("3", "text");
+    call.advance(1_000).split(&["4", "0-3,5"]).becomes_call_of("0-3", 5_000).advance(2_000);
+    call.heal().advance(3_000).make("5", "join").advance(12_000);
+    assert_eq!(texts(&mut call, 5), [""; 0]);
+    call.finish();
+}

@@ -286,7 +286,7 @@ impl Session {
     }
 
     /// Whether its author has no seat, and so cannot end it.
-    pub(super) fn has_gone(&self, note: &Note) -> bool {
+    pub(in crate::session) fn has_gone(&self, note: &Note) -> bool {
         let people = self.shown_call(note.origin).and(self.notes.people.get(&note.origin));
         let view = people.and_then(|people| people.view());
         note.author != self.device && view.is_none_or(|view| view.seat(&note.author).is_none())

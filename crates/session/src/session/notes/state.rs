@@ -141,7 +141,7 @@ impl Session {
     fn standing(&self, cx: &Context, held: &Held, name: Namer) -> StandingState {
         let (note, mine) = (&held.note, held.note.author == self.device);
         let position = match note.body {
-            Body::Alert(_) => self.standby.positions.of_alert(cx.now, note),
+            Body::Alert(_) => self.standby.positions.of_alert(cx, note),
             _ => None,
         };
         StandingState {

@@ -1,0 +1,64 @@
+//! Who is on a roll call, though no view lists them as dropped.
+
+use muster_lab::sim::Incident;
+use muster_node::{Body, Kind, Opening, Peer};
+
+/// Which of these are missing on a new roll call of the `caller`'s.
+fn missed<const N: usize>(call: &mut Incident, caller: usize, peers: [usize; N]) -> [bool; N] {
+    let devices = peers.map(|it| call.device(it));
+    call.command(caller, |peer, now, id| {
+        let note = peer.write_note(now, id, (Body::RollCall, 0), None).unwrap();
+        peer.withdraw_note(now, id, (Body::RollCall, 0)).unwrap();
+        let roll = peer.board().get(note.id()).unwrap().roll();
+        devices.map(|it| roll.get(&it).is_some_and(|line| !line.has_left))
+    })
+}
+
+#[test]
+fn both_sides_of_a_merge_miss_the_lost_of_each_until_they_come_back() {
+    // They are dropped before the merge, or die as it begins.
+    for wait in [4_000, 0] {
+        let mut site = Incident::by_hand(8);
+        site.issue_cards("0-7", &["MED"]).show_lan("0-7", 0).split(&["0-3", "4-7"]);
+        site.join_channel("0-7", "MED", Opening::WithCompany);
+        site.becomes_call_of("0-3", 20_000).becomes_call_of("4-7", 20_000).advance(1_000);
+        let lost = [3, 7].map(|it| site.device(it));
+        site.split(&["0-2", "4-6", "3", "7"]).advance(wait).split(&["0-2,4-6", "3", "7"]);
+        site.becomes_call_of("0-2,4-6", 9_000).advance(12_000);
+        site.restart("1,5", "intact").advance(4_000);
+        assert!(lost.iter().any(|it| !site.status(1).unwrap().view.unwrap().dropped(it)));
+        assert_eq!([1, 5].map(|it| missed(&mut site, it, [3, 7])), [[true; 2]; 2]);
+        site.heal().becomes_call_of("0-7", 20_000);
+        [3, 7].into_iter().for_each(|it| site.command(it, Peer::leave).unwrap());
+        site.advance(3_000).restart("1,5", "intact").advance(4_000);
+        assert_eq!([1, 5].map(|it| missed(&mut site, it, [3, 7])), [[false; 2]; 2]);
+    }
+}
+
+#[test]
+fn a_scout_who_gives_up_its_seat_is_missing_and_has_not_hung_up() {
+    let mut call = Incident::by_hand(5);
+    let ticket = call.start(0, false);
+    call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["0-2", "3-4"]).advance(4_000);
+    for person in [3, 4] {
+        call.command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
+        call.advance(2_000);
+    }
+    call.heal().drop_datagrams(|from, to, _| from.max(to) == 4 && from.min(to) < 3);
+    call.within(40_000, |call| call.members(0).contains(&3));
+    call.split(&["0-3", "4"]).advance(20_000);
+    let (scout, view) = (call.device(3), call.status(0).unwrap().view.unwrap());
+    assert!(view.seat(&scout).is_none(), "the scene needs it gone");
+    assert_eq!(missed(&mut call, 0, [3]), [true]);
+}
+
+#[test]
+fn a_dropped_recorder_is_on_no_newcomers_roll_until_its_device_has_had_a_person() {
+    let mut call = Incident::by_hand(6);
+    let ticket = call.start_as(3, Kind::Recorder).start(0, false);
+    call.join("1-3", &ticket).becomes_call_of("0-3", 3_000).split(&["3", "0-2,4-5"]).advance(4_000);
+    assert_eq!(missed(call.join("4", &ticket).advance(1_000), 4, [3]), [false]);
+    call.heal().start_as(3, Kind::Person).becomes_call_of("0-4", 9_000);
+    call.split(&["3", "0-2,4-5"]).advance(4_000).join("5", &ticket).advance(1_000);
+    assert_eq!([0, 4, 5].map(|it| missed(&mut call, it, [3])), [[true]; 3]);
+}
