@@ -72,6 +72,7 @@ impl Round<'_> {
         });
         let from_reader = |holder: CastIndex| {
             let able = self.has(holder, id).intersect(&self.together(holder, reader));
+            let able = Spans::from_iter(able.within(0..self.vouches_until(holder, text)));
             earlier.clone().fold(able, |able, (id, _)| {
                 let either = self.has(holder, *id).into_iter().chain(self.has(reader, *id));
                 able.intersect(&either.collect())
@@ -79,12 +80,7 @@ impl Round<'_> {
         };
         let passes = is_named
             && (!self.post.is_accused(text.author) || self.has_missed_expulsion(reader, text));
-        let from_readers = text
-            .readers
-            .iter()
-            .copied()
-            .filter(|it| passes && self.can_vouch(*it, text))
-            .flat_map(from_reader);
+        let from_readers = text.readers.iter().copied().filter(|_| passes).flat_map(from_reader);
         let from_author = self.has(text.author, id).intersect(&self.together(text.author, reader));
         let offered: Spans = from_readers.chain(from_author).collect();
         self.demand(
@@ -179,14 +175,16 @@ impl Round<'_> {
         }
     }
 
-    /// Whether a holder has kept one seat from before any bar of a text's author to the end.
-    fn can_vouch(&self, holder: CastIndex, text: &Written) -> bool {
+    /// The end of the seat that a holder had just before any bar of a text's author.
+    fn vouches_until(&self, holder: CastIndex, text: &Written) -> Micros {
         let (chain, device) = (self.post.case.chain, self.post.case.cast[text.author].device);
-        let seat = |view: Option<&Commit>| Some((view?.call, view?.seats.get(&holder)?.since));
-        let barring = chain.commits.iter().find(|it| it.view.barred.contains(&device));
-        barring
-            .map(|it| seat(chain.before(it)))
-            .is_none_or(|it| it.is_some() && it == seat(chain.commits.last()))
+        let Some(barring) = chain.commits.iter().find(|it| it.view.barred.contains(&device)) else {
+            return NEVER;
+        };
+        let seat = |view: &Commit| view.seats.get(&holder).map(|it| (view.call, it.since));
+        let Some(kept) = chain.before(barring).and_then(seat) else { return 0 };
+        let ends = |view: &&Commit| seat(view).map_or(view.call == barring.call, |it| it != kept);
+        chain.commits.iter().filter(|it| it.at >= barring.at).find(ends).map_or(NEVER, |it| it.at)
     }
 
     /// Whether a text's author was barred after it wrote, while this reader had no seat.

@@ -177,6 +177,28 @@ fn what_a_lost_or_expelled_sender_wrote_is_owed_by_those_who_hold_it() {
 }
 
 #[test]
+fn an_expelled_senders_text_is_owed_by_holders_who_lose_their_seats_later() {
+    let run = run("
+        duration_s = 28
+        peers = 5
+        call = [{ name = 'ops', members = '0-4' }]
+        step = [
+            { at_s = 1.0, do = 'kill', who = 3 },
+            { at_s = 1.0, do = 'text', who = 4 },
+            { at_s = 5.0, do = 'expel', who = 4 },
+            { at_s = 9.0, do = 'restart', who = 3 },
+            { at_s = 23.0, do = 'restart', who = '0-2' },
+        ]");
+    let good = forged_in(&run, 3, |memo| vec![memo]);
+    assert_eq!(good.exit_status(), 0, "{good}");
+    shows(
+        forged_in(&run, 3, |_| Vec::new()),
+        Promise::Progress,
+        "peer 3 did not get peer 4's text",
+    );
+}
+
+#[test]
 fn a_roll_call_lists_the_dropped_and_loses_no_name() {
     let struck = |lost: usize, after: usize| {
         let mut lists = 0..;
