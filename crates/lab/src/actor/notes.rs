@@ -1,17 +1,25 @@
 //! The person who raises, acknowledges and cancels alerts, and sends texts.
 
-use muster_node::{Body, CallId, Held, Peer, Time};
+use muster_node::{Body, CallId, Held, NoteId, Peer, Time};
 
 use super::Actor;
 use crate::record::Sink;
 use crate::record::memo::{Memo, Wording};
 use crate::scenario::Errand;
 
+const NO_ID: NoteId = NoteId([0; 8]);
+
 impl<S: Sink> Actor<S> {
     /// Learns that a write of the notes is really synced, or has failed. Call this before telling
     /// the peer.
     pub fn handle_notes_saved(&mut self, now: Time, saved: bool) {
         self.recorder.notes_done(now, saved);
+    }
+
+    pub(super) fn note_standing(&mut self, now: Time, peer: &Peer, call: CallId) {
+        let standing = peer.board().notes(call.origin()).filter(|it| it.stands());
+        let memo = Memo::Outlasted(standing.map(|it| it.note.id()).collect());
+        self.recorder.memo(now, call.origin(), NO_ID, memo);
     }
 
     pub(super) fn run_errand(&mut self, now: Time, peer: &mut Peer, call: CallId, errand: Errand) {
@@ -58,7 +66,7 @@ impl<S: Sink> Actor<S> {
         let wording = Wording::of(&self.device, &body);
         let (id, memo) = match peer.write_note(now, call, (body, 0), None) {
             Ok(note) => (note.id(), Memo::Wrote(call, wording)),
-            Err(_) => (muster_node::NoteId([0; 8]), Memo::Refused),
+            Err(_) => (NO_ID, Memo::Refused),
         };
         self.recorder.memo(now, call.origin(), id, memo);
     }

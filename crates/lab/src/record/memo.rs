@@ -38,6 +38,8 @@ pub(crate) enum Memo {
     Called(CallId),
     /// The peer had these on that roll.
     Listed(Vec<DeviceId>),
+    /// These stood at the peer once a branch of the call had ended. It has no id.
+    Outlasted(Vec<NoteId>),
 }
 
 /// What a note says, and who says so.

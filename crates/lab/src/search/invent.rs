@@ -36,6 +36,9 @@ const FIRST_FIELD_SEED: u64 = 1_000_000_000;
 /// Seeds below this draw no alerts or texts, for the same reason.
 const FIRST_NOTES_SEED: u64 = 10_000_000_000;
 
+/// These all draw notes, and no others draw roll calls.
+const ROLL_SEEDS: Range<u64> = 30_000_000_000_000..FIRST_GUEST_SEED;
+
 /// Seeds below this draw no crowd, for the same reason. Of the rest, this share do, of these sizes.
 const CROWDS: (u64, f64, Range<usize>) = (1_000_000_000_000, 0.004, CROWD + 1..CROWD + 33);
 /// Seeds from this on, and no others, mix guests with card holders and revoke cards.
@@ -117,9 +120,9 @@ pub fn invent(seed: u64) -> String {
         draft.pick(lasting::EPISODES)(&mut draft);
     }
     draft.dice = dice::new(seed, "notes", 0);
-    if seed >= FIRST_NOTES_SEED && draft.chance(0.5) {
+    if ROLL_SEEDS.contains(&seed) || seed >= FIRST_NOTES_SEED && draft.chance(0.5) {
         let until = draft.end;
-        notes::scatter(&mut draft, until);
+        notes::scatter(&mut draft, until, ROLL_SEEDS.contains(&seed));
     }
     let Sketch { peers, end, text, .. } = draft;
     format!("seed = {seed}\nduration_s = {}\npeers = {}\n{text}", seconds(end + 100), peers + 1)

@@ -8,10 +8,15 @@ const ERRANDS: &[Fault] = &[alert, alert, cancel, acknowledge, texts, texts, tex
 const LINGER: u32 = 12_000;
 
 /// Spreads errands over the whole of a finished scenario.
-pub(super) fn scatter(draft: &mut Sketch, until: u32) {
+pub(super) fn scatter(draft: &mut Sketch, until: u32, has_rolls: bool) {
     for _ in 0..draft.range(4..25) {
         draft.now = draft.range(0..=until);
         draft.pick(ERRANDS)(draft);
+    }
+    for _ in 0..if has_rolls { draft.range(1..4) } else { 0 } {
+        draft.now = draft.range(0..=until);
+        let who = draft.some(1);
+        draft.step(0, format_args!("do = 'roll_call', call = 'ops', who = '{who}'"));
     }
     draft.now = until;
     draft.lasts(LINGER);

@@ -26,7 +26,8 @@ struct Round<'a> {
 }
 
 pub fn check(post: &Post, findings: &mut Findings) {
-    if post.written.is_empty() {
+    let mut memos = post.case.cast.iter().flat_map(|witness| &witness.memos);
+    if post.written.is_empty() && !memos.any(|it| matches!(it.memo, Memo::Called(_))) {
         return;
     }
     let peers = 0..post.case.cast.len();
@@ -47,8 +48,11 @@ pub fn check(post: &Post, findings: &mut Findings) {
         }
         if written.wording.is_text {
             round.demand_count(id, written, findings);
+        } else {
+            round.demand_lore(id, written, findings);
         }
     }
+    peers.for_each(|caller| round.demand_names(caller, findings));
 }
 
 impl Round<'_> {
@@ -170,6 +174,56 @@ impl Round<'_> {
                         id,
                         findings,
                     );
+                }
+            }
+        }
+    }
+
+    /// Whoever has long sat with somebody who knows of a cancel knows of it too, and owes it likewise.
+    fn demand_lore(&self, id: NoteId, alert: &Written, findings: &mut Findings) {
+        let peers = 0..self.live.len();
+        let told = |who| self.after(who, id, |it| *it == Memo::Over);
+        let mut knows = Vec::from_iter(peers.clone().map(told));
+        let Some(first) = knows.iter().flat_map(Spans::iter).map(|it| it.start).min() else {
+            return;
+        };
+        let stale = |who| (who, Spans::from_iter(self.shows(who, id).within(first..NEVER)));
+        let stale =
+            Vec::from_iter(peers.clone().map(stale).filter(|it| self.overdue(&it.1).is_some()));
+        if stale.is_empty() || self.may_have_lost_another(id, alert.author) {
+            return;
+        }
+        let mut tellers = Vec::from_iter(peers.clone().filter(|it| knows[*it].length() > 0));
+        while let Some(teller) = tellers.pop() {
+            for (who, shows) in stale.iter().filter(|(who, _)| *who != teller) {
+                let owed = knows[teller].intersect(shows).intersect(&self.together(teller, *who));
+                self.demand(&owed, *who, "was not handed the end of", id, findings);
+            }
+            for heir in Vec::from_iter(peers.clone().filter(|it| knows[*it].length() == 0)) {
+                if let Some(span) =
+                    self.overdue(&knows[teller].intersect(&self.together(teller, heir)))
+                {
+                    let restarts = self.post.case.cast[heir].part.restarts.iter();
+                    let life = restarts.filter(|(at, _)| *at <= span.start).count();
+                    knows[heir] =
+                        std::iter::once(span.end..end_of_life(self.post, heir, life)).collect();
+                    tellers.extend((knows[heir].length() > 0).then_some(heir));
+                }
+            }
+        }
+    }
+
+    /// Whoever has long sat with the caller of a roll, while that stood, is on it.
+    fn demand_names(&self, caller: CastIndex, findings: &mut Findings) {
+        let (cast, is_call) =
+            (self.post.case.cast, |it: &Memoed| matches!(it.memo, Memo::Called(_)));
+        for call in cast[caller].memos.iter().filter(|it| is_call(it)) {
+            let stands = self.spans(caller, |it| std::ptr::eq(it, call), is_call);
+            for who in (0..cast.len()).filter(|who| *who != caller) {
+                let lists = |it: &Memoed| matches!(&it.memo, Memo::Listed(names) if names.contains(&cast[who].device));
+                if !self.post.memos(caller, call.id).any(lists) {
+                    let owed = stands.intersect(&self.together(caller, who));
+                    self.demand(&owed, who, "was not on the roll of", call.id, findings);
                 }
             }
         }

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use muster_node::NoteId;
 
 use super::{Post, Written};
-use crate::check::MS;
 use crate::check::findings::Findings;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
+use crate::check::{MS, Micros};
 use crate::record::Deed;
 use crate::record::memo::Memo;
 use crate::report::Promise;
@@ -20,6 +20,7 @@ pub fn check(post: &Post, findings: &mut Findings) {
     for who in (0..post.case.cast.len()).filter(|who| !post.case.cast[*who].memos.is_empty()) {
         check_lives(post, who, findings);
         check_order(post, who, findings);
+        check_endings(post, who, findings);
         for it in &post.case.cast[who].memos {
             if let Some((did, flaw)) = untruth(post, who, it) {
                 findings.violate(Promise::Integrity, post.tell(who, it, did, &flaw));
@@ -76,6 +77,33 @@ fn check_lives(post: &Post, who: CastIndex, findings: &mut Findings) {
     }
 }
 
+/// No alert goes with a call.
+fn check_endings(post: &Post, who: CastIndex, findings: &mut Findings) {
+    let memos = &post.case.cast[who].memos;
+    for (place, end) in memos.iter().enumerate() {
+        let Memo::Outlasted(standing) = &end.memo else { continue };
+        for it in memos[..place].iter().filter(|it| it.life == end.life) {
+            if matches!(it.memo, Memo::Came(_) | Memo::Restored { stands: true, .. })
+                && !standing.contains(&it.id)
+                && let Some(alert) = post.written.get(&it.id).filter(|it| !it.wording.is_text)
+                && !has_ended(post, alert, end.at)
+            {
+                let detail = post.tell(who, it, "had", "and lost it with the end of its call");
+                findings.violate(Promise::Integrity, detail);
+            }
+        }
+    }
+}
+
+/// Whether by `time` its author has cancelled an alert, or raised another.
+fn has_ended(post: &Post, alert: &Written, time: Micros) -> bool {
+    let later = post.case.cast[alert.author].memos[alert.place + 1..].iter();
+    later.take_while(|it| it.at <= time + CLOCK_ERROR).any(|it| match it.memo {
+        Memo::Wrote(_, wording) => !wording.is_text,
+        _ => it.memo == Memo::Cancelled,
+    })
+}
+
 /// A write of two such syncs counts as failed.
 fn hangs(deed: &Deed) -> bool {
     matches!(deed, Deed::Disk { sync_ms, .. } if *sync_ms >= 5_000.0)
@@ -121,6 +149,10 @@ fn untruth(post: &Post, who: CastIndex, it: &Memoed) -> Option<(&'static str, St
         (Memo::Answered(by), _) => {
             let is_true = cast.who(by).is_some_and(|by| has(by, |it| *it == Memo::Acknowledged));
             (!is_true).then(|| ("showed as acknowledged", "by somebody who had not".into()))
+        }
+        (Memo::Restored { stands: false, .. }, Some(written)) if !written.wording.is_text => {
+            let is_true = has_ended(post, written, it.at);
+            (!is_true).then(|| ("restarted with an end to", "which still stood".into()))
         }
         (Memo::Over, Some(written)) => {
             let mut later = cast[written.author].memos[written.place..].iter();

@@ -213,6 +213,48 @@ fn a_roll_call_lists_the_dropped_and_loses_no_name() {
     };
     shows(struck(1, 0), Promise::Integrity, "listed the roll of");
     shows(struck(5, 3), Promise::Integrity, "listed the roll of");
+    shows(struck(5, 0), Promise::Progress, "peer 5 was not on the roll of");
+}
+
+/// Peer 3 is away for a cancel, and for the change of shift after it.
+static SHIFTS: LazyLock<Outcome> = LazyLock::new(|| {
+    run("
+        duration_s = 40
+        peers = 6
+        call = [{ name = 'ops', members = '0-3' }]
+        step = [
+            { at_s = 0.1, do = 'alert', who = '0-1' },
+            { at_s = 3.0, do = 'kill', who = 3 },
+            { at_s = 7.0, do = 'cancel', who = 0 },
+            { at_s = 8.0, do = 'join', who = '4-5' },
+            { at_s = 21.0, do = 'leave', who = '0-2' },
+            { at_s = 24.0, do = 'restart', who = 3 },
+        ]")
+});
+
+#[test]
+fn a_cancel_is_owed_by_a_shift_that_never_saw_the_alert() {
+    let good = forged_in(&SHIFTS, 3, |memo| vec![memo]);
+    assert_eq!(good.exit_status(), 0, "{good}");
+    let untold =
+        forged_in(&SHIFTS, 3, |it| Vec::from_iter(Some(it).filter(|it| *it != Memo::Over)));
+    shows(untold, Promise::Progress, "peer 3 was not handed the end of peer 0's alert");
+}
+
+#[test]
+fn no_alert_ends_with_a_call_or_a_restart() {
+    let ended = |peer| {
+        forged_in(&SHIFTS, peer, |mut memo| {
+            match &mut memo {
+                Memo::Outlasted(standing) => standing.clear(),
+                Memo::Restored { stands, .. } => *stands = false,
+                _ => {}
+            }
+            vec![memo]
+        })
+    };
+    shows(ended(2), Promise::Integrity, "lost it with the end of its call");
+    shows(ended(3), Promise::Integrity, "restarted with an end to peer 1's alert");
 }
 
 /// Peer 3 writes in a dead spot, a second after 4 has hung up and 5 has come back from a hang-up.
