@@ -371,7 +371,8 @@ impl<'a> Witness<'a> {
             Note::Live(live) if noted.call == call => Some(live),
             _ => None,
         };
-        if self.notes_until(time).iter().rev().find_map(live) == Some(true) {
+        let (life, past) = (self.part.life_at(time), self.notes_until(time).iter().rev());
+        if past.take_while(|noted| noted.life == life).find_map(live) == Some(true) {
             return Some(time);
         }
         self.notes_from(time + 1)

@@ -81,3 +81,20 @@ fn a_dropped_speaker_owes_nothing_behind_the_last_view_that_it_sat_in_until_it_i
     assert!(is_gap(dropped_in_turn(true), 3, 4, 2060..5200));
     assert!(is_gap(dropped_in_turn(false), 3, 4, 3100..4560));
 }
+
+/// Peer 2 is dropped and moves to a relative. At 4,000 it has a seat here again, which it never uses.
+#[test]
+fn that_an_earlier_life_was_on_the_air_shows_no_key_in_common() {
+    let is_owed = |restarts: bool| {
+        let mut story = Story::new(4, 6000);
+        let untold = |change| Change { untold: vec![2], ..change };
+        if restarts {
+            story.restart(2600, 2);
+        }
+        story.act(2800, 2, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
+        story.commit(Change { dropped: vec![2], ..untold(change(3000, &[0, 1, 3], &[0, 1, 3])) });
+        story.commit(untold(change(4000, &[0, 1], &[0, 1, 3, 2])));
+        is_gap(story, 3, 2, 4100..5500)
+    };
+    assert!(is_owed(false) && !is_owed(true));
+}
