@@ -288,3 +288,23 @@ fn a_split_in_one_relative_does_not_excuse_a_bridged_pair_in_another() {
         |detail: &str| detail.starts_with("peer 1 missed") && detail.contains("of peer 0");
     assert!(violations.iter().any(|it| it.promise == Promise::Progress && is_deaf(&it.detail)));
 }
+
+/// Peer 0 restarts beside a relative of peer 4 alone, and reaches nobody else.
+#[test]
+fn nobody_is_owed_a_seat_in_a_call_of_the_barred_alone() {
+    let is_owed = |is_barred: bool| {
+        let (mut story, gone) = (Story::new(5, 15_000), change(1500, &[0, 1, 2], &[0, 1, 2, 3]));
+        if is_barred {
+            story.expel(1400, 4, &[0, 1, 2]);
+            story.commit(Change { barred: vec![4], ..gone });
+        } else {
+            story.commit(Change { dropped: vec![4], ..gone });
+        }
+        story.deed(2000, split(&[0, 4], &[1, 2, 3]));
+        story.restart(2600, 0);
+        story.regroup(2900, 4);
+        found_relative(&mut story, &[4], &[]);
+        story.check().violations.iter().any(|it| it.detail.starts_with("peer 0's restart"))
+    };
+    assert!(is_owed(false) && !is_owed(true));
+}

@@ -175,7 +175,7 @@ impl<'a> Builder<'a> {
             // A call that the barred have opened for themselves is no place for anybody else.
             let barred_at = |&who: &CastIndex| self.chain.barred.get(&self.cast[who].device);
             let is_barred = |who: &CastIndex| barred_at(who).is_some_and(|barred| *barred <= at);
-            if last.view.charter.channel.is_some() && last.seats.keys().all(is_barred) {
+            if last.seats.keys().all(is_barred) {
                 continue;
             }
             members.retain(|&who| self.now.peers[who].runs());
