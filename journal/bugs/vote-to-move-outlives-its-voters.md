@@ -10,4 +10,15 @@
 
 **Test.** `a_call_in_which_nobody_is_left_who_voted_to_move_soon_stays`, in `stuck`, failed on every seed.
 
-**Cost.** Such newcomers may have to vote for the move again. While a voter stays, the wait is still 15 s.
+**Cost.** Such newcomers may have to vote for the move again.
+
+## While a voter stayed, the wait was still 15 s
+
+**Found by** seed 16 of the same scenario. A takeover finished a vote to go to a call that had ended, and whose guide had gone.
+
+**Fix.** One rule replaces that above. Those who have moved show the rest the way each second, unless they are cut off there. A vote lapses once nobody has done so for 2.5 s.
+So a slow move keeps its 15 s.
+
+**Test.** `a_call_soon_stays_if_its_guide_is_lost_or_is_cut_off_from_the_winner`, in `stuck`.
+
+**Cost.** If all who have moved are out of reach for that long, the rest must find the winner and vote again.

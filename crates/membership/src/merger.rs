@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use muster_base::{CallId, Time, ms};
 
-use crate::{Course, Heading, TELL_BY, View, ViewNumber};
+use crate::{Course, Heading, TELL_BY, ViewNumber};
 
 /// A branch that still has its quorum so long after its vote has not merged after all.
 const MERGE_LASTS: Duration = ms(15_000);
@@ -20,6 +20,8 @@ pub(crate) struct Merger {
     /// Where the guide has gone on to from there, by further votes.
     onward: Option<CallId>,
     shows_at: Time,
+    /// When somebody who has a seat there last showed us the way.
+    led_at: Time,
 }
 
 impl Merger {
@@ -45,10 +47,14 @@ impl Merger {
         is_news
     }
 
-    /// Those who were seated after the vote get less time, since no relative merges into ours meanwhile.
-    pub fn has_lapsed(&self, now: Time, view: &View, quorate_for: Duration) -> bool {
-        let has_voters = view.seats.iter().any(|seat| seat.since <= view.course.since);
-        (now - self.seen.1).min(quorate_for) > if has_voters { MERGE_LASTS } else { TELL_BY }
+    /// A vote stands only while somebody shows the way, since no relative merges into ours meanwhile.
+    pub fn has_lapsed(&self, now: Time, quorate_for: Duration) -> bool {
+        let stood = (now - self.seen.1).min(quorate_for);
+        stood > MERGE_LASTS || stood.min(now - self.led_at) > TELL_BY
+    }
+
+    pub fn handle_led(&mut self, now: Time) {
+        self.led_at = now;
     }
 
     /// Takes the guide's word that it has gone on to `relative`, unless that comes too late. Gives

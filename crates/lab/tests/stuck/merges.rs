@@ -91,3 +91,17 @@ fn a_call_in_which_nobody_is_left_who_voted_to_move_soon_stays() {
         assert!(call.advance(3_000).status(7).unwrap().view.unwrap().course.heading.is_none());
     });
 }
+
+#[test]
+fn a_call_soon_stays_if_its_guide_is_lost_or_is_cut_off_from_the_winner() {
+    for_seeds(0..8, |seed| {
+        let mut call = three_beside_four(seed);
+        call.split(&["1,2", "3-6"]).within(10_000, |call| call.calls(0) == call.calls(3));
+        let heading = |call: &mut Incident| call.status(1).unwrap().view.unwrap().course.heading;
+        call.split(&["0-2", "3-6"]).within(500, |call| heading(call).is_some());
+        if seed % 2 == 0 {
+            call.make("0", "kill");
+        }
+        call.within(6_000, |call| heading(call).is_none());
+    });
+}

@@ -117,7 +117,7 @@ impl Membership {
             }
             self.follow_heading(None, Lead::Headed);
         }
-        let has_lapsed = self.merger.has_lapsed(now, view, self.presence.quorate_for(now));
+        let has_lapsed = self.merger.has_lapsed(now, self.presence.quorate_for(now));
         let is_asked = self.acts.any(|act| matches!(act, Act::Head(..)));
         if (self.heading().is_none() || has_lapsed && view.leader == self.me.0) && !is_asked {
             self.sign_heading(None);
@@ -191,6 +191,7 @@ impl Membership {
             Some(_) => Lead::Merge,
         };
         self.notes.vouchers.add(voucher);
+        self.merger.handle_led(now);
         match self.heading().copied() {
             Some(heading) if heading.to == way.call() => {
                 self.follow_heading(way.addresses().next(), lead)

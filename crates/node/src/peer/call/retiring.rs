@@ -91,7 +91,7 @@ impl Call {
         // Its notice may have come only after the move.
         if next.membership.view().is_some_and(|view| old.membership.endangers(view)) {
             _ = next.membership.cancel_known_tickets();
-        } else if leads && old.membership.owes_the_way(now) {
+        } else if leads && old.membership.owes_the_way(now) && !next.membership.is_stranded(now) {
             let ticket = next.membership.invite(&next.links, cx.addresses);
             ticket
                 .iter()
