@@ -92,6 +92,8 @@ pub(crate) struct Contact {
     pub admitted_until: Time,
     /// We still heard it when this view took its seat, so its knocks are no sign that it hears us.
     pub may_be_deaf: Option<ViewNumber>,
+    /// It has asked us for a seat. A request may be dated by a ticket, whose view its sender lacks.
+    pub has_knocked: bool,
     /// We have told it where the leader is.
     pub introduced: bool,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
@@ -544,6 +546,7 @@ impl Contact {
             seat: Cell::default(),
             met_at: now,
             may_be_deaf: None,
+            has_knocked: false,
             introduced: false,
             seated_at: None,
             answered_at: None,

@@ -11,6 +11,7 @@ found! {
     only_the_barred_is_found;
     nobody_but_the_dropped_answers;
     co_movers_lose_their_third;
+    newcomer_asks_knockers;
 }
 
 #[test]
