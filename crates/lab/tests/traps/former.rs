@@ -130,3 +130,16 @@ fn the_parting_from_an_ancestor_that_fell_off_the_charter_outlasts_restarts() {
         );
     }
 }
+
+#[test]
+fn a_thief_who_answers_for_a_closed_call_takes_nobody_s_regroup_away() {
+    let mut call = Incident::with_settings(3, TAPED);
+    call.make("2", "snapshot").make("2", "leave").advance(1_000);
+    call.restart("1", "intact").advance(20_000).make("2", "steal").advance(1_000);
+    let (frozen, ticket) = (call.calls(0), call.invite(0));
+    call.make("1", "kill").advance(200).command(0, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(3_000).join("0", &ticket).take_events();
+    let events = call.advance(850).take_events();
+    assert!(!events.iter().any(|it| matches!(it, (0, Event::Moved { .. }))));
+    assert_eq!(call.calls(0), frozen);
+}
