@@ -24,6 +24,8 @@ const CUT_OFF: Duration = Duration::from_secs(30);
 
 pub struct ShownCall {
     pub stage: CallStage,
+    /// When a newcomer was last known to be answered.
+    pub answered_at: Time,
     /// The channel that it is a call of, or stands in for.
     pub channel: Option<Channel>,
     pub rung: bool,
@@ -79,7 +81,7 @@ pub enum CallStage {
     Spare,
     /// The peer is in it, or stays until it is back in.
     Wanted,
-    /// The peer asks for its first seat, and has been kept waiting since this time.
+    /// The peer asks for its first seat, and no quorum has seen to that since this time.
     Joining(Time),
     /// The peer hung up at this time.
     Leaving(Time),
@@ -91,6 +93,7 @@ impl ShownCall {
     pub fn new(stage: CallStage) -> Self {
         Self {
             stage,
+            answered_at: Time::default(),
             channel: None,
             rung: false,
             was_connected: false,
@@ -176,16 +179,26 @@ impl ShownCall {
     }
 
     /// The refusal that a newcomer has by now put up with for long enough.
-    pub fn lost_patience(&self, now: Time, status: &CallStatus) -> Option<Refusal> {
-        let CallStage::Joining(since) = self.stage else { return None };
-        let patience = match status.refusal? {
-            refusal if status.phase != Phase::Joining || self.waits_out(refusal) => return None,
-            Refusal::Stalled => return None,
-            Refusal::Unreachable => UNANSWERED,
-            Refusal::CutOff => CUT_OFF,
-            _ => Duration::ZERO,
-        };
-        status.refusal.filter(|_| now - since >= patience)
+    pub fn lost_patience(&mut self, now: Time, status: &CallStatus) -> Option<Refusal> {
+        let refusal = status.refusal.filter(|_| status.phase == Phase::Joining);
+        refusal.filter(|refusal| self.has_had_enough_of(now, *refusal))
+    }
+
+    fn has_had_enough_of(&mut self, now: Time, refusal: Refusal) -> bool {
+        let CallStage::Joining(since) = self.stage else { return false };
+        if refusal != Refusal::Unreachable {
+            self.answered_at = now;
+        }
+        match refusal {
+            Refusal::Stalled => {
+                self.stage = CallStage::Joining(now);
+                false
+            }
+            _ if self.waits_out(refusal) => false,
+            Refusal::Unreachable => now - since.max(self.answered_at) >= UNANSWERED,
+            Refusal::CutOff => now - since >= CUT_OFF,
+            _ => true,
+        }
     }
 
     pub fn state(&self, cx: &Context, status: &CallStatus, questions: &Questions) -> CallState {
@@ -255,5 +268,28 @@ impl ShownCall {
             notes: Default::default(),
             ticket_round: self.ticket_round,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second in which a newcomer gives up, who is shown each refusal for so many seconds.
+    fn gives_up(spells: &[(Refusal, usize)]) -> Option<u64> {
+        let mut call = ShownCall::new(CallStage::Joining(Time::default()));
+        let shown = spells.iter().flat_map(|(it, seconds)| std::iter::repeat_n(*it, *seconds));
+        let at = |second| Time::default() + Duration::from_secs(second);
+        shown.zip(0..).find(|(it, second)| call.has_had_enough_of(at(*second), *it)).map(|it| it.1)
+    }
+
+    #[test]
+    fn a_wait_for_the_people_uses_up_no_patience_with_an_outage() {
+        use Refusal::{CutOff, Stalled, Unreachable};
+        assert_eq!(gives_up(&[(Unreachable, 60)]), Some(8));
+        assert_eq!(gives_up(&[(CutOff, 60)]), Some(30));
+        assert_eq!(gives_up(&[(Stalled, 36), (Unreachable, 60)]), Some(35 + 8));
+        assert_eq!(gives_up(&[(Stalled, 36), (CutOff, 60)]), Some(35 + 30));
+        assert_eq!(gives_up(&[(CutOff, 10), (Unreachable, 3), (CutOff, 60)]), Some(30));
     }
 }
