@@ -155,11 +155,13 @@ impl Directory {
         asker: SessionId,
         notices: &Notices,
     ) -> Vec<Sighting> {
-        let mut sightings = Vec::new();
+        // A device that has restarted or moved is still listed as it was.
+        let (mut sightings, own) = (Vec::new(), self.clients[&asker].alias);
         for (channel, ours) in question.channels.iter().take(MAX_TAGS) {
             for is_seated in [true, false] {
                 let mut all = self
                     .under(now, *channel, Some(asker), notices)
+                    .filter(|it| it.alias != own)
                     .map(|it| (it, it.tags[channel]));
                 let other = all
                     .find(|(_, call)| call.is_some() == is_seated && (!is_seated || call != ours));
