@@ -57,13 +57,22 @@ fn it_follows_a_regroup() {
     talks_on_unsaved(&mut call, "0-2");
 }
 
+/// A call of two that asks its people, and so lets nobody past a full disk by itself.
+pub fn asking_pair() -> Incident {
+    let mut call = Incident::by_hand(12);
+    let ticket = call.start(0, true);
+    call.join("1", &ticket).advance(500).vote("0", true).becomes_call_of("0,1", 1_000);
+    call
+}
+
 #[test]
 fn it_follows_the_regroup_of_its_only_partner() {
-    let mut call = call_by_hand(2);
+    let mut call = asking_pair();
     let ticket = call.invite(0);
-    call.step("do = 'disk', who = '1', full = true").join("2", &ticket).advance(5_000);
+    call.step("do = 'disk', who = '1', full = true").join("2", &ticket).advance(500);
+    call.vote("0,1", true).advance(4_500);
     regroup(&mut call, &[0]);
-    call.advance(3_000).take_events();
+    call.advance(2_500).vote("0", true).advance(500).take_events();
     regroup(&mut call, &[1]);
     talks_on_unsaved(&mut call, "0-2");
 }
