@@ -53,10 +53,14 @@ The search played the 6,669 seeds of up to 12 peers among 404000000 to 404008999
 In the first 3,000, `progress` rose from 12 to 21, which looked like a cost. In the rest it was 16 and 15. One seed raised an alarm of safety, which was
 [an older fault](bugs/open-outlives-hang-up.md).
 
-## What it does not cover
+## A call that has just formed
 
 A tester formed a call of three, and had eight join 100 ms later and die at the first seat. It froze four times of four. The three were themselves newer than a beat,
-so they counted as part of the crowd, and a crowd that is already half of the list does not wait. Making each wave wait would add 100 ms for each
-doubling of a call that forms, which is five times for sixty, to protect calls that are younger than half a second. The manual now states that age.
+so they counted as part of the crowd, and a crowd that is already half of the list does not wait.
+
+Now it is too late only once those who were seated *after the request* are half of the list. `a_crowd_that_dies_does_not_freeze_a_call_that_has_just_formed` was marked for it.
+The first try made every wave wait. The list then grew by twos, and 58 took 2.9 s to join a call of two, not 0.6.
+
+## What it does not cover
 
 With real processes on a full machine one call of eight still froze, and none of sixteen on free cores: a crowd that is killed late has lived out its probation.

@@ -12,4 +12,7 @@
 
 **Cost.** A closed call's first view is not kept. So a device that people expelled by name, and that only an earlier branch had seated, can read the lists up to its expulsion.
 
-**Still open.** Nobody can show the way if a closing lies on each side of the expulsion, or if that is older than the steps that a record keeps. The first has a marked test in `stuck/open.rs`.
+**With a closing on each side** it was still not told: each closing was judged alone, and the earlier one held no expulsion. A device is now shown every closing up to the first that removes it, if that is by an expulsion.
+`one_who_was_away_learns_of_an_expulsion_between_two_closings` was marked for it.
+
+**A limit.** Nobody can show an expulsion that is older than the steps that a record keeps.

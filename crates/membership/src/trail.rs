@@ -93,10 +93,12 @@ impl Trail {
         let belongs = view.seat(asker).is_some() || view.dropped(asker);
         let is_unknown = view.absentee(asker).is_none() && !view.barred.contains(asker);
         let is_behind = stretch.deed().is_none() && is_unknown && self.merged.contains(asker);
-        match belongs || is_behind || roll.any(|entry| entry.seat.device == *asker) {
-            true => Some(Cow::Borrowed(stretch)),
-            false => stretch.deed().and(stretch.until_bar_of(archive, asker)).map(Cow::Owned),
+        if belongs || is_behind || roll.any(|entry| entry.seat.device == *asker) {
+            return Some(Cow::Borrowed(stretch));
         }
+        let mut onward = self.closings().skip_while(|it| it.charter().call != branch);
+        let end = onward.find(|it| it.removes(asker))?.until_bar_of(archive, asker)?;
+        Some(if end.charter().call == branch { Cow::Owned(end) } else { Cow::Borrowed(stretch) })
     }
 
     /// The way on from view `have` of `branch`, through as many closings as `asker` may see and one

@@ -33,7 +33,7 @@ fn a_hang_up_on_an_old_tablet_does_not_unseat_the_spare() {
 }
 
 /// Whether one of five learns that it was expelled while away, with so many closings `before` and `after` that.
-pub fn learns_of_its_expulsion(seed: u64, before: usize, after: usize) -> bool {
+fn learns_of_its_expulsion(seed: u64, before: usize, after: usize) -> bool {
     let (mut call, _) = crate::disks::call_of(5, seed);
     let (away, rest) = [(4, "0-3"), (0, "1-4")][seed as usize % 2];
     let black_out = |call: &mut Incident, times| {
@@ -54,6 +54,14 @@ fn one_who_was_away_learns_of_an_expulsion_before_or_after_a_closing() {
     for_seeds(0..8, |seed| {
         let (before, after) = [(0, 1), (0, 2), (1, 0), (2, 0)][seed as usize / 2 % 4];
         assert!(learns_of_its_expulsion(seed, before, after));
+    });
+}
+
+#[test]
+fn one_who_was_away_learns_of_an_expulsion_between_two_closings() {
+    for_seeds(0..8, |seed| {
+        let (before, after) = [(1, 1), (1, 2), (2, 1), (2, 2)][seed as usize / 2 % 4];
+        assert!(learns_of_its_expulsion(seed, before, after), "it is not told");
     });
 }
 
@@ -85,5 +93,21 @@ fn two_who_hang_up_apart_and_give_an_old_ticket_are_in_their_call_again() {
         }
         call.advance(1_000).join("0,1", &old).advance(seed / 2 * 500);
         call.heal().advance(5_000).becomes_call_of("0,1", 5_000);
+    });
+}
+
+/// Peer 2 can show peer 0 the way as far as a view of peer 0 alone, and is quicker than peer 1.
+#[test]
+fn one_who_hangs_up_on_an_old_disk_does_not_take_itself_for_the_last_member() {
+    for_seeds(0..8, |seed| {
+        let (mut call, _) = crate::disks::call_of(3, seed);
+        call.make("0", "snapshot").split(&["0,2", "1"]).advance(4_000);
+        call.command(2, Peer::leave).unwrap();
+        call.within(1_000, |call| call.members(0) == [0]);
+        call.advance(15).make("2", "kill").heal().becomes_call_of("0,1", 3_000).advance(500);
+        call.drop_datagrams(|from, _, bytes| from == 1 && bytes.len() > 400);
+        call.split(&["1", "2"]).restart("2", "intact").restart("0", "old");
+        call.command(0, Peer::leave).unwrap();
+        call.advance(1_500).drop_nothing().within(5_000, |call| call.members(1) == [1]);
     });
 }

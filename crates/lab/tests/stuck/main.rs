@@ -6,6 +6,6 @@ mod closings;
 mod disks;
 mod layouts;
 mod merges;
-mod open;
+mod newcomers;
 #[path = "../seeds/mod.rs"]
 mod seeds;

@@ -267,7 +267,9 @@ impl Membership {
         let waited = now - self.round.began_at;
         if view.seat(&self.me.0).is_some() {
             // We are the last. Those who left just before us are waiting to hear that we know.
-            return !self.round.campaign.is_under_way()
+            // But an old disk may have lost the view by which we seated another, who now needs us.
+            let is_outrun = self.presence.may_be_behind(view.number) && waited < GUEST_LIFE;
+            return !(self.round.campaign.is_under_way() || is_outrun)
                 && (view.number.0 == 1 || waited > ms(150) + 2 * self.presence.round_trip());
         }
         // Whoever is left alone in a rung call made this view, and hangs up before it could be asked.

@@ -79,6 +79,14 @@ impl Stretch {
         Some(Stage { legs: vec![Leg::Chain(rest)], deed: self.deed.clone() })
     }
 
+    /// Whether any of its steps may have taken the place of `device` for good.
+    pub fn removes(&self, device: &DeviceId) -> bool {
+        self.steps.iter().any(|it| {
+            it.step.expelled().any(|it| it == *device)
+                || it.step.changes.iter().any(|change| may_see_off(change, device))
+        })
+    }
+
     /// The part that ends with the expulsion of `device`, if that had a place in the call until then.
     pub fn until_bar_of(&self, archive: &Archive, device: &DeviceId) -> Option<Self> {
         let end = self.steps.iter().position(|it| it.step.expelled().any(|it| it == *device))?;
@@ -90,11 +98,7 @@ impl Stretch {
         for change in steps.iter().flat_map(|it| &it.step.changes) {
             has_place = match change {
                 Change::Seat(request, _) if request.claim.device == *device => Some(true),
-                Change::Act(it) if matches!(it.act, Act::Leave(_)) && it.device == *device => {
-                    Some(false)
-                }
-                // It does not say whom it strikes.
-                Change::Act(it) if matches!(it.act, Act::Strike(..)) => Some(false),
+                _ if may_see_off(change, device) => Some(false),
                 // View 1 is not kept, but a person can name only somebody whom their call knows.
                 Change::Expel(it) if it.question.subject == *device && self.after.0 == 1 => {
                     has_place.or(Some(!it.question.upholds()))
@@ -116,6 +120,13 @@ impl Stretch {
         let legs = views.plan(&[], views.at(have)?, None, self.after.min(views.view().number));
         (!legs.is_empty()).then_some(Stage { legs, deed: None })
     }
+}
+
+/// Whether `change` may record a hang-up of `device`. A strike does not say whose.
+fn may_see_off(change: &Change, device: &DeviceId) -> bool {
+    let Change::Act(signed) = change else { return false };
+    matches!(signed.act, Act::Strike(..))
+        || matches!(signed.act, Act::Leave(_)) && signed.device == *device
 }
 
 impl Stage {

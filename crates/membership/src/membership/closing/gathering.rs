@@ -129,7 +129,8 @@ impl Membership {
     pub(super) fn gather(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
         let ours = self.closings.gathering.take().filter(|ours| ours.view == view.hash());
         let called_for = ours.as_ref().is_some_and(|ours| ours.count.is_some())
-            || !self.presence.could_have_quorum();
+            || !self.presence.could_have_quorum()
+            || self.makes_way_for_third(now);
         let is_owner = view.seat(&self.me.0).is_some() && !self.is_stranger();
         if !called_for || !is_owner || self.closings.done.is_some() {
             return;
@@ -137,6 +138,7 @@ impl Membership {
         let mut ours = ours.unwrap_or_else(|| Gathering::new(now, view));
         let mut before = self.founders(view);
         before.truncate(before.iter().position(|it| *it == self.me.0).expect("listed"));
+        before.retain(|_| !self.makes_way_for_third(now));
         let mut seats = self.presence.seats().iter();
         if seats
             .any(|it| !it.in_touch || (it.status.is(Flag::Closing) && before.contains(&it.device)))
@@ -229,8 +231,10 @@ impl Membership {
         let offers = || signers.iter().map(|device| &ours.offers[device].1);
         let entry = |offer: &Arc<SigningOffer>| {
             let device = &offer.entry.seat.device;
-            let unwanted =
-                view.seat(device).is_none() || expelled.contains(device) || self.shuts_out(device);
+            let unwanted = view.seat(device).is_none()
+                || expelled.contains(device)
+                || self.shuts_out(device)
+                || *device != self.me.0 && self.makes_way_for_third(now);
             let withheld = unwanted && offer.entry.place == SignerSeat::Seated;
             RollEntry {
                 place: if withheld { SignerSeat::Withheld } else { offer.entry.place },
