@@ -211,3 +211,25 @@ fn a_recorder_whose_syncs_hang_says_so() {
     disk.end(Fault::SlowToSync);
     trouble(&mut recorder, "working");
 }
+
+#[test]
+fn a_file_plays_from_the_moment_that_it_has_its_name() {
+    let [ann, log] = ["Ann", "Log"].map(Device::new);
+    let disk = BadDisk::at(&log.home.with_file_name("disk"));
+    let _call = recorded_call(&ann, &log, &disk);
+    let within =
+        |folder: PathBuf| folder.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let first = log.home.with_file_name("first.opus");
+    std::thread::scope(|scope| {
+        scope.spawn(|| say_tune(&ann, "Ops"));
+        let began = std::time::Instant::now();
+        while began.elapsed().as_secs() < 30 && !first.exists() {
+            let mut files = within(disk.path("day").into()).flat_map(within);
+            if let Some(file) = files.find(|it| it.extension().unwrap() == "opus") {
+                std::fs::copy(file, &first).unwrap();
+            }
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    });
+    assert!(!decode(&first).is_empty());
+}

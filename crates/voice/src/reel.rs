@@ -15,13 +15,15 @@ pub const REORDER: Duration = ms(400);
 /// A page reaches the file only when it is full, so this much is lost with the process: 160 ms.
 const PAGE: usize = 8 * FRAME_BYTES;
 
-/// Takes frames in any order, and grows by whole pages, so every length of it can be played.
+/// Takes frames in any order, and grows by whole pages, so it can be played once it has sound.
 pub struct Reel {
     ogg: OggOpusWriter<Vec<u8>>,
     /// By number, each with its arrival.
     waiting: BTreeMap<u32, (Time, Vec<u8>)>,
     /// The number of the last frame that was wound on.
     last: Option<u32>,
+    /// The length of the pages that hold no sound.
+    headers: usize,
 }
 
 impl Reel {
@@ -35,7 +37,8 @@ impl Reel {
         let mut ogg =
             OggOpusWriter::with_tags(Vec::new(), head, comments).expect("it is in memory");
         ogg.set_page_target(PAGE);
-        Self { ogg, waiting: BTreeMap::new(), last: None }
+        let headers = ogg.get_ref().expect("it is not finished").len();
+        Self { ogg, waiting: BTreeMap::new(), last: None, headers }
     }
 
     /// Whether a reel has any use for `frame`.
@@ -63,6 +66,11 @@ impl Reel {
             self.wind_through(number);
         }
         self.ogg.get_ref().expect("it is not finished")
+    }
+
+    /// Whether the file so far has more than its headers. Players refuse those alone.
+    pub fn has_sound(&self) -> bool {
+        self.ogg.get_ref().is_some_and(|file| file.len() > self.headers)
     }
 
     /// The whole file.

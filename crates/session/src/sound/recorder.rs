@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
@@ -30,6 +30,8 @@ const MAX_HELD: usize = 360_000;
 const MAX_OPEN: usize = 256;
 /// A card is checked just after its holder is seated, so a label is renewed every so many frames.
 const RELABEL: usize = 8;
+/// The extension of a file until it holds sound.
+const DRAFT: &str = "part";
 const LOST: &str =
     "Some transmissions were not recorded, since two hours of talk were waiting for the disk";
 
@@ -187,8 +189,26 @@ impl Shared {
             let syncing = jobs.iter().flat_map(|job| &job.open).filter(|it| it.syncing.is_some());
             let answered_at = syncing.map(|it| it.synced_at).min().unwrap_or_else(muster_node::now);
             *lock(&self.round) = (answered_at, failure.map(ToString::to_string));
-            thread::park_timeout(if is_closing { WRITE_EVERY / 20 } else { WRITE_EVERY });
+            let rest = WRITE_EVERY.saturating_sub(muster_node::now() - now);
+            thread::park_timeout(if is_closing { WRITE_EVERY / 20 } else { rest });
         }
+    }
+}
+
+impl OpenFile {
+    fn new(file: File, now: Time) -> Self {
+        Self { file: file.into(), written: 0, synced: 0, synced_at: now, syncing: None }
+    }
+
+    /// Writes the first sound, and waits for its sync until the round that began `now` is over.
+    fn begin(path: &Path, bytes: &[u8], now: Time) -> io::Result<Self> {
+        let open = Self::new(open_or_create(path)?, now);
+        write_at(&open.file, 0, bytes)?;
+        let (file, (busy, idle)) = (open.file.clone(), mpsc::channel::<()>());
+        // Nothing counts as synced until the name is too.
+        let sync = thread::Builder::new().spawn(move || (file.sync_all().map(|()| 0), busy).0)?;
+        let _ = idle.recv_timeout(WRITE_EVERY.saturating_sub(muster_node::now() - now));
+        Ok(Self { written: bytes.len(), syncing: Some(sync), ..open })
     }
 }
 
@@ -223,21 +243,29 @@ impl Job {
     }
 
     fn try_to_write(&mut self, now: Time) -> io::Result<()> {
+        if self.reel.as_ref().is_some_and(|reel| !reel.has_sound()) {
+            return Ok(());
+        }
         let folder = self.path.parent().expect("it is in a day's folder");
         // All of it is still in memory, so a file that has been taken away is written anew.
         self.open.take_if(|open| has_left(&open.file, &self.path));
-        let open = match &mut self.open {
-            Some(open) => open,
-            none => {
-                fs::create_dir_all(folder)?;
-                let file = if self.is_created { open_or_create } else { create_new }(&self.path)?;
-                self.is_created = true;
-                let file = Arc::new(file);
-                none.insert(OpenFile { file, written: 0, synced: 0, synced_at: now, syncing: None })
-            }
-        };
         let has_ended = self.reel.is_none();
         let bytes = self.reel.as_mut().map_or(&self.whole[..], |reel| reel.wind(now));
+        let open = match &mut self.open {
+            Some(open) => open,
+            none if self.path.exists() => {
+                let file = if self.is_created { open_or_create } else { create_new }(&self.path)?;
+                none.insert(OpenFile::new(file, now))
+            }
+            none => {
+                fs::create_dir_all(folder)?;
+                let draft = self.path.with_extension(DRAFT);
+                let begun = OpenFile::begin(&draft, bytes, now)
+                    .and_then(|open| fs::rename(&draft, &self.path).map(|()| open));
+                none.insert(begun.inspect_err(|_| _ = fs::remove_file(&draft))?)
+            }
+        };
+        self.is_created = true;
         if open.written < bytes.len() {
             write_at(&open.file, open.written as u64, &bytes[open.written..])?;
             open.written = bytes.len();
@@ -246,7 +274,7 @@ impl Job {
             open.synced = sync.join().expect("it does not panic")?;
             self.trouble = None;
         }
-        let is_due = has_ended || now >= open.synced_at + SYNC_EVERY;
+        let is_due = has_ended || open.synced == 0 || now >= open.synced_at + SYNC_EVERY;
         if is_due && open.synced < open.written && open.syncing.is_none() {
             let (file, length) = (open.file.clone(), open.written);
             let new = Vec::from_iter(
