@@ -1,5 +1,7 @@
 //! What the log, the form and the doctor say of a day that did not go smoothly.
 
+mod arrears;
+
 use std::fs;
 
 use nix::sys::signal::Signal;

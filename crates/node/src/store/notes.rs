@@ -6,11 +6,21 @@ use super::format::{self, Unreadable};
 use super::{Disk, Store, StoreError, disk, is_damage};
 use crate::{Board, CallId, DeviceId, Peer, Time, Write};
 
-const NOTES: &str = "notes";
+pub(crate) const NOTES: &str = "notes";
 const VERSION: u32 = 4;
 const DAMAGED: &str = "notes.damaged";
 /// What the checks start from, so that no other file is taken for this one.
 const ID: CallId = CallId(*b"muster's notes  ");
+
+/// What can be read of a file of the notes of the device `me`.
+pub(crate) fn read_notes(me: DeviceId, bytes: &[u8]) -> Board {
+    let mut board = Board::new(me);
+    match format::parse(ID, VERSION, bytes) {
+        Ok((_, entries, _)) => _ = board.restore(Time::default(), &entries, true),
+        Err(_) => board.salvage(Time::default(), bytes),
+    }
+    board
+}
 
 impl<D: Disk> Store<D> {
     /// Carries out an [`crate::Action::SaveNotes`]. The first write after a start or a failure replaces.
@@ -42,12 +52,7 @@ impl<D: Disk> Store<D> {
 
     /// The saved notes of the device `me`, as far as they can be read, while no peer runs.
     pub fn peek_notes(&mut self, me: DeviceId) -> Board {
-        let (mut board, bytes) = (Board::new(me), self.disk.read(NOTES).unwrap_or_default());
-        match format::parse(ID, VERSION, &bytes) {
-            Ok((_, entries, _)) => _ = board.restore(Time::default(), &entries, true),
-            Err(_) => board.salvage(Time::default(), &bytes),
-        }
-        board
+        read_notes(me, &self.disk.read(NOTES).unwrap_or_default())
     }
 
     /// Whether [`Self::restore`] has found the texts and alerts damaged, and set them aside.

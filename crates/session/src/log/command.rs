@@ -57,7 +57,11 @@ impl LogCommand {
             let stories = tell(&lines, false);
             let named = Vec::from_iter(stories.iter().map(|(call, it)| (it.name.as_str(), call)));
             let calls = choose(query, &named).map_err(blame)?;
-            lines.retain(|line| calls.contains(&line.call));
+            // What was lost may be of any call.
+            let is_of_any = |it: &LogLine| {
+                matches!(it.entry, LogEntry::Lost) && it.call == super::NOWHERE.to_string()
+            };
+            lines.retain(|line| calls.contains(&line.call) || is_of_any(line));
         }
         let stories = tell(&lines, self.verify);
         for line in lines.iter_mut().filter(|_| self.export) {

@@ -12,10 +12,11 @@ use muster_node::{CallId, Disk, Folder};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::{LogEntry, LogLine, ends, kept};
+use super::noted::Noted;
+use super::{LogEntry, LogLine, arrears, ends, kept};
 use crate::failure::{Failure, Reason};
 
-pub const FOLDER: &str = "log";
+pub const FOLDER: &str = muster_node::Bequest::FOLDER;
 const KIND: &str = "jsonl";
 const KEPT: &str = "kept.jsonl";
 const KEPT_END: &str = "kept.end";
@@ -257,6 +258,25 @@ impl Reading {
 
     /// That of a home's log, or a copy of it.
     pub fn of_folder(folder: &Path) -> Result<Self, Failure> {
+        // First, because a running peer turns them into lines.
+        let arrears = arrears::read(folder);
+        let mut reading = Self::of_lines_in(folder)?;
+        let mut notes =
+            BTreeSet::from_iter(reading.lines.iter().filter_map(|it| it.entry.note_key()));
+        let mut noted = Noted::read(folder).unwrap_or_else(|| Noted::of_lines(&reading.lines));
+        for owed in arrears {
+            for (call, entry) in noted.lacking(owed.rows) {
+                if entry.note_key().is_none_or(|key| notes.insert(key)) {
+                    let (at, call) = (owed.at, call.to_string());
+                    reading.lines.push(LogLine { at, call, entry, version: VERSION, gaps: 0 });
+                }
+            }
+        }
+        Ok(reading)
+    }
+
+    /// The same without its [`arrears`].
+    pub fn of_lines_in(folder: &Path) -> Result<Self, Failure> {
         // First, because a running peer moves talk from there to the other files.
         let talk = Self::of_unfinished_talk(folder);
         let files = match parts(folder) {

@@ -9,13 +9,11 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use muster_node::{
-    Body, CallId, DeviceId, Event, Incarnation, Name, Note, Peer, Phase, Time, View,
-};
+use muster_node::{CallId, DeviceId, Event, Incarnation, Name, Note, Peer, Phase, Time, View};
 
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
-use super::{Frames, LogEntry, Moment, Provenance, Speaker};
-use crate::report::{AlertChange, Report};
+use super::{Frames, LogEntry, Moment, Provenance, Speaker, recovery};
+use crate::report::Report;
 use crate::sound::{Take, lock};
 
 /// A silence this long ends a stretch of talk.
@@ -305,17 +303,10 @@ impl LogKeeper {
     pub fn recover_notes(&mut self, peer: &Peer) {
         if self.recount_in == 0 {
             let calls = BTreeMap::from_iter(peer.newest_views().map(|it| (it.call().origin(), it)));
-            let held = peer.board().all().filter_map(|held| {
-                let own =
-                    calls.get(&held.note.origin).map(|it| (it.call(), it.charter.name.clone()));
-                let (call, title) = own.or_else(|| {
-                    let (call, title) = peer.board().title(held.note.origin)?;
-                    Some((*call, title.parse().ok()?))
-                })?;
-                Some((call, recovered(&held.note, title)?))
-            });
-            let ids = peer.board().all().map(|held| held.note.id().to_string());
-            if self.send(ToWriter::Held(ids.collect(), held.collect())) {
+            let present =
+                |origin| calls.get(&origin).map(|it| (it.call(), it.charter.name.clone()));
+            if self.send(ToWriter::Held(recovery::rows(peer.board(), Some(peer.device()), present)))
+            {
                 self.recount_in = RECOUNT;
             }
         }
@@ -372,22 +363,6 @@ impl LogKeeper {
         let sent = self.writer.as_ref().is_some_and(|(queue, _)| queue.try_send(message).is_ok());
         self.overflowed |= !sent;
         sent
-    }
-}
-
-/// The row of a text or an alert, from the note alone.
-fn recovered(held: &Note, call_name: Name) -> Option<LogEntry> {
-    let speaker = Some(Speaker { name: held.name.clone(), call_name, tagged: false, guest: false });
-    let (device, id) = (held.author.to_string(), Some(held.id().to_string()));
-    let sent = jiff::Timestamp::from_second(held.stamp).ok();
-    let note = Provenance { id, sent, by_device: None, recovered: true };
-    match &held.body {
-        Body::Text(text) => Some(LogEntry::Text { device, text: text.clone(), note, speaker }),
-        Body::Alert(alert) => {
-            let (state, position) = (AlertChange::Raised, alert.position);
-            Some(LogEntry::Alert { device, state, note, by: None, position, speaker })
-        }
-        _ => None,
     }
 }
 

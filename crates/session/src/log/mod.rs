@@ -3,6 +3,7 @@
 //! Comings and goings are not written as such. The log keeps the certified chain of views and reads
 //! them out of it, so what `muster log` shows is what `muster log --verify` checks.
 
+mod arrears;
 mod chain;
 mod command;
 mod ends;
@@ -15,11 +16,12 @@ mod noted;
 mod papers;
 mod print;
 mod provenance;
+mod recovery;
 mod stays;
 mod story;
 mod writer;
 
-use muster_node::Name;
+use muster_node::{CallId, Name};
 use serde::{Deserialize, Serialize};
 
 pub use self::command::LogCommand;
@@ -28,6 +30,15 @@ pub use self::keeper::LogKeeper;
 use self::moment::Moment;
 use self::provenance::{Frames, Provenance};
 use crate::report::AlertChange;
+
+/// Stands for the call of what has happened in none.
+pub(crate) const NOWHERE: CallId = CallId([0; 16]);
+
+/// What the log calls a call of this title. Only [`NOWHERE`] has none.
+pub(crate) fn call_name(title: &str) -> Name {
+    let stand_in = if title.is_empty() { "No call" } else { "Unnamed" };
+    title.parse().or_else(|_| stand_in.parse()).expect("plain words are a name")
+}
 
 /// One line of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,6 +184,10 @@ impl LogEntry {
         let seat = view.and_then(|it| it.seats.iter().find(|it| it.device.to_string() == *device));
         *speaker = speaker.take().or_else(|| Speaker::of(view?, &seat?.device));
         Some(entry)
+    }
+
+    fn is_recovered(&self) -> bool {
+        matches!(self, Self::Text { note, .. } | Self::Alert { note, .. } if note.recovered)
     }
 
     fn is_paper(&self) -> bool {

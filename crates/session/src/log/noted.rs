@@ -1,37 +1,74 @@
-//! Which texts and alerts have reached the log. A peer saves each before it is counted, and the log
-//! a moment later. So after a crash or a failing disk, this tells which of the saved ones it lacks.
+//! Which rows of texts and alerts have reached the log. A peer saves each note before it is counted, and
+//! the log a moment later. So after a crash or a failing disk, this tells which of the saved ones it lacks.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use muster_node::{Disk, Folder};
+use muster_node::{CallId, Disk, Folder};
 
 use super::files::FOLDER;
+use super::{LogEntry, LogLine};
+use crate::report::AlertChange;
 
+/// It is in the log's folder, and again in the home, since that folder may be moved away or deleted.
 const NOTED: &str = "noted";
+/// Its first line. A list without it is an earlier release's, which had no acknowledgements or cancels.
+const HEADER: &str = "every row\n";
 
 #[derive(Default)]
 pub struct Noted {
-    /// None if the folder does not say: it is an earlier release's, or the past has been deleted.
-    synced: Option<BTreeSet<String>>,
+    synced: BTreeSet<String>,
     unsynced: BTreeSet<String>,
+    /// Where there was no list: the rows that name no note, until they have been compared with the peer's.
+    unnamed: Option<Vec<Words>>,
     is_saved: bool,
 }
 
+/// A row's author, and what it says.
+type Words = (String, Option<AlertChange>, String);
+
 impl Noted {
-    pub fn read(home: &Path) -> Self {
-        let bytes = std::fs::read(home.join(FOLDER).join(NOTED)).ok();
-        let synced = bytes.map(|it| String::from_utf8_lossy(&it).lines().map(Into::into).collect());
-        Self { synced, unsynced: BTreeSet::new(), is_saved: true }
+    /// That of the log in `folder`, if it has a list.
+    pub fn read(folder: &Path) -> Option<Self> {
+        let bytes = folder.ancestors().take(2).find_map(|it| std::fs::read(it.join(NOTED)).ok())?;
+        let text = String::from_utf8_lossy(&bytes);
+        let synced = text.strip_prefix(HEADER)?.lines().map(Into::into).collect();
+        Some(Self { synced, is_saved: true, ..Self::default() })
     }
 
-    /// Takes the ids of all that the peer holds, and gives those that the log lacks.
-    pub fn lacking(&mut self, held: BTreeSet<String>) -> BTreeSet<String> {
-        let earlier = || held.difference(&self.unsynced).cloned().collect();
-        let synced = self.synced.get_or_insert_with(earlier);
-        synced.retain(|id| held.contains(id));
-        held.into_iter().filter(|id| !synced.contains(id) && !self.unsynced.contains(id)).collect()
+    /// That of a log which has none.
+    pub fn of_lines(lines: &[LogLine]) -> Self {
+        let entries = lines.iter().map(|line| &line.entry);
+        let unnamed = entries.clone().filter(|it| it.note_key().is_none()).filter_map(words);
+        let synced = entries.filter_map(LogEntry::note_key).collect();
+        Self { synced, unnamed: Some(unnamed.collect()), is_saved: true, ..Self::default() }
+    }
+
+    /// Those of `rows` that the log lacks.
+    pub fn lacking(&mut self, mut rows: Vec<(CallId, LogEntry)>) -> Vec<(CallId, LogEntry)> {
+        rows.retain(|(_, row)| {
+            let Some(key) = row.note_key() else { return true };
+            if let Some(unnamed) = self.unnamed.as_mut().filter(|_| !self.synced.contains(&key))
+                && let Some(at) =
+                    words(row).and_then(|own| unnamed.iter().position(|it| *it == own))
+            {
+                unnamed.swap_remove(at);
+                self.synced.insert(key.clone());
+                self.is_saved = false;
+            }
+            !self.synced.contains(&key) && !self.unsynced.contains(&key)
+        });
+        rows
+    }
+
+    /// The same for the rows of all that the peer holds. It forgets any others.
+    pub fn recount(&mut self, rows: Vec<(CallId, LogEntry)>) -> Vec<(CallId, LogEntry)> {
+        let held = BTreeSet::from_iter(rows.iter().filter_map(|(_, row)| row.note_key()));
+        self.synced.retain(|key| held.contains(key));
+        let lacking = self.lacking(rows);
+        self.unnamed = None;
+        lacking
     }
 
     pub fn handle_line(&mut self, key: String) {
@@ -43,10 +80,8 @@ impl Noted {
     }
 
     pub fn handle_lines_synced(&mut self) {
-        if let Some(synced) = self.synced.as_mut().filter(|_| !self.unsynced.is_empty()) {
-            synced.append(&mut self.unsynced);
-            self.is_saved = false;
-        }
+        self.is_saved &= self.unsynced.is_empty();
+        self.synced.append(&mut self.unsynced);
     }
 
     /// The folder may be a new one.
@@ -55,11 +90,45 @@ impl Noted {
     }
 
     pub fn save(&mut self, home: &Path) -> io::Result<()> {
-        if let Some(synced) = self.synced.as_ref().filter(|_| !self.is_saved) {
-            let text = String::from_iter(synced.iter().flat_map(|id| [id.as_str(), "\n"]));
-            Folder::open(home.join(FOLDER))?.refresh(NOTED, text.as_bytes())?;
+        if !self.is_saved && self.unnamed.is_none() {
+            let keys = self.synced.iter().flat_map(|key| [key.as_str(), "\n"]);
+            let text = String::from_iter([HEADER].into_iter().chain(keys));
+            for folder in [home, &home.join(FOLDER)] {
+                Folder::open(folder)?.refresh(NOTED, text.as_bytes())?;
+            }
             self.is_saved = true;
         }
         Ok(())
+    }
+}
+
+fn words(row: &LogEntry) -> Option<Words> {
+    match row {
+        LogEntry::Text { device, text, .. } => Some((device.clone(), None, text.clone())),
+        LogEntry::Alert { device, state, .. } => {
+            Some((device.clone(), Some(*state), String::new()))
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::{NOWHERE, Provenance};
+
+    #[test]
+    fn an_old_log_s_rows_each_stand_for_one_saved_note() {
+        let dose = |id: Option<&str>| {
+            let note = Provenance { id: id.map(Into::into), ..Provenance::default() };
+            LogEntry::Text { device: "ab".into(), text: "Gave 10 mg".into(), note, speaker: None }
+        };
+        let (at, call) = Default::default();
+        let mut noted =
+            Noted::of_lines(&[LogLine { at, call, entry: dose(None), version: 3, gaps: 0 }]);
+        for _ in 0..2 {
+            let lacking = noted.recount(["1", "2"].map(|id| (NOWHERE, dose(Some(id)))).into());
+            assert_eq!(Vec::from_iter(lacking.iter().flat_map(|it| it.1.note_key())), ["2"]);
+        }
     }
 }

@@ -72,7 +72,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         Happening::CutOff => "This device was cut off from the majority".to_owned(),
         Happening::InTouch => "This device was back in touch".to_owned(),
         Happening::Lost => {
-            "Some rows before this one are lost: the disk did not take them".to_owned()
+            "Some rows before this one may be lost: the disk did not take them".to_owned()
         }
         Happening::Moved => {
             format!(

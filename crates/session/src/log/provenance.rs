@@ -22,6 +22,9 @@ pub struct Provenance {
     /// The log had lost the row, and has made it again from the saved note. So its time is too late.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recovered: bool,
+    /// It was recovered by its author, so `sent` is by the log's own clock.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub own: bool,
 }
 
 impl Provenance {

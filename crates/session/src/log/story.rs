@@ -11,7 +11,7 @@ use super::chain::{Auditor, LinkFacts, Outcome};
 use super::files::EXACT_VERSION;
 use super::papers::{LoggedPapers, Marks, title};
 use super::stays::Stays;
-use super::{Frames, LogEntry, LogLine, Provenance, Speaker};
+use super::{Frames, LogEntry, LogLine, NOWHERE, Provenance, Speaker};
 use crate::names::{label_among, labels, tag};
 use crate::report::MotionReport;
 use crate::session::safety_code;
@@ -181,9 +181,15 @@ impl Story {
     fn read(&mut self, line: &LogLine, verify: bool, others: &Stories) {
         if let Some((device, Speaker { name, call_name, tagged, guest })) = line.entry.speaker() {
             let label = if *tagged { tag(name, device) } else { name.to_string() };
-            self.names.insert(device.to_owned(), (name.clone(), label));
+            // A saved note does not tell whether its author has a namesake.
+            match line.entry.is_recovered() && !tagged {
+                true => self.introduce(device, name),
+                false => _ = self.names.insert(device.to_owned(), (name.clone(), label)),
+            }
             self.seated.extend(guest.then(|| device.to_owned()));
             self.name = call_name.to_string();
+        } else if self.name.is_empty() && line.call == NOWHERE.to_string() {
+            self.name = super::call_name("").to_string();
         }
         let told = self.rows.len();
         self.add_rows(line, verify, others);
@@ -238,7 +244,13 @@ impl Story {
                 note: note.clone(),
                 view: None,
                 state: Some(*state),
-                by: by.clone(),
+                by: match (&note.by_device, by) {
+                    (Some(device), None) => Some(self.who(device).0),
+                    (Some(device), _) if note.recovered && self.names.contains_key(device) => {
+                        Some(self.who(device).0)
+                    }
+                    _ => by.clone(),
+                },
                 position: *position,
                 ..self.about(line, Happening::Alert, device.clone())
             },
@@ -449,9 +461,7 @@ impl Story {
                 LogEntry::Link { late: true, .. }
                     | LogEntry::Urgent { late: true, .. }
                     | LogEntry::Spoke { late: true, .. }
-                    | LogEntry::Text { note: Provenance { recovered: true, .. }, .. }
-                    | LogEntry::Alert { note: Provenance { recovered: true, .. }, .. }
-            ),
+            ) || line.entry.is_recovered(),
             call: line.call.clone(),
             call_name: self.name.clone(),
             view: self.chain.number(),

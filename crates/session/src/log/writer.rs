@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use data_encoding::BASE64;
 use muster_node::{CROWD, CallId, ChainLink, DeviceId, Passage, View};
 
-use super::files::{self, OpenLog, VERSION};
+use super::files::{self, FOLDER, OpenLog, Reading, VERSION};
 use super::noted::Noted;
-use super::{LogEntry, LogLine, Moment};
+use super::{LogEntry, LogLine, Moment, NOWHERE, arrears};
 use crate::sound::lock;
 
 /// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
@@ -52,8 +52,8 @@ pub enum ToWriter {
     Talking(Vec<(Moment, CallId, LogEntry)>),
     /// A recording has begun, and its row is among that talk.
     Hurry,
-    /// The id of every note that the peer holds, and their rows, to be written if the log lacks them.
-    Held(BTreeSet<String>, Vec<(CallId, LogEntry)>),
+    /// The rows of all the notes that the peer holds, to be written if the log lacks them.
+    Held(Vec<(CallId, LogEntry)>),
     /// Some notes found the queue full.
     Overflowed,
     /// The view that a call was saved with, in an earlier life.
@@ -77,6 +77,8 @@ pub struct LogWriter {
     /// The view of each saved call of which this life has written nothing.
     saved: BTreeMap<CallId, Arc<View>>,
     noted: Noted,
+    /// The files of [`arrears`], which are deleted once all that waits is synced.
+    arrears: BTreeSet<PathBuf>,
     /// The texts, alerts and presses that are not synced. No amount of other lines pushes them out.
     precious: Vec<(Moment, CallId, LogEntry)>,
     /// Why the last try to save failed.
@@ -112,17 +114,26 @@ impl LogWriter {
             opening: None,
             saved: BTreeMap::new(),
             noted: Noted::default(),
+            arrears: BTreeSet::new(),
             precious: Vec::new(),
             trouble,
         }
     }
 
     pub fn run(mut self, queue: Receiver<ToWriter>) {
-        self.noted = Noted::read(&self.home);
+        let folder = self.home.join(FOLDER);
+        self.noted = Noted::read(&folder).unwrap_or_else(|| {
+            Noted::of_lines(&Reading::of_lines_in(&folder).unwrap_or_default().lines)
+        });
         // Talk that a crash cut short goes into the log proper.
         self.unwritten = files::unfinished_talk(&self.home).iter().map(files::stored).collect();
         self.talking = (!self.unwritten.is_empty()).then(String::new);
-        let mut due = self.talking.is_some().then(Instant::now);
+        for owed in arrears::read(&folder) {
+            let lacking = self.noted.lacking(owed.rows);
+            self.add_late(lacking);
+            self.arrears.insert(owed.file);
+        }
+        let mut due = (self.talking.is_some() || !self.arrears.is_empty()).then(Instant::now);
         loop {
             let left = due.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match queue.recv_timeout(left) {
@@ -153,16 +164,18 @@ impl LogWriter {
             ToWriter::Saved(view) => _ = self.saved.insert(view.call(), view),
             ToWriter::Note(note) => self.add(*note),
             ToWriter::Hurry => {}
-            ToWriter::Held(ids, notes) => {
-                let lacking = self.noted.lacking(ids);
-                for (call, entry) in notes {
-                    if entry.note_key().is_some_and(|id| lacking.contains(&id)) {
-                        self.add(LogNote(Moment::now(), call, LogNews::Entry(entry)));
-                    }
-                }
+            ToWriter::Held(rows) => {
+                let lacking = self.noted.recount(rows);
+                self.add_late(lacking);
                 let _ = self.write();
             }
             ToWriter::Overflowed => self.admit_loss(Moment::now()),
+        }
+    }
+
+    fn add_late(&mut self, rows: Vec<(CallId, LogEntry)>) {
+        for (call, entry) in rows {
+            self.add(LogNote(Moment::now(), call, LogNews::Entry(entry)));
         }
     }
 
@@ -181,7 +194,16 @@ impl LogWriter {
             self.unwritten += &line(time, call, entry);
         }
         // What fails stays in `unwritten`, for `save` to try again and to report.
-        let _ = self.write();
+        if self.write().is_err() && self.arrears.is_empty() {
+            self.mark_behind();
+        }
+    }
+
+    /// So that the log tells of their loss, if the lines that wait die with the process.
+    fn mark_behind(&mut self) {
+        if self.opening.is_some() || self.talking.as_ref().is_some_and(|it| !it.is_empty()) {
+            self.arrears.insert(arrears::mark_behind(&self.home.join(FOLDER)));
+        }
     }
 
     /// Gives up all that waits, but for as many of the newest precious lines as fill half of the room.
@@ -201,7 +223,8 @@ impl LogWriter {
     }
 
     fn admit_loss(&mut self, time: Moment) {
-        for call in Vec::from_iter(self.context.views.keys().copied()) {
+        let none = self.context.views.is_empty().then_some(NOWHERE);
+        for call in Vec::from_iter(self.context.views.keys().copied().chain(none)) {
             self.add(LogNote(time, call, LogNews::Entry(LogEntry::Lost)));
         }
     }
@@ -282,7 +305,7 @@ impl LogWriter {
 
     /// A join that came to nothing is no part of any call's story, unless somebody was heard there.
     fn can_tell(&self, call: &CallId, entry: &LogEntry) -> bool {
-        self.context.views.contains_key(call) || entry.speaker().is_some()
+        self.context.views.contains_key(call) || entry.speaker().is_some() || *call == NOWHERE
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -316,11 +339,16 @@ impl LogWriter {
     }
 
     fn sync(&mut self) -> io::Result<()> {
+        self.try_to_sync().inspect_err(|_| self.mark_behind())
+    }
+
+    fn try_to_sync(&mut self) -> io::Result<()> {
         self.write()?;
         self.tail.iter_mut().try_for_each(OpenLog::sync)?;
         self.opening = None;
         self.precious.clear();
         self.noted.handle_lines_synced();
+        self.arrears.retain(|file| std::fs::remove_file(file).is_err() && file.exists());
         self.noted.save(&self.home)?;
         // Only now, since talk that has ended must be in one file or the other.
         if let Some(talking) = &self.talking {

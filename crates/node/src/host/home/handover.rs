@@ -5,9 +5,11 @@
 
 use std::io;
 
-use super::{CALLS, CARD, IDENTITY};
+use zeroize::Zeroizing;
+
+use super::{CALLS, CARD, IDENTITY, bequest};
 use crate::store::{draft_of, remove_if_present};
-use crate::{Card, Clearance, Disk, Folder, Location, Store};
+use crate::{Card, Clearance, DeviceId, Disk, Folder, Location, Store};
 
 /// The settings that are a person's, and not the device's.
 const PERSONAL: [&str; 4] = ["name", "left-channels", "desk", "position"];
@@ -72,6 +74,7 @@ fn clear(home: &mut Folder, clearance: Clearance) -> io::Result<()> {
     if clearance == Clearance::Channels {
         return give_up_channels(home.location(), &mut store);
     }
+    bequest::leave(home, holder(home.location()))?;
     store.forget_all()?;
     if clearance == Clearance::Everything {
         for name in PERSONAL.into_iter().chain([IDENTITY]) {
@@ -81,6 +84,14 @@ fn clear(home: &mut Folder, clearance: Clearance) -> io::Result<()> {
         remove_if_present(home, &draft_of(CARD))?;
     }
     home.sync_folder()
+}
+
+/// The device that the home has been, unless its key is damaged.
+fn holder(home: &Location) -> Option<DeviceId> {
+    let key = [ENDED, CARD, IDENTITY].into_iter().find(|it| home.join(it).look().is_ok())?;
+    let bytes = Zeroizing::new(home.join(key).read().ok()?);
+    let plain = super::parse_identity(&bytes, key.into()).ok().map(|it| it.device());
+    plain.or_else(|| Some(super::read_card(home, key).ok()??.credential().device))
 }
 
 /// An old card that cannot be read may have had any channel.

@@ -249,10 +249,7 @@ fn a_speaker_who_restarts_at_once_begins_a_new_transmission() {
 fn a_saved_text_that_a_crash_kept_from_the_log_gets_its_row_unless_the_past_was_deleted() {
     let mut desk = Desk::new();
     let held = |desk: &mut Desk, count| {
-        desk.log.send(ToWriter::Held(
-            (0..count).filter_map(|id| text(id).note_key()).collect(),
-            (0..count).map(|id| (desk.call, text(id))).collect(),
-        ));
+        desk.log.send(ToWriter::Held((0..count).map(|id| (desk.call, text(id))).collect()));
     };
     held(&mut desk, 0);
     desk.log.note(Moment::now(), desk.call, LogNews::Entry(text(0)));

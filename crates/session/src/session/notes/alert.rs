@@ -8,10 +8,9 @@ use muster_node::{Body, CallId, Context, DeviceId, Held, Note, NoteError, Origin
 
 use super::stamp;
 use crate::failure::Failure;
+pub(super) use crate::log::NOWHERE;
 use crate::session::Session;
 
-/// Stands for the call of an alert that was raised in none.
-pub(super) const NOWHERE: CallId = CallId([0; 16]);
 /// How long an unacknowledged alert may be out of every person's reach before it goes to all calls.
 const STRANDED: Duration = Duration::from_secs(5);
 

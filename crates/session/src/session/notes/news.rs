@@ -86,7 +86,7 @@ impl Session {
             .board()
             .title(note.origin)
             .map(|it| it.1.as_str()));
-        if let Some(title) = title.and_then(|it| it.parse().ok()).filter(|_| !is_seated) {
+        if let Some(title) = title.map(crate::log::call_name).filter(|_| !is_seated) {
             let label = self.somebody(note.origin, &note.author, Some(&note.name)).name;
             self.log.introduce_author(seated_in, title, note, label != note.name.as_str());
         }
