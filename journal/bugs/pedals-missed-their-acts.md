@@ -9,3 +9,5 @@
 | A hold of 4 s raised nothing, if the plug was out for its start or the kernel's queue overflowed | Only a key's going down was heeded | A repeat begins a hold too. A device that sends no repeats still needs a second press |
 
 **Tests.** `a_press_lasts_while_either_the_screen_or_the_pedal_holds_it` in `muster-voice`, and the pedal's test in `web/tests/settings.test.js`.
+
+**The third fix made a bug,** which the next tester found: a long press that picked the alert's key raised an alert, by its repeats. That press now counts as spent.

@@ -9,3 +9,6 @@
 **Test.** `offices_that_back_up_at_once_lose_no_revocation`, with sixty rounds.
 
 **An option that lost.** A lock for the whole merge would let one stalled office hold up the rest.
+
+**The first fix made a bug,** which the next tester found. A peer keeps its home's folder locked, so a backup into it hung. The wait now ends after 2 s: `a_backup_can_go_into_the_home_of_a_running_peer`.
+An office that stalls for longer between its look and the renaming can still replace another's file.

@@ -4,6 +4,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use data_encoding::HEXLOWER;
 use muster_node::files::{create_new, open_to_sync};
@@ -40,8 +41,7 @@ pub fn replace(
             // It waits only for a sweep's look. Where there are no locks, nothing is swept.
             let _ = file.lock();
             let written = file.write_all(bytes).and_then(|()| file.sync_all());
-            // Offices take turns from the look to the renaming, where a folder can be locked.
-            let turn = open_to_sync(folder).inspect(|folder| _ = folder.lock());
+            let turn = open_to_sync(folder).inspect(take_turn);
             is_ours = contents(&path).is_ok_and(|now| now == seen);
             written
                 .and_then(
@@ -52,6 +52,15 @@ pub fn replace(
         })
     };
     write().map(|()| is_ours).map_err(|error| unwritable(path, error))
+}
+
+/// Offices take turns from their look to the renaming, where a folder can be locked. A lock that lasts
+/// is no office's turn: a peer holds one on its home.
+fn take_turn(folder: &File) {
+    let until = Instant::now() + Duration::from_secs(2);
+    while matches!(folder.try_lock(), Err(fs::TryLockError::WouldBlock)) && Instant::now() < until {
+        std::thread::sleep(Duration::from_millis(2));
+    }
 }
 
 /// The second half checks the first, so no person's file has such a name by chance. Nor has another

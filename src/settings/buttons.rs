@@ -198,6 +198,8 @@ impl Buttons {
                 _ => continue,
             };
             if let Some((role, Some(_))) = picking {
+                // The press that picks a key is no use of it.
+                has_alerted |= role == Role::Alert;
                 let saved = self.change(|chosen| {
                     chosen.retain(|_, other| *other != key);
                     chosen.insert(role, key);

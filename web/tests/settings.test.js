@@ -177,9 +177,12 @@ test("a pedal talks while it is held, a second raises an alert, and losing it mu
   for (const [role, code] of Object.entries({ talk: 30, alert: 48 })) {
     await button(page, `Pick the ${role} key`).tap();
     await sees(page, "Press it now");
-    for (const value of [1, 0]) key(code, value);
+    for (const value of [1, 2]) key(code, value);
     await sees(page, `Key ${code} of event7`);
+    await sleep(1200);
+    key(code, 0);
   }
+  assert.deepEqual(ana.ask("status").calls[0].alerts, [], "a long pick raises no alert");
   await isUsable(page);
   await shoot(page, "settings");
 

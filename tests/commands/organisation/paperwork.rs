@@ -423,3 +423,12 @@ fn offices_that_back_up_at_once_lose_no_revocation() {
         assert_eq!(backup.notices().iter().count(), 2 * round + 2);
     }
 }
+
+#[test]
+fn a_backup_can_go_into_the_home_of_a_running_peer() {
+    let office = Office::new(ROSTER);
+    let ann = office.member("A1");
+    let _running = ann.up(&[]);
+    let file = ann.home.join("backup").display().to_string();
+    assert_eq!(office.device.run(&["org", "backup", &file]).exit(), 0);
+}
