@@ -8,6 +8,8 @@
 | A text from a dead spot went to [the old list](text-for-an-old-list.md) after its sender's restart | Its age was lost with the process, and the wall clock must decide nothing | It is saved with its *moment*: how long after its author got the key of some view. A member who stayed knows when that was |
 | A sender on an old disk overtook its own text, while no holder was in reach | Neither it nor its reader could know of that text | The late one is put before those whose moments are in later views |
 
+That moved the sorting of a text that is sent again from the screen to the board. A tester found that an upgraded home then showed such a text last, so they are now sorted at each start too.
+
 **What cannot be mended.** The late text still comes second: waiting for every former reader would let one dead device stop all texts.
 A reader who can neither save nor reach anybody before it crashes has left no trace of having read.
 

@@ -1,6 +1,7 @@
 // Browsers on another host as a laptop's handsets.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { X509Certificate } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -14,6 +15,7 @@ import {
   eventually,
   hold,
   isUsable,
+  MUSTER,
   Peer,
   SPEECH,
   sees,
@@ -403,4 +405,24 @@ test("the laptop names a handset by whose it is now, and its phone is told of ea
   await button(desk, "Remove Unnamed").press("Enter");
   await confirm(desk, "Remove");
   await sees(phone, "The laptop has removed this handset");
+});
+
+test("removing a handset ends its roll call", async (t) => {
+  const { lan, laptop, desk } = await laptopOnLan(t);
+  const ana = new Peer(t, "Ana");
+  ana.listen = laptop.listen;
+  await ana.start("call");
+  const { certificate, page } = await addHandset(desk, "Hal");
+  await lan.install(certificate);
+  const phone = await lan.browse(page);
+  await desk.getByRole("dialog").waitFor({ state: "hidden" });
+  await joinWith(phone, ana);
+  const home = readdirSync(join(laptop.home, "handsets")).find((it) => it !== "root") ?? "";
+  execFileSync(MUSTER, ["roll-call", `--home=${join(laptop.home, "handsets", home)}`]);
+  const stands = () => ana.ask("status").calls[0].roll_calls.length > 0;
+  await eventually("the roll call", stands);
+  await button(desk, "This device").tap();
+  await button(desk, "Remove Hal").tap();
+  await confirm(desk, "Remove");
+  await eventually("its end", () => !stands());
 });

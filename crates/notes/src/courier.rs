@@ -92,6 +92,8 @@ pub struct Scope<'a> {
     pub is_heard: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether this is the person's call. In a relative we only take notes, and say that we have.
     pub gives: bool,
+    /// Whether this is a relative in which we give our own alerts and answers all the same.
+    pub scouts: bool,
     /// Whether alerts, and our roll calls, may go to those whom they were not written for.
     pub repeats: bool,
     /// Whether to tell [`crate::News::Sealed`].
@@ -265,9 +267,11 @@ impl Courier {
         self.fix_moments(cx);
         if let Some(view) = self.key().map(|key| key.view.clone()) {
             self.send_receipts(cx, &view);
-            match cx.gives {
-                true => self.give(cx, &view),
-                false => self.look_later(cx.now),
+            if cx.gives {
+                self.give(cx, &view);
+            } else {
+                self.look_later(cx.now);
+                cx.scouts.then(|| self.give_alerts(cx, &view));
             }
         }
         self.revision = cx.board.revision(cx.origin);

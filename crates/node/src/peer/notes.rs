@@ -122,7 +122,8 @@ impl Peer {
                     may_hear: &|device| call.membership.may_hear(device),
                     is_heard: &|device| line.heard_in(device).is_some(),
                     gives,
-                    repeats: line.is_open(),
+                    repeats: line.takes_alerts(),
+                    scouts: line.takes_alerts() && !line.is_open(),
                     traces: self.who.probe.trace,
                 };
                 if is_due {

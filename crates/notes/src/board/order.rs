@@ -18,6 +18,14 @@ pub(crate) struct Moment {
 }
 
 impl Board {
+    /// Format 6 kept a text that was sent again where it came.
+    pub(super) fn order_old_texts(&mut self) {
+        let again = self.all().filter(|it| it.note.author != self.me && !it.note.is_for(&self.me));
+        for id in Vec::from_iter(again.map(|it| it.note.id())) {
+            self.put_in_order(id);
+        }
+    }
+
     pub(crate) fn put_in_order(&mut self, id: NoteId) -> Option<()> {
         let late = self.get(id).filter(|it| it.note.body.length() > 0)?;
         let is_later = |it: &Held| match it.moment().zip(late.moment()) {
@@ -28,7 +36,7 @@ impl Board {
             }
             _ => !late.note.is_for(&self.me) && it.note.follows(&late.note),
         };
-        let (&place, _) = self.held.iter().find(|(_, it)| is_later(it))?;
+        let (&place, _) = self.held.range(..self.places[&id]).find(|(_, it)| is_later(it))?;
         let late = self.held.remove(&self.places[&id]);
         late.into_iter()
             .chain(self.held.split_off(&place).into_values())
@@ -41,5 +49,28 @@ impl Board {
 impl Held {
     pub(crate) fn moment(&self) -> Option<(CallId, Moment)> {
         self.marks.memory.moment
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_base::{DeviceId, Identity, Incarnation, Time};
+
+    use super::*;
+    use crate::{Body, Writer};
+
+    #[test]
+    fn a_text_that_was_sent_again_and_saved_where_it_came_is_restored_in_order() {
+        let (identity, name) = (&Identity::from_seed(&[1; 32]), &"Ann".parse().unwrap());
+        let (reader, now, origin) = (DeviceId([2; 32]), Time::default(), CallId([3; 16]).origin());
+        let [mut author, mut old, mut new] = [identity.device(), reader, reader].map(Board::new);
+        let texts = [[].into(), [reader].into()].map(|readers| {
+            let incarnation = Incarnation([4; 32]);
+            let writer = Writer { identity, name, incarnation, origin, readers, stamp: 0 };
+            author.write(now, writer, Body::Text("road".into())).unwrap()
+        });
+        texts.iter().rev().for_each(|text| old.add(now, text.clone(), false));
+        assert!(new.restore(now, &[old.poll_page(now).unwrap().entry], true));
+        assert!(new.all().map(|it| it.note.id()).eq(texts.map(|it| it.id())));
     }
 }

@@ -139,6 +139,7 @@ impl Board {
 
     fn settle_restored(&mut self, now: Time, saved: bool) {
         self.fill_old_rolls();
+        self.order_old_texts();
         self.held.values_mut().for_each(|held| held.saved = saved);
         if !saved && !self.held.is_empty() {
             self.saving.due_at = Some(now);

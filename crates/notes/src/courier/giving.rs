@@ -82,11 +82,25 @@ pub(super) type Queue = (usize, DeviceId);
 type Debts = BTreeMap<(DeviceId, DeviceId), Vec<Arc<Note>>>;
 
 impl Courier {
-    pub(super) fn give(&mut self, cx: &mut Scope, view: &View) {
+    fn members<'a>(&self, cx: &Scope, view: &'a View) -> Members<'a> {
         let others =
             view.seats.iter().filter(|it| it.device != self.me.0 && (cx.may_hear)(&it.device));
         let present = |seat: &Seat| cx.net.health(&seat.incarnation)?.present_since;
-        let members: Members = others.map(|seat| (seat.device, (&**seat, present(seat)))).collect();
+        others.map(|seat| (seat.device, (&**seat, present(seat)))).collect()
+    }
+
+    pub(super) fn give_alerts(&mut self, cx: &mut Scope, view: &View) {
+        let members = self.members(cx, view);
+        self.repeat_standing(cx, &members);
+        self.strike_shut_out(cx, view);
+        let mut debts = std::mem::take(&mut self.debts(cx, view, &members)[URGENT]);
+        debts.retain(|(_, author), _| *author == self.me.0);
+        self.fly(cx, view, &members, URGENT, &debts);
+        self.report(cx, &members);
+    }
+
+    pub(super) fn give(&mut self, cx: &mut Scope, view: &View) {
+        let members = self.members(cx, view);
         self.repeat_standing(cx, &members);
         self.strike_shut_out(cx, view);
         self.owe_endings(cx, &members);

@@ -1,4 +1,4 @@
-//! Who is on a roll call, though no view lists them as dropped.
+//! Who is on a roll call, though no view lists them as dropped; and scouts.
 
 use muster_lab::sim::Incident;
 use muster_node::{Body, Kind, Opening, Peer};
@@ -61,4 +61,21 @@ fn a_dropped_recorder_is_on_no_newcomers_roll_until_its_device_has_had_a_person(
     call.heal().start_as(3, Kind::Person).becomes_call_of("0-4", 9_000);
     call.split(&["3", "0-2,4-5"]).advance(4_000).join("5", &ticket).advance(1_000);
     assert_eq!([0, 4, 5].map(|it| missed(&mut call, it, [3])), [[true]; 3]);
+}
+
+#[test]
+fn a_scouts_alert_does_not_wait_for_the_vote_on_its_bar() {
+    let mut call = Incident::by_hand(5);
+    let (ticket, barred) = (call.start(0, false), call.device(4));
+    call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["0-2,4", "3"]).advance(4_000);
+    call.command(3, Peer::regroup).unwrap();
+    call.advance(2_000).command(3, |peer, now, id| peer.expel(now, id, barred)).unwrap();
+    call.advance(1_000).heal().within(40_000, |call| call.members(0).contains(&3));
+    let raise = |peer: &mut Peer, now, id| peer.write_note(now, id, (Body::ALERT, 0), None);
+    call.advance(3_000).command(3, raise).unwrap();
+    call.advance(9_000);
+    assert_eq!(call.members(3), [3], "the scene needs it still apart");
+    assert_eq!([0, 1, 2, 4].map(|it| super::alerts(&mut call, it)), [1, 1, 1, 0]);
+    call.command(3, |peer, now, id| peer.withdraw_note(now, id, (Body::ALERT, 0))).unwrap();
+    call.within(1_000, |call| (0..3).all(|it| super::alerts(call, it) == 0));
 }

@@ -28,7 +28,13 @@ impl<'a> Line<'a> {
             && !self.membership.awaits_press()
     }
 
-    /// Whether it may go to `device`, if the views allow that.
+    /// Whether their alerts and answers may. Those do not wait while a relative's people vote on our bars.
+    pub fn takes_alerts(&self) -> bool {
+        let is_ready = self.membership.is_off_hook() && !self.membership.awaits_press();
+        self.is_open() || self.awaits_bars && is_ready
+    }
+
+    /// Whether what they say or write may go to `device`, if the views allow that.
     pub fn reaches(&self, device: &DeviceId) -> bool {
         self.is_open() && self.membership.may_hear(device)
     }
