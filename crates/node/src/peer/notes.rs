@@ -122,8 +122,8 @@ impl Peer {
                     may_hear: &|device| call.membership.may_hear(device),
                     is_heard: &|device| line.heard_in(device).is_some(),
                     gives,
-                    repeats: line.takes_alerts(),
-                    scouts: line.takes_alerts() && !line.is_open(),
+                    repeats: line.is_open() || line.awaits_only_bars(),
+                    scouts: line.awaits_only_bars(),
                     traces: self.who.probe.trace,
                 };
                 if is_due {

@@ -149,13 +149,29 @@ impl Board {
         }
     }
 
-    /// A roll call of format 5 has no roll, but knows whom it was for.
-    pub(super) fn fill_old_rolls(&mut self) {
-        let own = self.held.values_mut().filter(|it| it.note.author == self.me);
-        for held in own.filter(|it| it.note.body == Body::RollCall && it.roll().is_empty()) {
-            let line =
-                |it: &DeviceId| Some((*it, RollLine::new(&format!("{it:.8}").parse().ok()?)));
-            held.marks.more.roll = held.got().iter().chain(held.owed()).filter_map(line).collect();
+    /// A roll call of format 5 has no roll, and nor has a note that our disk has lost and a member has
+    /// given back. But each knows whom it was for.
+    pub(crate) fn fill_lost_rolls(&mut self, now: Time) {
+        let is_lost = |it: &&Held| it.note.author == self.me && it.stands() && it.roll().is_empty();
+        let fill = |held: &Held| {
+            let (mut roll, company) =
+                (self.first_roll(&held.note), self.companies.get(&held.note.origin));
+            for device in held.got().iter().chain(held.owed()) {
+                let listed =
+                    company.and_then(|it| it.view.absentee(device)).map(|it| it.name.clone());
+                if let Some(name) = listed.or(format!("{device:.8}").parse().ok())
+                    && company.map_or(held.note.body == Body::RollCall, |it| {
+                        !it.machines.contains(device)
+                    })
+                {
+                    roll.entry(*device).or_insert(RollLine::new(&name));
+                }
+            }
+            company.into_iter().for_each(|it| it.note_leavers(&mut roll));
+            (held.note.id(), roll)
+        };
+        for (id, roll) in Vec::from_iter(self.all().filter(is_lost).map(fill)) {
+            self.mark(now, id, |marks| marks.more.roll = roll);
         }
     }
 

@@ -138,7 +138,7 @@ impl Board {
     }
 
     fn settle_restored(&mut self, now: Time, saved: bool) {
-        self.fill_old_rolls();
+        self.fill_lost_rolls(now);
         self.order_old_texts();
         self.held.values_mut().for_each(|held| held.saved = saved);
         if !saved && !self.held.is_empty() {

@@ -290,6 +290,9 @@ impl Courier {
                         held.marks.answered = gloss.shown.get(&me) == Some(&true);
                     }
                 }
+                if author == me {
+                    cx.board.fill_lost_rolls(cx.now);
+                }
                 cx.board.put_in_order(id);
                 cx.board.end_twins(cx.now, author);
                 id

@@ -65,17 +65,31 @@ fn a_dropped_recorder_is_on_no_newcomers_roll_until_its_device_has_had_a_person(
 
 #[test]
 fn a_scouts_alert_does_not_wait_for_the_vote_on_its_bar() {
-    let mut call = Incident::by_hand(5);
-    let (ticket, barred) = (call.start(0, false), call.device(4));
-    call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["0-2,4", "3"]).advance(4_000);
-    call.command(3, Peer::regroup).unwrap();
-    call.advance(2_000).command(3, |peer, now, id| peer.expel(now, id, barred)).unwrap();
-    call.advance(1_000).heal().within(40_000, |call| call.members(0).contains(&3));
-    let raise = |peer: &mut Peer, now, id| peer.write_note(now, id, (Body::ALERT, 0), None);
-    call.advance(3_000).command(3, raise).unwrap();
-    call.advance(9_000);
-    assert_eq!(call.members(3), [3], "the scene needs it still apart");
-    assert_eq!([0, 1, 2, 4].map(|it| super::alerts(&mut call, it)), [1, 1, 1, 0]);
-    call.command(3, |peer, now, id| peer.withdraw_note(now, id, (Body::ALERT, 0))).unwrap();
-    call.within(1_000, |call| (0..3).all(|it| super::alerts(call, it) == 0));
+    // It may still hold the call that it has left.
+    for (is_lost, apart) in [(false, 0), (true, 0), (true, 20_000)] {
+        let mut call = Incident::by_hand(5);
+        let (ticket, barred) = (call.start(0, false), call.device(4));
+        call.join("1-4", &ticket).becomes_call_of("0-4", 3_000);
+        call.drop_datagrams(move |from, to, _| is_lost && from.max(to) == 4);
+        call.split(&["0-2,4", "3"]).advance(4_000);
+        call.command(3, Peer::regroup).unwrap();
+        call.advance(2_000).command(3, |peer, now, id| peer.expel(now, id, barred)).unwrap();
+        call.advance(1_000 + apart).heal().within(40_000, |call| call.members(0).contains(&3));
+        let raise = |peer: &mut Peer, now, id| peer.write_note(now, id, (Body::ALERT, 0), None);
+        call.advance(3_000).command(3, raise).unwrap();
+        call.advance(9_000);
+        assert_eq!(call.members(3), [3], "the scene needs it still apart");
+        assert_eq!([0, 1, 2, 4].map(|it| super::alerts(&mut call, it)), [1, 1, 1, 0]);
+        call.command(3, |peer, now, id| peer.withdraw_note(now, id, (Body::ALERT, 0))).unwrap();
+        call.within(1_000, |call| (0..3).all(|it| super::alerts(call, it) == 0));
+    }
+}
+
+#[test]
+fn a_roll_call_that_is_given_back_to_an_empty_disk_has_its_names() {
+    let mut call = Incident::with_members(5);
+    call.make("0", "roll_call").advance(1_000).make("3", "leave").make("4", "kill").advance(4_000);
+    call.restart("0", "empty").advance(8_000);
+    assert_eq!(super::held(&mut call, 0, |it| Some(it.roll().len())), [4]);
+    call.finish();
 }

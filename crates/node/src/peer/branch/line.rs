@@ -28,10 +28,9 @@ impl<'a> Line<'a> {
             && !self.membership.awaits_press()
     }
 
-    /// Whether their alerts and answers may. Those do not wait while a relative's people vote on our bars.
-    pub fn takes_alerts(&self) -> bool {
-        let is_ready = self.membership.is_off_hook() && !self.membership.awaits_press();
-        self.is_open() || self.awaits_bars && is_ready
+    /// Whether only its people's vote on our bars keeps us from moving here. Alerts and answers do not wait for that.
+    pub fn awaits_only_bars(&self) -> bool {
+        self.awaits_bars && self.membership.is_off_hook() && !self.membership.awaits_press()
     }
 
     /// Whether what they say or write may go to `device`, if the views allow that.

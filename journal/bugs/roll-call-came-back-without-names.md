@@ -1,0 +1,13 @@
+# A roll call came back to its caller without its names
+
+**Found by** the fault search, once it called rolls: seeds 30000000000182, 30000000000413 and 30000000000464.
+
+**How it showed.** The caller restarted on an empty disk, and a member gave it its roll call back. Whoever had no seat by then was off the roll, until the next view or for good.
+
+**Cause.** A roll is saved beside its note, and was made only when that was signed.
+
+**Fix.** It is made again from the note's readers and the present view.
+
+**Test.** `a_roll_call_that_is_given_back_to_an_empty_disk_has_its_names`.
+
+**Cost.** A reader whom no view names any more is listed by device.
