@@ -19,4 +19,7 @@ Withholding it from everybody whose seat is new would lose it for every restarte
 **Tests.** `a_full_disk_is_shown_a_text_once_through_a_restart`, `a_text_from_a_dead_spot_misses_a_leaver_though_its_sender_restarts` and `an_old_disks_texts_keep_their_order_while_no_holder_is_in_reach`.
 `a_restarted_sender_still_gives_its_text_to_somebody_who_hung_up_after_it_was_written` guards the other side.
 
-**Cost.** About ten bytes on each copy of a text, and fifty on the disk. Two members are taken to get a view's key within 300 ms of each other. As they may not, a moment adds no reader.
+**Cost.** About ten bytes on each copy of a text, and fifty on the disk. Two members do not get a view's key at once, so a moment adds no reader.
+
+**A regression.** The first try allowed 300 ms for that. A tester stalled the member who dates texts for 1.4 s, and a seated reader lost one. Now a reader is left out only if it had hung up 2.5 s before,
+and it stays in the sender's count, with the offer to send it. So somebody who hung up within those 2.5 s still gets it. `a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text` shows it.

@@ -180,6 +180,13 @@ impl Board {
         self.companies.retain(|_, it| it.view.call() != call);
     }
 
+    /// No count of our text is whole without these members, though it is not on its way to them.
+    pub(crate) fn count_in(&mut self, now: Time, id: NoteId, view: &View, members: &Devices) {
+        let name = |it| view.seat(it).map(|it| &it.name).or(view.absentee(it).map(|it| &it.name));
+        let lines = members.iter().filter_map(|it| Some((*it, RollLine::new(name(it)?))));
+        self.mark(now, id, |marks| marks.more.roll.extend(lines));
+    }
+
     /// Keeps what is known of somebody on the roll of our note.
     pub fn sight(&mut self, now: Time, id: NoteId, sightings: BTreeMap<DeviceId, Sighting>) {
         self.mark(now, id, |marks| {
@@ -267,8 +274,13 @@ impl Company {
     fn has_listed(&self, later: &View, gone: &Absentee) -> bool {
         let seat = self.view.seat(&gone.device).map(|it| it.since);
         let known = seat.or(self.view.absentee(&gone.device).map(|it| it.since));
-        gone.since == ViewNumber::default()
-            || later.call() == self.view.call() && known == Some(gone.since)
+        // A successor lists all alike, so we must know the view from which it went on.
+        let mut partings =
+            later.charter.ancestors.iter().take(1).filter(|it| it.0 == self.view.call());
+        match partings.next().filter(|_| gone.since == ViewNumber(0)).zip(known) {
+            Some(((_, parting), since)) => (since..=self.view.number).contains(&parting.number),
+            None => later.call() == self.view.call() && known == Some(gone.since),
+        }
     }
 
     fn dropped(&self) -> impl Iterator<Item = (DeviceId, RollLine)> {

@@ -21,8 +21,9 @@ use crate::{Held, NoteId};
 const DOUBT: [Duration; 2] = [ms(100), ms(1_000)];
 /// Once it has been asked so often, a text goes as it was signed.
 const TRIES: u32 = 4;
-/// How far apart two members are taken to get the key of one view.
-const SKEW: Duration = ms(300);
+/// How much sooner than a text's author we are taken to have got the key of a view, and how much later.
+/// The second would lose a reader its text, so it is longer than a stall that costs no seat.
+const SKEW: [Duration; 2] = [ms(300), ms(2_500)];
 
 impl Courier {
     /// Gives the texts that we have just written their moments, which are saved with them.
@@ -151,7 +152,7 @@ impl Courier {
     ) -> Option<Word> {
         let since = self.audience(view).map_or(Duration::MAX, |it| cx.now - it.since);
         let age = since.saturating_sub(after);
-        let ages = [age.saturating_sub(SKEW), age.saturating_add(SKEW)];
+        let ages = [age.saturating_sub(SKEW[0]), age.saturating_add(SKEW[1])];
         let Word::Dated { left, .. } = self.tell_date(cx, id, known, ages)? else { return None };
         Some(Word::Dated { id, age, seated: Packed::new(&self.key()?.view, &Devices::new()), left })
     }
@@ -176,6 +177,10 @@ impl Courier {
             });
             let left = &(held.owed() & left);
             let is_news = !seated.is_empty() || !left.is_empty();
+            // A moment is less sure than an age, so our person is asked to decide.
+            if let Some(key) = self.key().filter(|_| is_ours && held.age(cx.now).is_none()) {
+                cx.board.count_in(cx.now, id, &key.view, left);
+            }
             cx.board.strike(cx.now, id, left);
             cx.board.mark(cx.now, id, |marks| {
                 marks.owed.extend(seated);

@@ -270,6 +270,7 @@ fn a_text_from_a_dead_spot_misses_a_leaver_though_its_sender_restarts() {
     call.advance(2_000).heal().becomes_call_of("0-4", 8_000).advance(5_000);
     assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
     assert_eq!(count(&mut call, 3), (3, 3));
+    assert_eq!(held(&mut call, 3, |it| Some(it.absent().count())), [1], "its sender is not told");
     call.finish();
 }
 
@@ -355,5 +356,15 @@ fn a_companion_gives_no_text_to_somebody_who_hung_up_just_before_it() {
     call.advance(1_000).split(&["4", "0-3,5"]).becomes_call_of("0-3", 5_000).advance(2_000);
     call.heal().advance(3_000).make("5", "join").advance(12_000);
     assert_eq!(texts(&mut call, 5), [""; 0]);
+    call.finish();
+}
+
+#[test]
+fn a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text() {
+    let mut call = Incident::with_members(5);
+    call.advance(2_000).make("0", "pause").make("5", "join").advance(1_700).make("0", "resume");
+    call.advance(5_000).split(&["3", "0-2,4-5"]).make("3", "text").advance(50).make("4", "leave");
+    call.advance(4_000).make("4", "join").advance(2_000).restart("3", "intact").heal();
+    call.within(9_000, |call| texts(call, 4).len() == 1);
     call.finish();
 }

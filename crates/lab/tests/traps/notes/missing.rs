@@ -93,3 +93,18 @@ fn a_roll_call_that_is_given_back_to_an_empty_disk_has_its_names() {
     assert_eq!(super::held(&mut call, 0, |it| Some(it.roll().len())), [4]);
     call.finish();
 }
+
+#[test]
+fn a_recorder_stays_one_through_a_blackout_unless_a_person_has_had_its_device() {
+    for has_person in [false, true] {
+        let mut call = Incident::by_hand(5);
+        let ticket = call.start_as(4, Kind::Recorder).start(0, false);
+        call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["4", "0-3"]).advance(4_000);
+        if has_person {
+            call.split(&["0", "1-4"]).start_as(4, Kind::Person).becomes_call_of("1-4", 9_000);
+        }
+        call.split(&["0", "1-3", "4"]).advance(4_000).restart("1-3", "intact").advance(6_000);
+        call.split(&["0-3", "4"]).becomes_call_of("0-3", 20_000).advance(3_000);
+        assert_eq!([0, 1].map(|it| missed(&mut call, it, [4])), [[has_person]; 2]);
+    }
+}
