@@ -10,7 +10,11 @@
 While the disk refuses lines, the empty file `log/behind` says so. It needs no block. Readers take it for a `lost` row, and the next peer writes that row.
 A recovered row leaves its author's label to the views.
 
-**Tests.** `an_alert_is_recovered_with_its_acknowledgement_and_its_cancel`, `rows_that_waited_for_the_disk_are_called_lost_if_they_died_with_the_peer`, `a_recovered_text_tells_namesakes_apart`.
+**What the first fix missed.** Its test failed on its second run. A note is dated in whole seconds, so the form put recovered rows before a text of the same second, and could put a cancel before its alert.
+They now stand after their author's earlier rows.
+
+**Tests.** `an_alert_is_recovered_with_its_acknowledgement_and_its_cancel`, `rows_that_waited_for_the_disk_are_called_lost_if_they_died_with_the_peer`, `a_recovered_text_tells_namesakes_apart`,
+`what_is_recovered_of_an_alert_stands_after_its_raising`.
 
 **Cost.** The time of an acknowledgement is not saved, so the form puts a recovered one at its alert's time. A `lost` row stands even if all that waited was recovered, so it now says that rows *may be* lost.
 A disk that refuses even an empty file cannot be told of the loss.

@@ -3,6 +3,8 @@
 //! Logs from before 0.5.0 name neither. Their rows are the same only if they are alike and of one
 //! moment. Any others both stand, and the form says which may be one.
 
+mod order;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::TimeZone;
@@ -77,6 +79,7 @@ pub fn merge(logs: Vec<Log>) -> (Vec<Entry>, Vec<String>) {
         }
         entries.extend(if event == Happening::Spoke { talk(copies) } else { notes(copies) });
     }
+    order::keep(&mut entries);
     entries.sort_by_key(|entry| entry.time);
     for entry in entries.iter_mut().filter(|it| it.timing != Timing::Unchecked) {
         entry.time = dial.show(entry.time);

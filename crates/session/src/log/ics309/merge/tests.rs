@@ -77,6 +77,28 @@ fn a_log_is_timed_through_a_later_one_and_a_stranger_keeps_its_clock() {
 }
 
 #[test]
+fn what_is_recovered_of_an_alert_stands_after_its_raising() {
+    let alert = |at: f64, id: &str, state: &str, sent: f64| {
+        let (sent, late) = (view(sent, 2).time, at > 100.0);
+        row(
+            at,
+            json!({"event": "alert", "device": "01", "id": id, "state": state, "sent": sent, "late": late, "recovered": late}),
+        )
+    };
+    let story = |raised_at| {
+        let rows = vec![
+            alert(raised_at, "a", "raised", 5.0),
+            alert(900.1, "a", "acknowledged", 5.0),
+            alert(900.2, "a", "cancelled", 5.0),
+        ];
+        let entries = merge(vec![Log { rows, ..Log::default() }]).0;
+        Vec::from_iter(entries.iter().flat_map(|it| it.row.state))
+    };
+    let states = [AlertChange::Raised, AlertChange::Acknowledged, AlertChange::Cancelled];
+    assert_eq!([story(5.7), story(60.0)], [states; 2]);
+}
+
+#[test]
 fn the_same_text_sent_twice_stands_twice() {
     let log = |lag: f64| vec![view(0.0, 2), text(5.0 + lag, "ok"), text(9.0 + lag, "ok")];
     assert_eq!(merged([log(0.0), log(0.4)]).0, [(5, 0, 2), (9, 0, 2)]);
