@@ -1,5 +1,6 @@
 //! The command line, tested from outside.
 
+mod apart;
 mod bad_disk;
 mod bad_input;
 mod calls;

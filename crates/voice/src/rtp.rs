@@ -1,5 +1,6 @@
 //! Voice as plain RTP (RFC 3550), in Opus (RFC 7587) or G.711 (RFC 3551). None of it is encrypted.
 
+use std::array;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -20,7 +21,10 @@ const SURPLUS: Duration = ms(1_000);
 const GONE: Duration = ms(2_000);
 /// A packet that comes twice within this time was copied by the network.
 const COPIED_WITHIN: Duration = ms(500);
-const MAX_TALKERS: usize = 8;
+/// So many senders are followed. Some send silence all day.
+const MAX_TALKERS: usize = 64;
+/// So many of them are mixed: the loudest.
+const MAX_MIXED: usize = 8;
 const MAX_WAITING: usize = 500;
 /// So many lost packets in a row are made up.
 const MAX_CONCEALED: i64 = 5;
@@ -185,7 +189,11 @@ impl Receiver {
             None if packet.payload_type() >= 96 && packet.payload().len() == 4 => return Ok(()),
             None => return Err(packet.payload_type()),
         };
-        if self.talkers.len() < MAX_TALKERS || self.talkers.contains_key(&packet.ssrc()) {
+        let is_known = self.talkers.contains_key(&packet.ssrc());
+        if !is_known && self.talkers.len() >= MAX_TALKERS && !packet.payload().is_empty() {
+            self.talkers.retain(|_, talker| talker.has_sound());
+        }
+        if is_known || self.talkers.len() < MAX_TALKERS {
             let (sequence, timestamp) = (packet.sequence_number(), packet.timestamp());
             let talker =
                 self.talkers.entry(packet.ssrc()).or_insert_with(|| Talker::new(now, sequence));
@@ -197,17 +205,19 @@ impl Receiver {
 
     /// The next 10 ms, and a time before which none of it was captured.
     pub fn play(&mut self, now: Time) -> (Time, Block) {
-        let (mut captured, mut mix) = (now, [0.0; BLOCK]);
+        let (mut captured, mut blocks) = (now, Vec::<Block>::new());
         self.talkers.retain(|_, talker| {
             while talker.ready.len() < BLOCK && talker.decode(now).is_some() {}
             if !talker.ready.is_empty() {
                 captured = captured.min(talker.captured);
                 talker.captured = talker.captured + BLOCK_TIME;
-                mix.iter_mut().for_each(|sum| *sum += talker.ready.pop_front().unwrap_or(0.0));
+                blocks.push(array::from_fn(|_| talker.ready.pop_front().unwrap_or(0.0)));
             }
             now - talker.newest.2 < GONE
         });
-        (captured, mix)
+        let power = |block: &Block| block.iter().map(|it| it * it).sum::<f32>();
+        blocks.sort_by(|a, b| power(b).total_cmp(&power(a)));
+        (captured, array::from_fn(|at| blocks.iter().take(MAX_MIXED).map(|it| it[at]).sum()))
     }
 }
 
@@ -255,6 +265,10 @@ impl Talker {
                 self.add(number, packet);
             }
         }
+    }
+
+    fn has_sound(&self) -> bool {
+        !self.ready.is_empty() || self.waiting.values().any(|it| !it.bytes.is_empty())
     }
 
     fn add(&mut self, number: i64, packet: Packet) {

@@ -1,13 +1,14 @@
-//! A gateway and `ffmpeg` exchange RTP, on loopback.
+//! A gateway and `ffmpeg` exchange RTP on loopback, and gateways share a host that has several networks.
 
 use std::fs;
 use std::net::UdpSocket;
 use std::process::{Command, Stdio};
 
 use super::ops;
+use crate::apart::{apart, plug, system};
 use crate::recorder::say_tune;
 use crate::sound::{TUNE, notes, peer, recorded_notes, save_tune};
-use crate::support::{Device, Process, eventually};
+use crate::support::{Device, Process, enrolled, eventually};
 
 /// An even one whose neighbour, for RTCP, is free too.
 fn free_port() -> u16 {
@@ -87,4 +88,113 @@ fn mu_law_by_multicast() {
 fn a_law_out_and_narrow_opus_in_by_multicast() {
     let encoder = "-c:a libopus -ar 8000 -ac 1 -application voip -b:a 16k -payload_type 96";
     both_ways("239.255.77.2", "pcma", "8", encoder);
+}
+
+/// A gateway in a call of its own.
+struct Bridge {
+    gateway: Process,
+    _call: Process,
+    _devices: [Device; 2],
+}
+
+impl Bridge {
+    fn start(options: &str) -> Self {
+        let devices = ["Ann", "Radio"].map(Device::new);
+        let (call, ticket) = ops(&devices[0]);
+        let args = Vec::from_iter(["gateway", &ticket].into_iter().chain(options.split(' ')));
+        let mut gateway = Process::spawn(peer(&devices[1], &args));
+        gateway.next("view");
+        Self { gateway, _call: call, _devices: devices }
+    }
+
+    /// The next packet of [`send_marked`] that it has taken.
+    fn next_mark(&mut self) -> u64 {
+        self.gateway.next("unknown_rtp")["payload_type"].as_u64().unwrap()
+    }
+
+    fn until_sound_says(&mut self, words: &str) {
+        self.gateway.until("sound", |it| it["message"].as_str().unwrap().contains(words));
+    }
+}
+
+/// Sends a packet on a LAN. Its mark is a payload type that a gateway reports, once.
+fn send_marked(lan: u8, to: &str, mark: u8) {
+    let socket = UdpSocket::bind(format!("10.9.{lan}.1:0")).unwrap();
+    socket.send_to(&[&[0x80, mark][..], &[1; 30]].concat(), (to, 5004)).unwrap();
+}
+
+#[test]
+fn gateways_on_one_host_each_take_only_their_own_group_on_their_own_network() {
+    apart(|| {
+        (1..=2).for_each(plug);
+        let mut bridges = [
+            "--rtp 239.1.2.3:5004 --rtp-interface 10.9.1.1",
+            "--rtp 239.1.2.3:5004 --rtp-interface 10.9.2.1",
+            "--rtp 239.1.2.4:5004 --rtp-interface 10.9.1.1 --rtp-listen 0.0.0.0:5004",
+        ]
+        .map(Bridge::start);
+        send_marked(1, "10.9.1.1", 100);
+        send_marked(1, "239.1.2.3", 101);
+        send_marked(2, "239.1.2.3", 102);
+        send_marked(1, "239.1.2.4", 103);
+        assert_eq!(bridges.each_mut().map(Bridge::next_mark), [101, 102, 103]);
+    });
+}
+
+#[test]
+fn a_gateway_that_listens_at_its_own_address_hears_its_group() {
+    apart(|| {
+        plug(1);
+        for more in [" --rtp-interface 10.9.1.1", ""] {
+            let mut bridge =
+                Bridge::start(&format!("--rtp 239.1.2.3:5004 --rtp-listen 10.9.1.1:5004{more}"));
+            send_marked(1, "239.1.2.3", 101);
+            assert_eq!(bridge.next_mark(), 101);
+        }
+    });
+}
+
+#[test]
+fn a_gateway_hears_its_group_after_more_replugs_than_a_socket_has_memberships() {
+    apart(|| {
+        plug(1);
+        let mut bridge = Bridge::start("--rtp 239.1.2.3:5004 --rtp-interface 10.9.1.1");
+        for mark in 100..=120 {
+            system("ip link delete lan1");
+            bridge.until_sound_says("Still trying");
+            plug(1);
+            bridge.until_sound_says("RTP is sent");
+            send_marked(1, "239.1.2.3", mark);
+            assert_eq!(bridge.next_mark(), u64::from(mark));
+        }
+    });
+}
+
+#[test]
+fn a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back() {
+    apart(|| {
+        (1..=2).for_each(plug);
+        for options in ["--rtp 239.1.2.3:5004 --rtp-interface 10.9.1.1", "--rtp 10.9.1.2:5004"] {
+            let mut bridge = Bridge::start(options);
+            system("ip link set port1 down");
+            bridge.until_sound_says("the link of 10.9.1.1 is down");
+            system("ip link set port1 up");
+            bridge.until_sound_says("RTP is sent");
+        }
+    });
+}
+
+#[test]
+fn a_gateway_declines_a_ring() {
+    let [ann, radio] = enrolled([("Ann", "MED-9", "MED-1"), ("Radio", "RAD-1", "MED-1")]);
+    let mut anns = Process::spawn(peer(&ann, &["join", "MED-1", "--open", "--no-discovery"]));
+    let via = anns.next("started")["listen"].as_str().unwrap().to_owned();
+    anns.next("view");
+    let mut command = peer(&radio, &["gateway", "MED-1", "--via", &via, "--no-discovery"]);
+    let far = UdpSocket::bind("127.0.0.1:0").unwrap();
+    command.args(["--rtp", &far.local_addr().unwrap().to_string(), "--rtp-listen", "127.0.0.1:0"]);
+    let mut gateway = Process::spawn(command);
+    gateway.next("view");
+    anns.view_of(&["Ann", "Radio"]);
+    ann.run(&["ring", "RAD-1"]).fails(30, "declined");
 }

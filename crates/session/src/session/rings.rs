@@ -129,6 +129,8 @@ impl Session {
         let connecting = self.rings.connecting.take_if(|(id, _)| *id == ring.id);
         match ring.state {
             RingState::Looking => {}
+            // Nobody can answer here. If this fails, the ring is over already.
+            RingState::Ringing if self.has_radio() => _ = cx.peer.end_ring(cx.now),
             RingState::Ringing => {
                 self.rings.tone_at = cx.now;
                 let caller = ring.who.iter().filter(|_| ring.direction == Direction::Incoming);

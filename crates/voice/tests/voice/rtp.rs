@@ -107,3 +107,17 @@ fn a_telephone_s_keys_among_the_sound_are_no_loss_and_no_unknown_codec() {
         assert!(heard == receive(&plain, 1, |number| 2 * number), "{payload:?}");
     }
 }
+
+#[test]
+fn senders_of_nothing_or_of_silence_keep_no_talker_out() {
+    let talk = packets(Payload::Pcmu);
+    for (idle, sound) in [(100, &[][..]), (30, &[0xff; 160])] {
+        let with_idle = |packet: &Vec<u8>| {
+            let of = |unit: u32| [&packet[..8], &(2 + unit).to_be_bytes(), sound].concat();
+            Vec::from_iter((0..idle).map(of).chain([packet.clone()]))
+        };
+        let all = Vec::from_iter(talk.iter().flat_map(with_idle));
+        let heard = receive(&all, 1, |number| number / (idle as usize + 1) * 2);
+        assert!(heard == receive(&talk, 1, |number| 2 * number), "{idle}");
+    }
+}

@@ -3,18 +3,19 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Mutex;
 
-use muster_node::now;
+use muster_node::{interfaces, now};
 use muster_voice::BLOCK_TIME;
 use muster_voice::rtp::{Payload, Receiver, Sender};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket, Type};
 
 use super::options::Codec;
 use super::{Radio, RadioOptions};
 use crate::failure::{Failure, Reason};
 use crate::report::{Condition, SoundPart};
-use crate::sound::Sound;
 use crate::sound::pace::Ticker;
+use crate::sound::{Sound, lock};
 
 /// The most datagrams that are read for one block, so that a flood cannot stop the sound.
 const MAX_READS: usize = 200;
@@ -22,30 +23,29 @@ const MAX_READS: usize = 200;
 const LOOK_EVERY: u32 = 50;
 
 pub struct Rtp {
-    socket: UdpSocket,
-    to: SocketAddr,
-    /// Our address on the network of a multicast group.
-    interface: Ipv4Addr,
+    socket: Mutex<UdpSocket>,
+    ends: Ends,
     payload: Payload,
     opus: u8,
     ssrc: u32,
 }
 
+/// Where packets go, and where they are taken.
+struct Ends {
+    to: SocketAddr,
+    listen: SocketAddr,
+    /// Our address on the network of a multicast group.
+    interface: Ipv4Addr,
+    ttl: u8,
+}
+
 impl Rtp {
     pub fn open(options: &RadioOptions) -> Result<Self, Failure> {
-        let to = options.rtp.expect("it is the only other far side");
-        // Linux gives a socket that is bound to any address the traffic of every group on its port.
-        let own = match to.ip() {
-            group if group.is_multicast() && cfg!(unix) => group,
-            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        };
-        let listen = options.rtp_listen.unwrap_or(SocketAddr::new(own, to.port()));
-        let interface = options.rtp_interface.unwrap_or(Ipv4Addr::UNSPECIFIED);
-        let socket = bind(listen, to.ip(), interface, options.rtp_ttl).map_err(|error| {
+        let ends = Ends::of(options);
+        let socket = ends.bind().map_err(|error| {
             let is_taken = error.kind() == io::ErrorKind::AddrInUse;
             let reason = if is_taken { Reason::PortInUse } else { Reason::BadAddress };
-            reason.because(format!("cannot take RTP at {listen}: {error}"))
+            reason.because(format!("cannot take RTP at {}: {error}", ends.listen))
         })?;
         let payload = match options.codec {
             Codec::Opus => Payload::Opus(options.payload_type),
@@ -53,43 +53,48 @@ impl Rtp {
             Codec::Pcma => Payload::Pcma,
         };
         let ssrc = RandomState::new().hash_one(()) as u32;
-        Ok(Self { socket, to, interface, payload, opus: options.payload_type, ssrc })
+        Ok(Self { socket: Mutex::new(socket), ends, payload, opus: options.payload_type, ssrc })
     }
 
     /// Sends what the call says, until the process ends.
     pub fn send(&self, sound: &Sound, radio: &Radio) -> ! {
         let (mut sender, mut pace) =
             (Sender::new(self.payload, self.ssrc), Ticker::new(BLOCK_TIME));
-        let (mut is_in_doubt, mut blocks) = (false, (0..LOOK_EVERY).cycle());
+        let (mut has_way, mut is_in_doubt, mut blocks) = (true, false, (0..LOOK_EVERY).cycle());
+        let fail = |error: &io::Error| {
+            let message =
+                format!("Cannot exchange RTP with {}: {error}. Still trying.", self.ends.to);
+            sound.report(SoundPart::Radio, Condition::Failed, message)
+        };
         loop {
             pace.wait();
-            is_in_doubt |= blocks.next() == Some(0) && self.find_way().is_err();
+            if blocks.next() == Some(0) {
+                let way = self.ends.find_way().and_then(|()| self.stay_in_group(has_way));
+                has_way = way.inspect_err(fail).is_ok();
+                is_in_doubt |= !has_way;
+            }
             // Nobody talks to a gateway that has failed, so silence has to show that it works again.
-            let block = Some(sound.play()).filter(|_| radio.is_transmitting() || is_in_doubt);
+            let is_due = |_: &_| radio.is_transmitting() || has_way && is_in_doubt;
+            let block = Some(sound.play()).filter(is_due);
             let Some(packet) = sender.pack(block.as_ref()) else { continue };
-            let sent = self.socket.send_to(&packet, self.to);
-            is_in_doubt = sent.is_err();
-            match sent {
-                Ok(_) => sound.report(SoundPart::Radio, Condition::Working, "RTP is sent."),
-                Err(error) => {
-                    let message = format!("Cannot send RTP to {}: {error}. Still trying.", self.to);
-                    sound.report(SoundPart::Radio, Condition::Failed, message)
-                }
+            let sent = lock(&self.socket).send_to(&packet, self.ends.to);
+            is_in_doubt = !has_way || sent.inspect_err(fail).is_err();
+            if !is_in_doubt {
+                sound.report(SoundPart::Radio, Condition::Working, "RTP is sent.");
             }
         }
     }
 
-    /// Fails if the system has no route, and sends nothing.
-    fn find_way(&self) -> io::Result<()> {
-        let probe = Socket::new(Domain::for_address(self.to), Type::DGRAM, None)?;
-        if let IpAddr::V4(group) = self.to.ip()
-            && group.is_multicast()
-        {
-            // An adapter that is plugged in again is a new interface. On the old one this fails.
-            let _ = join(&SockRef::from(&self.socket), group, self.interface);
-            probe.set_multicast_if_v4(&self.interface)?;
+    /// An adapter that is plugged in again is a new interface, and the routes may come to lead to
+    /// another. Each gets a new socket, since the old one would stay in the group where it was.
+    fn stay_in_group(&self, had_way: bool) -> io::Result<()> {
+        let Some(group) = self.ends.group() else { return Ok(()) };
+        let mut socket = lock(&self.socket);
+        // A second join on the same interface is refused.
+        if !had_way || socket.join_multicast_v4(&group, &self.ends.interface).is_ok() {
+            *socket = self.ends.bind()?;
         }
-        probe.connect(&self.to.into())
+        Ok(())
     }
 
     /// Gives the call what arrives, until the process ends.
@@ -103,11 +108,11 @@ impl Rtp {
             let (since, mut reads) = (read_at, 0..MAX_READS);
             while reads.next().is_some() {
                 let before = now();
-                let Ok((length, from)) = self.socket.recv_from(&mut datagram) else {
+                let Ok((length, from)) = lock(&self.socket).recv_from(&mut datagram) else {
                     read_at = before;
                     break;
                 };
-                if (self.to.ip().is_multicast() || from.ip() == self.to.ip())
+                if (self.ends.to.ip().is_multicast() || from.ip() == self.ends.to.ip())
                     && let Err(number) = receiver.handle(since, &datagram[..length])
                     && !unknown.contains(&number)
                 {
@@ -122,28 +127,77 @@ impl Rtp {
     }
 }
 
-fn join(socket: &Socket, group: Ipv4Addr, interface: Ipv4Addr) -> io::Result<()> {
-    socket.set_multicast_if_v4(&interface)?;
-    socket.join_multicast_v4(&group, &interface)
-}
+impl Ends {
+    fn of(options: &RadioOptions) -> Self {
+        let to = options.rtp.expect("it is the only other far side");
+        let any =
+            if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let mut listen = options.rtp_listen.unwrap_or(SocketAddr::new(any, to.port()));
+        let mut own = Ipv4Addr::UNSPECIFIED;
+        // A group's packets come to the group, so an address of ours can only name the network.
+        if let IpAddr::V4(ip) = listen.ip()
+            && to.ip().is_multicast()
+            && !ip.is_multicast()
+        {
+            own = ip;
+            listen.set_ip(to.ip());
+        }
+        Self { to, listen, interface: options.rtp_interface.unwrap_or(own), ttl: options.rtp_ttl }
+    }
 
-fn bind(listen: SocketAddr, to: IpAddr, interface: Ipv4Addr, ttl: u8) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(listen), Type::DGRAM, None)?;
-    socket.set_reuse_address(to.is_multicast())?;
-    socket.set_nonblocking(true)?;
-    socket.bind(&listen.into())?;
-    match to {
-        IpAddr::V4(group) if group.is_multicast() => {
-            join(&socket, group, interface)?;
-            socket.set_multicast_ttl_v4(ttl.into())?;
+    /// The one that is listened to.
+    fn group(&self) -> Option<Ipv4Addr> {
+        match self.listen.ip() {
+            IpAddr::V4(group) if group.is_multicast() => Some(group),
+            _ => None,
         }
-        IpAddr::V6(group) if group.is_multicast() => {
+    }
+
+    fn bind(&self) -> io::Result<UdpSocket> {
+        let Self { to, mut listen, interface, ttl } = *self;
+        if to.is_ipv6() && to.ip().is_multicast() {
             return Err(io::Error::other("a multicast group must be of IPv4"));
-        }
-        _ if listen.is_ipv4() != to.is_ipv4() => {
+        } else if listen.is_ipv4() != to.is_ipv4() {
             return Err(io::Error::other("it must be of the same IP version as --rtp"));
         }
-        _ => {}
+        let socket = Socket::new(Domain::for_address(listen), Type::DGRAM, None)?;
+        socket.set_nonblocking(true)?;
+        // Linux would add what any other socket has joined, on any interface: another call's talk.
+        #[cfg(target_os = "linux")]
+        socket.set_multicast_all_v4(false)?;
+        if self.group().is_some() && cfg!(windows) {
+            // It cannot bind to a group.
+            listen.set_ip(interface.into());
+        }
+        socket.set_reuse_address(self.group().is_some())?;
+        socket.bind(&listen.into())?;
+        if let Some(group) = self.group() {
+            socket.set_multicast_if_v4(&interface)?;
+            socket.set_multicast_ttl_v4(ttl.into())?;
+            socket.join_multicast_v4(&group, &interface)?;
+        }
+        Ok(socket.into())
     }
-    Ok(socket.into())
+
+    /// Fails if the system has no route, or only one through a dead link. It sends nothing.
+    fn find_way(&self) -> io::Result<()> {
+        let probe = Socket::new(Domain::for_address(self.to), Type::DGRAM, None)?;
+        if self.to.ip().is_multicast() {
+            probe.set_multicast_if_v4(&self.interface)?;
+        }
+        probe.connect(&self.to.into())?;
+        let own = UdpSocket::from(probe).local_addr()?.ip();
+        // The list of interfaces can leave these out.
+        let is_link_local = match own {
+            IpAddr::V4(ip) => ip.is_link_local(),
+            IpAddr::V6(ip) => ip.is_unicast_link_local(),
+        };
+        if is_link_local || own.is_loopback() || own.is_unspecified() || own == self.to.ip() {
+            return Ok(());
+        }
+        // Linux keeps the routes of a cable that is pulled. A sandbox may list no interface at all.
+        let live = interfaces(Ipv6Addr::UNSPECIFIED.into());
+        let has_link = live.is_empty() || live.iter().any(|it| it.ip == own.to_canonical());
+        has_link.then_some(()).ok_or_else(|| io::Error::other(format!("the link of {own} is down")))
+    }
 }

@@ -1,0 +1,16 @@
+# An RTP gateway went deaf, and reported no fault
+
+**Found by** a tester (a model), with real processes. The third row was a lead.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Nothing was heard after 21 replugs of the adapter | [An earlier fix](rtp-gateway-stays-failed.md) joined the group on each new interface and left none. Linux allows a socket 20, and the error was dropped | A new interface, or the end of an outage, gets a new socket. A failure to make one is a fault |
+| Nothing was heard with the host's own address in `--rtp-listen` | A socket that is bound to one address gets no group's packets | It binds to the group. The address names the network, unless `--rtp-interface` does |
+| With its cable pulled it still counted as a listener | Linux keeps the routes of a link with no carrier, and sending succeeds | The route's own address must be on a link that runs |
+| Eight units that sent only keep-alives kept the one talker out | Each sender took one of eight places | 64 are followed, and the loudest eight mixed. Those with nothing to play make room |
+
+**Tests.** `a_gateway_hears_its_group_after_more_replugs_than_a_socket_has_memberships`, `a_gateway_that_listens_at_its_own_address_hears_its_group`,
+`a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back` and `senders_of_nothing_or_of_silence_keep_no_talker_out`.
+
+**Cost.** The interfaces are listed twice a second, a fault ends up to 0.5 s later, and up to 64 streams are decoded.
+A host with no live link at all looks like a sandbox that lists none, so its pulled cable is not reported. No member on another host reaches such a gateway. Nor is the link of a link-local address looked at.
