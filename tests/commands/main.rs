@@ -13,6 +13,7 @@ mod handover;
 mod ics309;
 mod levels;
 mod log;
+mod maps;
 mod messages;
 mod microphone;
 mod networks;

@@ -10,13 +10,15 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use muster_node::{DeviceId, Interface, Origin, interfaces};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::cot::{LIFE, Marker};
 use crate::sound::lock;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_secs(1);
+/// A connection that has stood for so long after a write has delivered it.
+const IN_DOUBT: Duration = PATIENCE.saturating_mul(3);
 
 pub struct Event {
     pub device: DeviceId,
@@ -30,6 +32,8 @@ pub struct Event {
 struct Pending {
     event: Event,
     made: Instant,
+    /// When the system took it, which does not show that the map has it.
+    written: Option<Instant>,
 }
 
 /// Where the map listens.
@@ -99,43 +103,61 @@ impl Address {
                 // Alerts go first.
                 let is_person = event.marker == Marker::Person;
                 let thing = (is_person, event.device, (!is_person).then_some(event.origin));
-                pending.insert(thing, Pending { event, made: now });
+                pending.insert(thing, Pending { event, made: now, written: None });
             }
-            let mut is_reached = true;
-            pending.retain(|_, Pending { event, made }| {
-                if now - *made >= LIFE.unsigned_abs() {
-                    return false;
-                } else if !is_reached {
-                    return true;
-                }
-                let failure = self.send(&mut stream, event).err();
-                is_reached = failure.is_none();
-                *lock(trouble) =
-                    failure.map(|it| format!("Cannot reach the map at {}: {it}.", self.host));
-                !is_reached
+            pending.retain(|_, it| now - it.made < LIFE.unsigned_abs());
+            let is_due = pending.values().any(|it| it.written.is_none());
+            let sent = drain(&mut stream).and_then(|()| {
+                pending.values_mut().filter(|it| it.written.is_none()).try_for_each(|it| {
+                    self.send(&mut stream, &it.event).map(|()| it.written = Some(Instant::now()))
+                })
             });
+            match sent {
+                Ok(()) if is_due => *lock(trouble) = None,
+                Ok(()) => {}
+                Err(error) => {
+                    stream = None;
+                    pending.values_mut().for_each(|it| it.written = None);
+                    let message = format!("Cannot reach the map at {}: {error}.", self.host);
+                    *lock(trouble) = Some(message).filter(|_| !pending.is_empty());
+                }
+            }
+            pending.retain(|_, it| it.written.is_none_or(|at| self.is_tcp && now - at < IN_DOUBT));
         }
     }
 
     fn send(&self, stream: &mut Option<TcpStream>, event: &Event) -> io::Result<()> {
         let xml = event.xml.as_bytes();
-        if stream.as_mut().is_some_and(|open| pass(open, xml).is_ok()) {
-            return Ok(());
+        if !self.is_tcp {
+            return at_any(&self.host, |to| send_datagram(xml, event.own, to));
         }
-        *stream = None;
-        let mut addresses = Vec::from_iter(self.host.to_socket_addrs()?);
-        addresses.sort_by_key(SocketAddr::is_ipv6);
-        let mut send_to = |to| {
-            if !self.is_tcp {
-                return send_datagram(xml, event.own, to);
-            }
-            let open = stream.insert(TcpStream::connect_timeout(&to, PATIENCE)?);
-            open.set_write_timeout(Some(PATIENCE))?;
-            pass(open, xml)
-        };
-        let none = Err(io::Error::other("it has no address"));
-        addresses.into_iter().fold(none, |sent, to| sent.or_else(|_| send_to(to)))
+        drain(stream)?;
+        match stream {
+            Some(open) => open.write_all(xml),
+            None => stream.insert(connect(&self.host)?).write_all(xml),
+        }
     }
+}
+
+/// Tries each address of a host, until one serves.
+fn at_any<T>(host: &str, act: impl Fn(SocketAddr) -> io::Result<T>) -> io::Result<T> {
+    let mut addresses = Vec::from_iter(host.to_socket_addrs()?);
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    let none = Err(io::Error::other("it has no address"));
+    addresses.into_iter().fold(none, |done, to| done.or_else(|_| act(to)))
+}
+
+/// A connection that fails soon after its link does. TCP alone would try ever more seldom, for
+/// a quarter of an hour, and never notice a host that lost power while nothing was sent.
+pub fn connect(host: &str) -> io::Result<TcpStream> {
+    let stream = at_any(host, |to| TcpStream::connect_timeout(&to, PATIENCE))?;
+    stream.set_write_timeout(Some(PATIENCE))?;
+    let socket = SockRef::from(&stream);
+    let probes = TcpKeepalive::new().with_time(2 * RETRY).with_interval(RETRY).with_retries(3);
+    socket.set_tcp_keepalive(&probes)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(PATIENCE))?;
+    Ok(stream)
 }
 
 /// A group is sent to on each LAN of `own`. The routes would lead nowhere, or to the uplink.
@@ -161,13 +183,14 @@ fn send_datagram(xml: &[u8], own: IpAddr, to: SocketAddr) -> io::Result<()> {
 
 /// A server sends us everybody's events, and drops a client that leaves them unread. Reading also
 /// shows that it has hung up, where one write would still seem to succeed.
-fn pass(stream: &mut TcpStream, event: &[u8]) -> io::Result<()> {
-    stream.set_nonblocking(true)?;
-    let unread = io::copy(stream, &mut io::sink());
-    stream.set_nonblocking(false)?;
-    match unread {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => stream.write_all(event),
-        closed => closed.and(Err(io::ErrorKind::ConnectionReset.into())),
+fn drain(stream: &mut Option<TcpStream>) -> io::Result<()> {
+    let Some(mut open) = stream.take() else { return Ok(()) };
+    open.set_nonblocking(true)?;
+    match io::copy(&mut open, &mut io::sink()) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            stream.insert(open).set_nonblocking(false)
+        }
+        closed => closed.map(drop),
     }
 }
 

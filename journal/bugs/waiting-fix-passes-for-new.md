@@ -1,0 +1,14 @@
+# A fix that had waited on its way from gpsd passed for new
+
+**Found by** a tester (a model), with a real gpsd.
+
+**How it showed.** The peer was stopped, or its link to gpsd was out, and the receiver lost its fix meanwhile. An alert then gave a fix of 40 s as 0 to 2 s old.
+
+**Cause.** A report was dated by when it was read.
+
+**Fix.** A fix is as much later than the one before as the receiver's clock says, and no later than its reading. The host's date is not used, since it may be hours off.
+A first fix, or one with no date or an earlier one, is dated at most 2 s after the socket was last found empty. A link that is dead for 5 s is given up, with what waits in it.
+
+**Tests.** `a_fix_that_came_while_the_peer_was_stopped_is_not_new`, `a_fix_that_has_waited_is_as_old_as_it_is` and `a_new_fix_is_new_whatever_the_receiver_s_clock_did_before`.
+
+**Cost.** Fixes from a longer outage are lost, so an alert may bear an earlier one, with its true age. A source that repeats one date for ever now gives one fix, which ages. A first or undated fix can still look newer by an outage that the connection survives.
