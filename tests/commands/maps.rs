@@ -1,4 +1,4 @@
-//! The links to gpsd and to a map, when they fail.
+//! The links that a position takes, from gpsd to a map, when they fail.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 
 use crate::apart::{apart, system};
-use crate::support::{Device, PATIENCE, eventually};
+use crate::support::{Device, PATIENCE, call_of, eventually};
 
 /// gpsd's end of a peer's connection.
 fn gpsd(device: &Device) -> TcpStream {
@@ -80,5 +80,24 @@ fn a_map_whose_link_drops_packets_is_reported_and_gets_what_it_missed() {
         read_until(&mut accept(&map), "lat=\"49.5");
         assert!(cut_at.elapsed() < Duration::from_secs(60), "that was the next position");
         anns.until("sharing", |it| it["trouble"][0].is_null());
+    });
+}
+
+#[test]
+fn a_move_in_a_dead_spot_is_sent_on_return() {
+    apart(|| {
+        let devices = ["Ann", "Bob"].map(Device::new);
+        let ([_anns, mut bobs], mut gpsd) = (call_of(&devices), gpsd(&devices[0]));
+        fix(&mut gpsd, 48.5, 0);
+        bobs.next("position");
+        system(
+            "nft 'table ip cut { chain c { type filter hook input priority 0; ip protocol udp drop; }; }'",
+        );
+        fix(&mut gpsd, 49.5, 1);
+        thread::sleep(Duration::from_secs(30));
+        system("nft delete table ip cut");
+        let back_at = Instant::now();
+        bobs.until("position", |it| it["latitude"] == 49.5 && it["age"].as_u64() > Some(25));
+        assert!(back_at.elapsed() < Duration::from_secs(25), "it waited for its minute");
     });
 }

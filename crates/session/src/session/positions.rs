@@ -5,7 +5,7 @@ mod cot;
 mod gpsd;
 mod map;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use muster_node::{
-    Body, CallStatus, Context, DamagedSetting, DeviceId, Name, Note, NoteId, Origin, Position,
-    Time, read_setting, save_setting,
+    Body, CallId, CallStatus, Context, DamagedSetting, DeviceId, Name, Note, NoteId, Origin,
+    Position, Time, read_setting, save_setting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,14 +57,21 @@ pub struct Positions {
     map: Option<Map>,
     /// Our own, and when it was taken.
     fix: Option<(Position, Time)>,
-    /// What each call was last sent, when, and in which view.
-    sent: BTreeMap<Origin, (Position, Time, u32)>,
+    sent: BTreeMap<Origin, Sent>,
     known: BTreeMap<(Origin, DeviceId), Known>,
     reminded_at: Time,
     /// Since when the end of each alert has gone to the map with no trouble.
     ending_since: BTreeMap<NoteId, Time>,
     /// What was last announced to be wrong.
     trouble: Vec<String>,
+}
+
+/// The position of ours that a call was last sent. Nothing confirms it.
+struct Sent {
+    position: Position,
+    at: Time,
+    /// The seats that have been in touch ever since, each with the view that gave it.
+    reached: BTreeSet<(CallId, DeviceId, u32)>,
 }
 
 /// The position of a member's that came last. Its age runs by our clock, which nobody sets.
@@ -233,22 +240,23 @@ impl Session {
             statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
         {
             let Some((position, view)) = position.zip(status.view.as_ref()) else { continue };
-            let is_due = self.standby.positions.sent.get(&status.call.origin()).is_none_or(
-                |(last, at, number)| {
-                    let way = (last.latitude - position.latitude)
-                        .hypot(last.longitude - position.longitude);
-                    let is_news =
-                        way > MOVED || view.seats.iter().any(|seat| seat.since.0 > *number);
+            let seats = view.seats.iter().filter(|seat| status.in_touch.contains(&seat.device));
+            let reached = BTreeSet::from_iter(seats.map(|it| (status.call, it.device, it.since.0)));
+            let is_due =
+                self.standby.positions.sent.get_mut(&status.call.origin()).is_none_or(|last| {
+                    last.reached.retain(|seat| reached.contains(seat));
+                    let way = (last.position.latitude - position.latitude)
+                        .hypot(last.position.longitude - position.longitude);
+                    let is_news = way > MOVED || last.reached != reached;
                     let least = MOVING[0].max(MOVING[1] * view.seats.len() as u32);
-                    cx.now - *at >= if is_news { least } else { STILL.max(least) }
-                },
-            );
+                    cx.now - last.at >= if is_news { least } else { STILL.max(least) }
+                });
             let note = (Body::Position(position), stamp());
             if is_due && cx.peer.write_note(cx.now, status.call, note, None).is_ok() {
                 self.standby
                     .positions
                     .sent
-                    .insert(status.call.origin(), (position, cx.now, view.number.0));
+                    .insert(status.call.origin(), Sent { position, at: cx.now, reached });
             }
         }
         (self.standby.positions.is_on() || self.standby.positions.map.is_some())
