@@ -1,6 +1,6 @@
 # An RTP gateway went deaf, and reported no fault
 
-**Found by** a tester (a model), with real processes. The third row was a lead.
+**Found by** a tester (a model), with real processes. The third row was a lead, and the last was found by reading.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -8,9 +8,10 @@
 | Nothing was heard with the host's own address in `--rtp-listen` | A socket that is bound to one address gets no group's packets | It binds to the group. The address names the network, unless `--rtp-interface` does |
 | With its cable pulled it still counted as a listener | Linux keeps the routes of a link with no carrier, and sending succeeds | The route's own address must be on a link that runs |
 | Eight units that sent only keep-alives kept the one talker out | Each sender took one of eight places | 64 are followed, and the loudest eight mixed. Those with nothing to play make room |
+| Talk during an outage was thrown away, and its speaker not told | RTP always counted as keyed | It does not while it has failed, so talk waits as for a rig |
 
 **Tests.** `a_gateway_hears_its_group_after_more_replugs_than_a_socket_has_memberships`, `a_gateway_that_listens_at_its_own_address_hears_its_group`,
-`a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back` and `senders_of_nothing_or_of_silence_keep_no_talker_out`.
+`talk_waits_for_a_gateway_s_lost_network`, `a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back` and `senders_of_nothing_or_of_silence_keep_no_talker_out`.
 
 **Cost.** The interfaces are listed twice a second, a fault ends up to 0.5 s later, and up to 64 streams are decoded.
 A host with no live link at all looks like a sandbox that lists none, so its pulled cable is not reported. No member on another host reaches such a gateway. Nor is the link of a link-local address looked at.

@@ -94,7 +94,7 @@ fn a_law_out_and_narrow_opus_in_by_multicast() {
 struct Bridge {
     gateway: Process,
     _call: Process,
-    _devices: [Device; 2],
+    devices: [Device; 2],
 }
 
 impl Bridge {
@@ -104,7 +104,7 @@ impl Bridge {
         let args = Vec::from_iter(["gateway", &ticket].into_iter().chain(options.split(' ')));
         let mut gateway = Process::spawn(peer(&devices[1], &args));
         gateway.next("view");
-        Self { gateway, _call: call, _devices: devices }
+        Self { gateway, _call: call, devices }
     }
 
     /// The next packet of [`send_marked`] that it has taken.
@@ -181,6 +181,23 @@ fn a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back() {
             system("ip link set port1 up");
             bridge.until_sound_says("RTP is sent");
         }
+    });
+}
+
+#[test]
+fn talk_waits_for_a_gateway_s_lost_network() {
+    apart(|| {
+        plug(1);
+        let mut bridge = Bridge::start("--rtp 10.9.1.1:5004 --rtp-listen 0.0.0.0:5006");
+        let (far, ann) = (UdpSocket::bind("0.0.0.0:5004").unwrap(), &bridge.devices[0]);
+        let bob = Device::new("Bob");
+        let _bobs = Process::spawn(peer(&bob, &["join", &ann.invite(&[]), "--speaker", "out.wav"]));
+        system("ip link delete lan1");
+        bridge.until_sound_says("Still trying");
+        say_tune(&bridge.devices[0], "Ops");
+        plug(1);
+        far.set_nonblocking(true).unwrap();
+        (0..100).for_each(|_| _ = eventually(|| far.recv(&mut [0; 1_500]).ok()));
     });
 }
 

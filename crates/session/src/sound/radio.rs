@@ -60,14 +60,18 @@ impl Radio {
 
     /// From what the call plays to what the radio is given. The key is held only while this is called.
     pub(super) fn air(&self, sound: &Sound, block: &Block) -> Block {
+        let faults = sound.faults();
+        let has_failed = |part| faults.iter().any(|fault| fault.part == part);
         // With no way for the sound, the transmitter would only block the frequency.
-        let is_mute = sound.faults().iter().any(|fault| fault.part == SoundPart::Speaker);
+        let is_mute = has_failed(SoundPart::Speaker);
         let duplex = &mut *lock(&self.duplex);
         let is_keyed = match &self.far_side {
             FarSide::Rig(keyer) => keyer.state().is_keyed,
             FarSide::Rtp(_) => duplex.wants_key(),
         };
-        let block = duplex.air(now(), block, is_keyed);
+        // Talk waits for a lost network as for a lost rig.
+        let is_cut_off = self.rtp().is_some() && has_failed(SoundPart::Radio);
+        let block = duplex.air(now(), block, is_keyed && !is_cut_off);
         if let FarSide::Rig(keyer) = &self.far_side {
             keyer.hold(duplex.wants_key() && !is_mute);
         }

@@ -74,11 +74,11 @@ impl Rtp {
                 is_in_doubt |= !has_way;
             }
             // Nobody talks to a gateway that has failed, so silence has to show that it works again.
-            let is_due = |_: &_| radio.is_transmitting() || has_way && is_in_doubt;
+            let is_due = |_: &_| has_way && (radio.is_transmitting() || is_in_doubt);
             let block = Some(sound.play()).filter(is_due);
             let Some(packet) = sender.pack(block.as_ref()) else { continue };
             let sent = lock(&self.socket).send_to(&packet, self.ends.to);
-            is_in_doubt = !has_way || sent.inspect_err(fail).is_err();
+            is_in_doubt = sent.inspect_err(fail).is_err();
             if !is_in_doubt {
                 sound.report(SoundPart::Radio, Condition::Working, "RTP is sent.");
             }
