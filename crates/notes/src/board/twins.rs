@@ -73,9 +73,11 @@ impl Board {
         self.twins(id).filter(|_| is_apart).map(|it| it.origin).collect()
     }
 
-    /// What goes with a note that ends another: the fact of that, and of the end of such twins.
-    pub(crate) fn cancels_in(&self, end: &Note) -> Vec<Fact> {
-        let Some(&id) = end.ends.first().filter(|_| end.body == Body::End) else { return vec![] };
+    /// What goes with a note that is over, or ends another: the fact of that, and of the end of such twins.
+    pub(crate) fn cancels_in(&self, note: &Note) -> Vec<Fact> {
+        let Some(&id) = note.ends.first().filter(|_| note.body == Body::End) else {
+            return Vec::from_iter(self.cancel_of(note.id()));
+        };
         let apart = self.twins(id).filter(|it| stands_for_another(it)).map(Note::id);
         [id].into_iter().chain(apart).filter_map(|id| self.cancel_of(id)).collect()
     }

@@ -252,6 +252,9 @@ impl Courier {
         gloss: &Gloss,
     ) {
         let (me, author, from) = (self.me.0, content.author, letter.from);
+        if !gloss.cancels.is_empty() {
+            self.take_lore(cx, from, &gloss.cancels);
+        }
         let is_first_hand = author == from.device;
         let is_shut_out = author != me && !(cx.may_hear)(&author);
         let is_for_us = is_first_hand
@@ -299,9 +302,6 @@ impl Courier {
             }
             _ => return,
         };
-        if !gloss.cancels.is_empty() {
-            self.take_lore(cx, from, &gloss.cancels);
-        }
         cx.board.strike(cx.now, id, &gloss.struck);
         let held = cx.board.get(id);
         let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());

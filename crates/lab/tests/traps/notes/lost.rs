@@ -368,3 +368,18 @@ fn a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text() {
     call.within(9_000, |call| texts(call, 4).len() == 1);
     call.finish();
 }
+
+#[test]
+fn a_cancelled_alert_never_stands_at_a_reader_who_gets_it_ahead_of_its_cancel() {
+    let mut call = Incident::with_members(5);
+    call.make("4", "kill");
+    // Each alert and its cancel do not always fit one envelope.
+    for _ in 0..9 {
+        call.make("0", "alert").advance(50).make("0", "cancel").advance(50);
+    }
+    call.advance(4_000).restart("4", "intact").within(5_000, |call| {
+        assert_eq!(alerts(call, 4), 0);
+        held(call, 4, |_| Some(())).len() == 18
+    });
+    call.finish();
+}
