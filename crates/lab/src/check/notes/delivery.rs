@@ -279,7 +279,8 @@ impl Round<'_> {
             let both = self.after(**reader, id, saved).intersect(&has).without(&self.traffic);
             self.overdue(&both.intersect(&self.together(text.author, **reader))).is_some()
         };
-        if got < text.readers.len() && got < text.readers.iter().filter(is_due).count() {
+        let readers = text.readers.difference(&text.left);
+        if got < text.readers.len() && got < readers.filter(is_due).count() {
             let detail = format!("only {got} were counted for {}", self.post.name(id));
             findings.violate(Promise::Progress, detail);
         }

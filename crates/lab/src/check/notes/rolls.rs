@@ -6,12 +6,14 @@ use muster_node::DeviceId;
 
 use super::Post;
 use crate::check::findings::Findings;
+use crate::check::witness::Memoed;
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
 pub fn check(post: &Post, findings: &mut Findings) {
     for (who, witness) in post.case.cast.iter().enumerate() {
         let mut due = BTreeMap::<_, Vec<DeviceId>>::new();
+        let mut unnamed = BTreeMap::new();
         for it in &witness.memos {
             // A restart may lose the latest names, but not those that were saved with the roll call.
             let (first, latest) = ((it.id, None), (it.id, Some(it.life)));
@@ -21,12 +23,21 @@ pub fn check(post: &Post, findings: &mut Findings) {
                         continue;
                     };
                     let dropped = view.absent.iter().filter(|it| it.dropped).map(|it| it.device);
-                    let all = view.seats.iter().map(|seat| seat.device).chain(dropped);
+                    // The note does not name those, so they go with its disk.
+                    let dropped = Vec::from_iter(dropped.filter(|it| *it != witness.device));
+                    due.entry(latest).or_default().extend(&dropped);
+                    unnamed.insert(it.id, dropped);
+                    let all = view.seats.iter().map(|seat| seat.device);
                     due.insert(first, all.filter(|it| *it != witness.device).collect());
                 }
                 Memo::Listed(names) => {
-                    let mut owed =
-                        [first, latest].into_iter().filter_map(|it| due.get(&it)).flatten();
+                    let called = post.memos(who, it.id).next().map_or(0, |call| call.life);
+                    let restarts = &witness.part.restarts[called..it.life];
+                    let is_synced = |own: &Memoed| own.life == called && own.memo == Memo::Synced;
+                    let is_kept = restarts.iter().all(|(_, disk)| disk.is_whole())
+                        && post.memos(who, it.id).any(is_synced);
+                    let owed = [first, latest].into_iter().filter_map(|it| due.get(&it));
+                    let mut owed = owed.chain(unnamed.get(&it.id).filter(|_| is_kept)).flatten();
                     if let Some(lost) = owed.find(|it| !names.contains(it)) {
                         let flaw = format!("without the device {lost:.8}");
                         findings.violate(

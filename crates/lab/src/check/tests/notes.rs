@@ -216,6 +216,35 @@ fn a_roll_call_lists_the_dropped_and_loses_no_name() {
     shows(struck(5, 0), Promise::Progress, "peer 5 was not on the roll of");
 }
 
+#[test]
+fn a_restart_excuses_a_name_only_if_the_disk_has_lost_it_and_it_was_no_readers() {
+    for (disk, lost, is_excused) in [("intact", 4, false), ("empty", 4, true), ("empty", 3, false)]
+    {
+        let run = run(&format!(
+            "
+            duration_s = 18
+            peers = 6
+            call = [{{ name = 'ops', members = '0-4' }}]
+            step = [
+                {{ at_s = 0.1, do = 'kill', who = 4 }},
+                {{ at_s = 4.0, do = 'roll_call', who = 0 }},
+                {{ at_s = 6.0, do = 'restart', who = 0, disk = '{disk}' }},
+                {{ at_s = 15.0, do = 'join', who = 5 }},
+            ]"
+        ));
+        let newcomer = run.log.devices[5];
+        let report = forged_in(&run, 0, |mut memo| {
+            if let Memo::Listed(names) = &mut memo
+                && names.contains(&newcomer)
+            {
+                names.retain(|it| *it != run.log.devices[lost]);
+            }
+            vec![memo]
+        });
+        assert_eq!(!report.broke(Promise::Integrity), is_excused, "{disk}: {report}");
+    }
+}
+
 /// Peer 3 is away for a cancel, and for the change of shift after it.
 static SHIFTS: LazyLock<Outcome> = LazyLock::new(|| {
     run("
@@ -294,6 +323,10 @@ fn a_text_from_an_old_view_is_judged_by_the_one_view_in_force() {
         other => vec![other],
     });
     shows(uncounted, Promise::Integrity, "as 4 of 4");
+    let short = forged_in(&STALE, 3, |it| {
+        Vec::from_iter(Some(it).filter(|it| !matches!(it, Memo::Counted(4.., _))))
+    });
+    shows(short, Promise::Progress, "only 3 were counted");
 }
 
 #[test]
