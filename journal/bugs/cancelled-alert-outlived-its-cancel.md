@@ -10,6 +10,8 @@ Its own sender, after End shift and a new start, was shown it as hers.
 **Fix.** An author also signs the bare id of what it ends. Members save those facts and hand them to whoever comes, and End shift keeps them.
 A newcomer who is given such an alert shows nothing, and tells the giver. A holder with no reader in touch asks the longest seated member before it alarms the rest.
 
+The first try signed only the 16 raisings that a cancel names. A tester raised one 17 times, so now all that the author holds are signed.
+
 **Rejected, untried.** Handing on the cancel itself costs 32 bytes for each reader who has gone. Unsigned ids are a ninth of the size, but an expelled device could end a real alert through a companion who had not heard of its bar.
 Letting an alert lapse with age, or with a holder's Clear, would silence somebody who is lost.
 

@@ -130,7 +130,10 @@ impl Board {
                 writer.readers.insert(*device);
             }
         }
-        for &id in ends.iter().rev() {
+        // Somebody may have only a raising that is too old for the note to name.
+        let all =
+            self.all().filter(|it| !ends.is_empty() && it.is_like(writer.origin, self.me, like));
+        for id in Vec::from_iter(all.map(|it| it.note.id()).chain(ends.iter().copied())) {
             self.cancel(writer.identity, writer.origin, writer.stamp, id);
         }
         match ends.is_empty() {

@@ -383,3 +383,14 @@ fn a_cancelled_alert_never_stands_at_a_reader_who_gets_it_ahead_of_its_cancel() 
     });
     call.finish();
 }
+
+#[test]
+fn the_next_shift_knows_of_the_cancel_of_an_alert_that_was_raised_twenty_times() {
+    let mut call = Incident::with_members(4);
+    call.make("0", "alert").advance(2_500).split(&["3", "0-2,4-5"]).advance(4_000);
+    (0..19).for_each(|_| _ = call.make("0", "alert").advance(1_050));
+    call.make("0", "cancel").advance(500).make("4-5", "join").advance(3_000);
+    call.make("0-2", "leave").advance(3_000).heal().becomes_call_of("3-5", 15_000).advance(4_000);
+    assert_eq!(standing(&mut call, &[3, 4, 5]), [0; 3]);
+    call.finish();
+}
