@@ -186,10 +186,12 @@ pub fn take_notices(path: &Path, words: &[String]) -> Result<OrgReport, Failure>
         }
     }
     let new = hold(path, &notices)?;
+    let (held, me) = (held(path, &card)?, card.credential().device);
     match (problems.first(), notices.len()) {
-        (None, _) => {
-            Ok(OrgReport::NoticesTaken { new, held: held(path, &card)?.summary().count.into() })
+        (None, _) if notices.iter().any(|it| it.device != me) && held.revokes(&me) => {
+            Err(Failure::revoked_messenger())
         }
+        (None, _) => Ok(OrgReport::NoticesTaken { new, held: held.summary().count.into() }),
         (Some(problem), 0) => Err(Reason::BadNotice.because(problem)),
         (Some(problem), taken) => Err(Reason::BadNotice.because(format!(
             "{taken} of {} notices were taken; of the first that was not, {problem}",

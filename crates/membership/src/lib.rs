@@ -52,6 +52,6 @@ pub use muster_consensus::{
 pub use neighbours::Neighbours;
 pub use output::*;
 use presence::Standing;
-pub use record::{ChannelBars, Memento, Place};
+pub use record::{ChannelBars, Memento, Place, Remembered};
 pub use telling::TELL_BY;
 pub use ticket::{Ticket, TicketError};

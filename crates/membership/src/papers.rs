@@ -46,6 +46,10 @@ pub(crate) enum Papers {
     Share(Share),
     /// Asks for the next page of the set with this summary, or says that the sender has had it all.
     Shared(Summary, Option<NoticeRange>),
+    /// Asks who has invited the receiver.
+    WhoseGuest,
+    /// Answers that. Nobody has, if it has come by its card.
+    GuestOf(Option<DeviceId>),
 }
 
 /// Some of a set of notices, and where the receiver should go on from, unless that was all.

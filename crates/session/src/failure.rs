@@ -144,3 +144,12 @@ impl From<io::Error> for Failure {
         Reason::Other.because(error)
     }
 }
+
+impl Failure {
+    /// For a notice that is given to a revoked device.
+    pub fn revoked_messenger() -> Self {
+        Reason::Revoked.because(
+            "this device's card is revoked, so nobody takes a notice from it: use another device",
+        )
+    }
+}

@@ -70,9 +70,28 @@ fn nor_do_the_noes_of_guests_on_a_channel() {
 
 #[test]
 fn a_guest_of_the_expelled_hears_nobody_who_has_the_bar() {
-    muster_known::issue("The expelled can invite a listener", "its guest hears", || {
-        assert!(!with_the_expelled_and_its_guest().hears(3, 0), "its guest hears");
-    });
+    assert!(!with_the_expelled_and_its_guest().hears(3, 0), "its guest hears");
+}
+
+/// Person 3 is the guest of the expelled, person 5 is that guest's, and person 6 is person 4's.
+#[test]
+fn nor_does_one_who_was_there_first_until_somebody_else_invites_it() {
+    let mut site = Incident::by_hand(7);
+    gather(site.issue_cards("0-2,4", &[MED]).show_lan("0-2,4", 0), "0-2");
+    expel(&mut site, &[0, 1], 2);
+    hang_up(&mut site, &[0, 1]);
+    gather(site.join_channel("4", MED, Alone), "2,4");
+    for (host, guest) in [(2, "3"), (3, "5"), (4, "6")] {
+        let ticket = site.advance(1_000).invite(host);
+        site.join(guest, &ticket).advance(1_000).restart(guest, "intact").advance(1_000);
+    }
+    site.join_channel("0", MED, WithCompany).advance(3_000).vote("4-6", true).advance(2_000);
+    site.restart("0", "intact").advance(3_000);
+    assert!(bars(&mut site, 0, 2) && site.hears(4, 0) && site.hears(6, 0));
+    assert_eq!([3, 5].map(|guest| site.last_played_if_any(guest, 0)), [None; 2]);
+    hang_up(&mut site, &[3]);
+    let ticket = site.invite(4);
+    site.join("3", &ticket).within(3_000, |it| it.hears(3, 0));
 }
 
 #[test]
@@ -225,4 +244,20 @@ fn a_bar_outlasts_the_rollback_of_every_disk_that_held_it() {
         site.advance(1_000).restart("0,1", "old").heal().advance(10_000);
         assert!(!site.hears(2, 0), "the expelled hears");
     });
+}
+
+/// Person 6 regroups alone and expels person 0. The rest then have blackouts, which puts their call last.
+#[test]
+fn one_person_expels_nobody_by_ranking_first_in_a_merge() {
+    let mut site = site(8, 1);
+    gather(&mut site, "0-6");
+    site.restart("0-6", "intact").advance(500).becomes_call_of("0-6", 10_000).advance(4_000);
+    site.split(&["0-5", "6,7"]).advance(6_000).command(6, Peer::regroup).unwrap();
+    expel(site.advance(1_000), &[6], 0);
+    site.show_lan("0-7", 0).join_channel("7", MED, WithCompany).becomes_call_of("6,7", 10_000);
+    for _ in 0..2 {
+        site.restart("0-5", "intact").advance(500).becomes_call_of("0-5", 10_000).advance(4_000);
+    }
+    assert_eq!(site.show_lan("0-7", 0).heal().advance(30_000).members(0).len(), 8);
+    site.vote("1-4", false).becomes_call_of("0-7", 3_000);
 }

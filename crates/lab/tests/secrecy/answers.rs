@@ -5,8 +5,6 @@ use muster_node::{Event, Peer, Poll};
 
 use crate::{call_of, gather, move_to_expel};
 
-const FORGOTTEN: &str = "A restart can forget part of a vote";
-
 fn polls(call: &mut Incident, peer: usize) -> Vec<Poll> {
     call.status(peer).map_or_else(Vec::new, |status| status.polls)
 }
@@ -181,61 +179,53 @@ fn the_yeses_of_a_vote_that_was_lost_in_their_absence_expel_nobody() {
 
 #[test]
 fn nor_if_all_who_saw_it_lost_have_restarted() {
-    muster_known::issue(FORGOTTEN, "is expelled", || {
-        let mut call = lost_behind_the_yeses();
-        ["2", "3", "4"].iter().for_each(|peer| _ = call.restart(peer, "intact").advance(2_000));
-        hang_up_the_noes(call.heal().advance(8_000)).advance(8_000);
-        assert!(call.members(0).contains(&4), "it is expelled");
-    });
+    let mut call = lost_behind_the_yeses();
+    ["2", "3", "4"].iter().for_each(|peer| _ = call.restart(peer, "intact").advance(2_000));
+    hang_up_the_noes(call.heal().advance(8_000)).advance(8_000);
+    assert!(call.members(0).contains(&4), "it is expelled");
 }
 
 #[test]
 fn a_confirmed_no_goes_before_a_forgotten_yes() {
-    muster_known::issue(FORGOTTEN, "is expelled", || {
-        let mut call = call_of(7, 7);
-        let ticket = call.advance(1_000).invite(0);
-        move_to_expel(&mut call, 0, 6);
-        call.split(&["1,3", "0,2,4-6"]).vote("1", true).advance(100).make("1", "kill");
-        call.make("3", "pause").heal().restart("1", "empty").join("1", &ticket);
-        call.within(1_900, |call| !polls(call, 1).is_empty());
-        call.split(&["1", "0,2-6"]).vote("1", false).make("3", "resume").advance(100);
-        call.vote("2,3", true).advance(10_000);
-        assert!(call.members(0).contains(&6), "it is expelled");
-    });
+    let mut call = call_of(7, 7);
+    let ticket = call.advance(1_000).invite(0);
+    move_to_expel(&mut call, 0, 6);
+    call.split(&["1,3", "0,2,4-6"]).vote("1", true).advance(100).make("1", "kill");
+    call.make("3", "pause").heal().restart("1", "empty").join("1", &ticket);
+    call.within(1_900, |call| !polls(call, 1).is_empty());
+    call.split(&["1", "0,2-6"]).vote("1", false).make("3", "resume").advance(100);
+    call.vote("2,3", true).advance(10_000);
+    assert!(call.members(0).contains(&6), "it is expelled");
 }
 
 #[test]
 fn a_vote_outlasts_a_blackout_before_one_member_has_heard_of_it() {
-    muster_known::issue(FORGOTTEN, "has vanished", || {
-        let mut call = call_of(5, 5);
-        move_to_expel(call.make("3", "pause"), 0, 4);
-        call.vote("1", true).advance(300).make("0-4", "kill").restart("0-4", "intact");
-        call.advance(500).becomes_call_of("0-4", 5_000).advance(15_000);
-        assert!(!polls(&mut call, 0).is_empty(), "it has vanished");
-    });
+    let mut call = call_of(5, 5);
+    move_to_expel(call.make("3", "pause"), 0, 4);
+    call.vote("1", true).advance(300).make("0-4", "kill").restart("0-4", "intact");
+    call.advance(500).becomes_call_of("0-4", 5_000).advance(15_000);
+    assert!(!polls(&mut call, 0).is_empty(), "it has vanished");
 }
 
 #[test]
 fn a_hang_up_holds_in_a_relative_though_its_only_witness_restarts_on_the_way() {
-    muster_known::issue("A leaver can return on a cancelled ticket", "is back", || {
-        let mut call = call_of(7, 7);
-        let ticket = call.advance(1_000).invite(4);
-        call.split(&["0-3", "4-6"]).advance(6_000);
-        for peer in 4..7 {
-            call.advance(1_000).command(peer, Peer::regroup).unwrap();
-        }
-        call.advance(2_000).command(2, Peer::leave).unwrap();
-        call.advance(20_000).make("1,3", "kill").advance(5_000).heal().advance(8_000);
-        call.command(0, Peer::regroup).unwrap();
-        call.within(5_000, |it| it.members(4) == [0, 4, 5, 6]);
-        call.advance(5).split(&["0", "4-6"]).advance(200).restart("0", "intact");
-        call.heal().becomes_call_of("0,4-6", 20_000).advance(2_000);
-        call.command(0, Peer::cancel_tickets).unwrap();
-        assert!(
-            call.advance(2_000).join("2", &ticket).advance(10_000).is_call_of("0,4-6"),
-            "it is back"
-        );
-    });
+    let mut call = call_of(7, 7);
+    let ticket = call.advance(1_000).invite(4);
+    call.split(&["0-3", "4-6"]).advance(6_000);
+    for peer in 4..7 {
+        call.advance(1_000).command(peer, Peer::regroup).unwrap();
+    }
+    call.advance(2_000).command(2, Peer::leave).unwrap();
+    call.advance(20_000).make("1,3", "kill").advance(5_000).heal().advance(8_000);
+    call.command(0, Peer::regroup).unwrap();
+    call.within(5_000, |it| it.members(4) == [0, 4, 5, 6]);
+    call.advance(5).split(&["0", "4-6"]).advance(200).restart("0", "intact");
+    call.heal().becomes_call_of("0,4-6", 20_000).advance(2_000);
+    call.command(0, Peer::cancel_tickets).unwrap();
+    assert!(
+        call.advance(2_000).join("2", &ticket).advance(10_000).is_call_of("0,4-6"),
+        "it is back"
+    );
 }
 
 #[test]
@@ -259,4 +249,118 @@ fn whoever_is_voted_out_invites_nobody_whoever_leads() {
         assert_eq!(call.members(asker), [0, 1, 2]);
         assert!(call.command(subject, |peer, now, id| peer.invite(now, id)).is_err());
     }
+}
+
+#[test]
+fn nor_do_yeses_that_were_away_if_the_rest_have_had_a_blackout() {
+    let mut call = lost_behind_the_yeses();
+    call.restart("2-4", "intact").advance(5_000).heal().becomes_call_of("0-4", 15_000);
+    assert!(hang_up_the_noes(call.advance(3_000)).advance(8_000).is_call_of("0,1,4"));
+}
+
+#[test]
+fn a_lost_vote_is_not_shown_beside_the_next_to_a_voter_who_has_restarted() {
+    let mut call = call_of(5, 5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("2,3", false).advance(10_000);
+    ["0", "1"].iter().for_each(|peer| _ = call.restart(peer, "intact").advance(2_000));
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1,2", true).becomes_call_of("0-3", 3_000);
+}
+
+#[test]
+fn whoever_has_not_answered_and_missed_the_noes_is_told() {
+    let mut call = call_of(7, 7);
+    move_to_expel(&mut call, 0, 6);
+    call.split(&["1", "0,2-6"]).advance(4_000).vote("2-5", false).advance(20_000);
+    assert_eq!(polls(call.heal().advance(8_000), 1), []);
+}
+
+#[test]
+fn an_outage_of_the_noes_expels_nobody() {
+    let mut call = call_of(7, 7);
+    move_to_expel(&mut call, 0, 6);
+    call.vote("1,2", true).vote("3,4", false).advance(500).split(&["3,4", "0-2,5,6"]);
+    assert!(call.advance(6_000).heal().advance(4_000).is_call_of("0-6"));
+    call.vote("5", true).becomes_call_of("0-5", 3_000);
+}
+
+#[test]
+fn nor_does_that_of_the_undecided_spare_anybody() {
+    let mut call = call_of(5, 5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).vote("2", false).advance(500).make("3", "kill").advance(4_000);
+    call.restart("3", "intact").advance(4_000).vote("3", true).becomes_call_of("0-3", 3_000);
+}
+
+#[test]
+fn whoever_recalls_a_vote_that_a_blackout_has_ended_is_told() {
+    let mut call = call_of(5, 5);
+    move_to_expel(call.make("2,3", "pause"), 0, 4);
+    let events = call.make("0-4", "kill").restart("0-4", "intact").advance(20_000).take_events();
+    assert!(
+        events.iter().any(|it| matches!(it, (0, Event::Poll(Poll { outcome: Some(false), .. }))))
+    );
+}
+
+/// Blackouts put the regroup of peer 4 first, and it has admitted peer 5.
+#[test]
+fn one_person_admits_nobody_by_ranking_first_in_a_merge_and_the_newcomer_is_told() {
+    let mut call = Incident::by_hand(6);
+    gather(&mut call, 5, true);
+    call.advance(1_000).restart("0-4", "intact").advance(5_000);
+    call.split(&["0-3", "4,5"]).advance(6_000).command(4, Peer::regroup).unwrap();
+    let ticket = call.advance(1_000).invite(4);
+    call.join("5", &ticket).advance(1_000).vote("4", true).becomes_call_of("4,5", 2_000);
+    (0..2).for_each(|_| _ = call.restart("0-3", "intact").advance(5_000));
+    let stranger = call.heal().device(5);
+    for voter in (0..4).cycle().take(160) {
+        for poll in polls(call.advance(250), voter).iter().filter(|it| it.mine.is_none()) {
+            _ = call.command(voter, |peer, now, id| {
+                peer.vote(now, id, poll.id, poll.subject != stranger)
+            });
+        }
+    }
+    assert_eq!((call.last_played_if_any(5, 0), call.members(0)), (None, vec![0, 1, 2, 3, 4]));
+    let denied = muster_node::Refusal::Denied;
+    assert!(
+        call.take_events()
+            .iter()
+            .any(|it| matches!(it, (5, Event::Refused(why)) if *why == denied))
+    );
+}
+
+#[test]
+fn a_ticket_that_is_used_after_its_cancel_gets_nobody_in_by_a_merge() {
+    for (is_cancelled, is_old) in [(true, true), (false, true), (true, false)] {
+        let mut call = call_of(5, 6);
+        let old = call.advance(1_000).invite(3);
+        call.split(&["0-2", "3-5"]).advance(5_000);
+        if is_cancelled {
+            call.command(0, Peer::cancel_tickets).unwrap();
+        }
+        (3..5).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+        let new = call.advance(1_000).invite(3);
+        call.join("5", if is_old { &old } else { &new })
+            .within(5_000, |it| it.members(3) == [3, 4, 5]);
+        let members = call.heal().advance(20_000).members(0);
+        assert_eq!(members.len(), if is_cancelled && is_old { 5 } else { 6 });
+    }
+}
+
+#[test]
+fn whoever_has_expelled_an_absentee_alone_is_heard_while_the_rest_are_asked() {
+    let mut call = call_of(5, 5);
+    call.make("4", "kill").split(&["0-2", "3"]).advance(5_000).command(3, Peer::regroup).unwrap();
+    move_to_expel(call.advance(1_000), 3, 4);
+    assert_eq!(polls(call.heal().becomes_call_of("0-3", 10_000).advance(1_000), 0).len(), 1);
+}
+
+#[test]
+fn a_restart_keeps_the_callsigns_of_those_who_are_away() {
+    let mut call = Incident::by_hand(4);
+    gather(call.issue_cards("0-3", &[]), 4, false);
+    let away = call.advance(2_000).device(3);
+    call.make("3", "kill").advance(4_000).restart("0", "intact").advance(2_000);
+    assert!(call.command(0, |peer, _, id| peer.callsign(id, &away).is_some()));
 }

@@ -22,6 +22,7 @@ use self::warning::Warnings;
 use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers, Showing};
+use crate::record::{Callsigns, RecordItem};
 use crate::tuning::{MOVE_AGAIN, SHOW_AFTER, SHOW_AGAIN};
 use crate::{Motion, Output, Refusal, Standing, View, ViewNumber};
 
@@ -91,7 +92,22 @@ impl Membership {
 
     /// The callsign on the credential that `device` has shown here, even if it has gone since.
     pub fn callsign(&self, device: &DeviceId) -> Option<&crate::Name> {
-        Some(&self.enrolment.acquaintances.verified.get(device)?.callsign)
+        let shown = self.enrolment.acquaintances.verified.get(device);
+        shown.map(|it| &it.callsign).or(self.notes.callsigns.get(device))
+    }
+
+    /// Has the write of `view` hold the callsigns that are new, for those who are away at our next start.
+    pub(super) fn save_callsigns(&mut self, view: &View) {
+        let is_listed = |it: &DeviceId| view.seat(it).is_some() || view.absentee(it).is_some();
+        let saved = &mut self.notes.callsigns;
+        saved.retain(|device, _| is_listed(device));
+        let shown = self.enrolment.acquaintances.verified.values();
+        let new = shown.filter(|it| !saved.contains_key(&it.device) && is_listed(&it.device));
+        let new = Callsigns::from_iter(new.map(|it| (it.device, it.callsign.clone())));
+        if !new.is_empty() {
+            saved.extend(new.clone());
+            self.save(RecordItem::Callsigns(new), None);
+        }
     }
 
     /// The seats that are known to have no card of our organisation under the names they show.
@@ -143,6 +159,7 @@ impl Membership {
             }
         }
         self.offer_notices(now, net, view);
+        self.ask_for_hosts(now, net, view);
         self.close_exposed_tickets(now, view);
     }
 
@@ -253,6 +270,8 @@ impl Membership {
                 return self.handle_warnings(now, net, (device, from), notices);
             }
             Papers::Warned(subjects) => return self.handle_warned(from, &subjects),
+            Papers::WhoseGuest => return self.name_host(now, net, from),
+            Papers::GuestOf(host) => return self.handle_host(device, host),
             Papers::Share(share) => return self.handle_share(now, net, (device, from), share),
             Papers::Shared(summary, wanted) => {
                 return self.handle_shared(now, net, from, (summary, wanted));
@@ -293,6 +312,8 @@ impl Membership {
             | Papers::Out(_)
             | Papers::Warn(_)
             | Papers::Warned(_)
+            | Papers::WhoseGuest
+            | Papers::GuestOf(_)
             | Papers::Share(_)
             | Papers::Shared(..)
             | Papers::NoCard => {}

@@ -186,11 +186,12 @@ impl Membership {
             // Whoever answers there is judged like anybody else.
             return way.addresses().take(1).for_each(|at| self.knock_soon(now, at));
         };
-        let lead = match self.notes.vouchers.of(&voucher.ticket) {
-            None => Lead::Headed,
-            Some(_) => Lead::Merge,
-        };
-        self.notes.vouchers.add(voucher);
+        let is_new =
+            self.notes.vouchers.of(&voucher.ticket).is_none() && !self.has_come_uninvited(view);
+        let lead = if is_new { Lead::Headed } else { Lead::Merge };
+        if is_new {
+            self.notes.vouchers.add(voucher);
+        }
         self.merger.handle_led(now);
         match self.heading().copied() {
             Some(heading) if heading.to == way.call() => {

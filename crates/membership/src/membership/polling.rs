@@ -12,7 +12,7 @@ use super::Membership;
 use crate::message::Message;
 use crate::polls::{Opinion, PollNews, Sending, is_done};
 use crate::presence::{Reach, has_quorum};
-use crate::tuning::{FEW, POLL_LIFE, REPEAT_EVERY};
+use crate::tuning::{FEW, POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
 use crate::{Event, MAX_MEMBERS, Motion, Seat, View};
 
 /// What a member says of a question.
@@ -28,6 +28,8 @@ pub(crate) enum PollWord {
     Lost(Duration, Vec<(DeviceId, Signature)>),
     /// The sender's no to an expulsion that it saw fail this long ago.
     Refused(Duration, Signature),
+    /// The sender has the expulsion open, and has not answered.
+    Undecided,
 }
 
 impl Membership {
@@ -52,6 +54,7 @@ impl Membership {
                     self.tell_of_loss(now, net, question, sender.1);
                 }
             }
+            PollWord::Undecided => self.tell_of_loss(now, net, question, sender.1),
             PollWord::Open(left, answer) => {
                 // The noes of a lost vote are repeated, and must not put it to whoever has come since.
                 // And only a knock says that a newcomer is still there.
@@ -68,7 +71,7 @@ impl Membership {
             PollWord::Refused(ago, no) => {
                 let is_old = self.polls.is_insisted_on_after(id, before(now, ago));
                 if is_old && !self.shuts_out(&sender.0) {
-                    self.close_as_lost(now, question, ago, &sender.0);
+                    self.close_as_lost(now, net, question, ago, &sender.0);
                 } else if self.polls.knows(id) && self.polls.open(now, question) {
                     self.hear_member(question, sender, Some((false, no)));
                 }
@@ -82,16 +85,42 @@ impl Membership {
                 }
                 // The subject may be the last who knows, but must show the noes.
                 if sender.0 != question.subject || self.polls.was_defeated(id) {
-                    self.close_as_lost(now, question, ago, &sender.0);
+                    self.close_as_lost(now, net, question, ago, &sender.0);
                 }
             }
         }
     }
 
-    fn close_as_lost(&mut self, now: Time, question: &Question, ago: Duration, witness: &DeviceId) {
+    fn close_as_lost(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        question: &Question,
+        ago: Duration,
+        witness: &DeviceId,
+    ) {
         // Whoever came after an expulsion had failed has asked under the same id, and takes the next.
         if self.polls.close_as_lost(before(now, ago), question.id, witness) {
+            // So do those to whom it has just put the old one.
+            for voice in Vec::from_iter(self.others_in_touch().map(|seat| seat.voice)) {
+                self.tell_of_loss(now, net, question, voice);
+            }
             _ = self.expel_as(now, question.subject, Some(&question.name));
+        }
+    }
+
+    /// Whoever has answered repeats that, and is told if the vote is over. The rest must ask.
+    fn ask_if_lost(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let mut open = self.polls.open_expulsions(&self.me.0);
+        open.retain(|(question, ours)| ours.is_none() && !question.upholds());
+        if open.is_empty() || now >= self.recall.asks_at {
+            self.recall.asks_at = now + POLL_REPEAT * (1 + view.seats.len() / FEW) as u32;
+            for (question, _) in open {
+                let others = Vec::from_iter(self.others_in_touch().map(|seat| seat.voice));
+                if let Some(anybody) = others.get(self.random.below(others.len().max(1))) {
+                    self.send(now, net, *anybody, Message::Poll(question, PollWord::Undecided));
+                }
+            }
         }
     }
 
@@ -197,7 +226,7 @@ impl Membership {
         polls.strike_yeses(|member| self.has_no_say(member));
         self.polls = polls;
         let seats = self.presence.seats();
-        self.polls.follow_seat(view, &self.me.0);
+        self.polls.follow_seat(now, view, &self.me.0);
         // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
         let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
         let is_newest = level.count() >= view.majority();
@@ -208,12 +237,13 @@ impl Membership {
         }
         let members = self.polls.is_a_bar_contested().then_some(&view.seats).into_iter().flatten();
         let (mut guests, shut_out): (Vec<_>, Vec<_>) =
-            members.map(|it| it.device).partition(|it| self.may_hear(it));
+            members.map(|it| it.device).partition(|it| self.is_in_good_standing(it));
         // On a channel, the barred can open a call and invite as many as they like.
         guests.retain(|it| view.charter.channel.is_some() && self.has_shown_no_card(it));
         let PollNews { changed, pardoned, repeats } =
             self.polls.update(now, view, &self.me.0, [&shut_out, &guests]);
         self.barring.pardoned.extend(pardoned);
+        self.ask_if_lost(now, net, view);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         if self.holds_the_tally(view) && (!repeats.is_empty() || now >= self.recall.hands_back_at) {
             self.hand_answers_back(now, net, view);

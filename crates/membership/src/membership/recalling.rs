@@ -1,24 +1,26 @@
 //! Votes to expel that outlive a restart or a closing.
 //!
 //! A saved answer has no age. Its vote may have been lost while the device was off, and a later one
-//! may have the same id. So it is given again only on the leader's word that every member of one view
-//! recalls the question as open there. A member who still counts it hands it back anyway.
+//! may have the same id. So it is given again only on the leader's word that the question was open in one view:
+//! all its members recall that, or a majority who had not said no. A member who still counts an answer
+//! hands it back anyway.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Time};
-use muster_consensus::{Change, Mandate, Question, Step};
+use muster_consensus::{Change, Mandate, Parting, Question, Step};
 use muster_keys::Holder;
 use muster_net::Net;
 
 use super::Membership;
+use crate::limits::MAX_POLLS;
 use crate::message::Message;
 use crate::polls::is_done;
 use crate::record::Expulsions;
 use crate::tuning::{POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
-use crate::{PollId, SeatKey, View};
+use crate::{Event, Poll, PollId, SeatKey, View};
 
 /// How often a peer that has its seat asks about the votes that it recalls, before it forgets them.
 const TRIES: u32 = 10;
@@ -37,12 +39,14 @@ pub(super) struct Recall {
     strangers: Vec<DeviceId>,
     /// The answers that we have brought from there, until enough of its members are here.
     brought: Vec<(PollId, bool)>,
-    /// Who recalls each, as far as they have told us.
-    recalled_by: BTreeMap<PollId, BTreeSet<DeviceId>>,
+    /// Who recalls each in each view, as far as they have told us, and whether they could still say yes.
+    recalled_by: BTreeMap<(PollId, Digest), BTreeMap<DeviceId, bool>>,
     tries: u32,
     due: Time,
     /// When others are next shown the answers that they may have forgotten.
     pub hands_back_at: Time,
+    /// When we next ask whether the votes that our person has not answered are over.
+    pub asks_at: Time,
 }
 
 impl Recall {
@@ -73,7 +77,16 @@ impl Membership {
     pub fn answer_again(&mut self, now: Time, earlier: &Self) {
         let Some(view) = earlier.view() else { return };
         self.recall = Recall::new(earlier.open_expulsions(view), view);
-        self.note_leavers(view);
+        self.note_leavers(earlier);
+        // That call went on without us, and those who saw how its votes ended have restarted.
+        let has_missed = |(call, at): &(_, Parting)| {
+            *call == earlier.call && at.number > earlier.polls.last_seated_in()
+        };
+        let has_signed =
+            self.view().and_then(|it| it.seat(&self.me.0)).is_some_and(|it| it.since.0 == 1);
+        if !has_signed && self.ancestors().any(has_missed) {
+            return;
+        }
         for (question, answer) in earlier.polls.open_expulsions(&self.me.0) {
             let left = earlier.polls.time_left(now, question.id, view);
             if let Some(yes) = answer.filter(|_| self.take_up(now, &question, left)) {
@@ -107,14 +120,37 @@ impl Membership {
         if recall.asked.is_empty() || view.seat_of(self.me).is_none() || now < recall.due {
             return;
         } else if recall.tries == TRIES {
-            return *recall = Recall::default();
+            return self.give_up_recall(view);
         }
         recall.tries += 1;
         // The leader may not have entered a successor yet.
         recall.due = now + if recall.tries == 1 { REPEAT_EVERY } else { POLL_REPEAT };
         let leader = view.seat(&view.leader).expect("a leader is listed").incarnation;
-        for (question, _) in recall.asked.clone() {
-            self.send(now, net, leader, Message::Recall(question.id, basis));
+        let majority = (recall.members.len() / 2 + 1) as u16;
+        for (question, ours) in recall.asked.clone() {
+            let enough = (ours != Some(false) && question.subject != self.me.0).then_some(majority);
+            self.send(now, net, leader, Message::Recall(question.id, basis, enough));
+        }
+    }
+
+    /// Tells the person of each vote that has not come back.
+    fn give_up_recall(&mut self, view: &View) {
+        for (question, mine) in std::mem::take(&mut self.recall).asked {
+            if !(question.upholds() || self.polls.knows(question.id)) {
+                let Question { id, motion, subject, name, .. } = question;
+                let (yes, no, needed, outcome) = (0, 0, view.majority(), Some(false));
+                self.emit(Event::Poll(Poll {
+                    id,
+                    motion,
+                    subject,
+                    name,
+                    yes,
+                    no,
+                    needed,
+                    mine,
+                    outcome,
+                }));
+            }
         }
     }
 
@@ -124,20 +160,33 @@ impl Membership {
         net: &mut dyn Net,
         view: &View,
         member: Holder,
-        (id, basis): (PollId, Digest),
+        (id, basis, enough): (PollId, Digest, Option<u16>),
     ) {
         if view.seat_of(member).is_none() {
             return;
         }
-        let ours = self.recall.find(id).filter(|_| self.recall.basis == Some(basis));
-        let Some(subject) = ours.map(|(question, _)| question.subject) else { return };
+        let is_ours = self.recall.basis == Some(basis);
+        let subject =
+            self.recall.find(id).filter(|_| is_ours).map(|(question, _)| question.subject);
         let Recall { members, strangers, recalled_by, .. } = &mut self.recall;
-        let recalled_by = recalled_by.entry(id).or_default();
-        let is_news = member.0 != subject && recalled_by.insert(member.0);
-        let mut witnesses = members.iter().filter(|it| **it != subject && !strangers.contains(it));
-        if is_news && witnesses.all(|it| recalled_by.contains(it)) {
-            let told = view.seats.iter().filter(|seat| recalled_by.contains(&seat.device));
-            for seat in Vec::from_iter(told) {
+        if recalled_by.len() > MAX_POLLS {
+            recalled_by.clear();
+        }
+        let recalled_by = recalled_by.entry((id, basis)).or_default();
+        if recalled_by.insert(member.0, enough.is_some()).is_some() {
+            return;
+        }
+        let mut witnesses =
+            members.iter().filter(|it| Some(**it) != subject && !strangers.contains(it));
+        let willing = recalled_by.values().filter(|it| **it).count();
+        let enough = enough.map(usize::from).or(is_ours.then_some(members.len() / 2 + 1));
+        if enough.is_some_and(|enough| willing >= enough)
+            || subject.is_some() && witnesses.all(|it| recalled_by.contains_key(it))
+        {
+            let is_told = |it: &DeviceId| {
+                *it == member.0 || recalled_by.contains_key(it) && !self.polls.knows(id)
+            };
+            for seat in Vec::from_iter(view.seats.iter().filter(|seat| is_told(&seat.device))) {
                 self.send(now, net, seat.incarnation, Message::StillOpen(id));
             }
         }

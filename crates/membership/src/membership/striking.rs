@@ -4,28 +4,37 @@
 use muster_consensus::{Absentee, Act, Seats};
 
 use super::Membership;
-use crate::{View, ViewNumber};
+use crate::{Memento, View, ViewNumber};
 
 impl Membership {
     /// Notes who hung up in the branch that we come from, after their last seat in this one.
-    pub(super) fn note_leavers(&mut self, earlier: &View) {
-        let Some(view) = self.view() else { return };
+    pub fn note_leavers(&mut self, earlier: &Self) {
+        let Some((view, earlier)) = self.view().cloned().zip(earlier.view()) else { return };
         let has_left_since = |dropped: &Absentee, left: &Absentee| {
-            dropped.since <= parting(earlier, view) && left.since > parting(view, earlier)
+            dropped.since <= parting(earlier, &view) && left.since > parting(&view, earlier)
         };
-        let leavers = earlier.absent.iter().filter(|left| {
-            !left.dropped && view.absentee(&left.device).is_some_and(|it| has_left_since(it, left))
-        });
-        self.barring.leavers = leavers.map(|left| left.device).collect();
+        for left in earlier.absent.iter().filter(|left| !left.dropped) {
+            if let Some(gone) =
+                view.absentee(&left.device).filter(|it| it.dropped && has_left_since(it, left))
+                && !self.has_hung_up(gone)
+            {
+                self.remember(gone.device, Memento::HungUp(self.call, gone.since));
+            }
+        }
+    }
+
+    fn has_hung_up(&self, gone: &Absentee) -> bool {
+        self.remembered(|it| &it.leavers).contains(&(gone.device, self.call, gone.since))
     }
 
     /// Asks for a view that lists them as having hung up, until one does or they are back.
     pub(super) fn strike_leavers(&mut self, view: &View) {
-        self.barring.leavers.retain(|device| view.dropped(device));
-        if !self.barring.leavers.is_empty() {
-            let dropped = view.absent.iter().filter(|gone| gone.dropped).zip(0..);
-            let struck = dropped.filter(|(gone, _)| self.barring.leavers.contains(&gone.device));
-            let act = Act::Strike(view.number, Seats::from_iter(struck.map(|(_, place)| place)));
+        let dropped = view.absent.iter().filter(|gone| gone.dropped).zip(0..);
+        let struck = Seats::from_iter(
+            dropped.filter(|(gone, _)| self.has_hung_up(gone)).map(|(_, place)| place),
+        );
+        if !struck.is_empty() {
+            let act = Act::Strike(view.number, struck);
             self.acts.sign(self.call, act, &self.who.identity);
         }
     }

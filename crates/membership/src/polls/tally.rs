@@ -17,6 +17,10 @@ pub(super) struct PollTally {
     pub answers: BTreeMap<DeviceId, Opinion>,
     /// The life of each member that has shown that it knows its own answer.
     pub known_to: BTreeMap<DeviceId, Incarnation>,
+    /// Those who have restarted since their yes, and have yet to repeat it. They may have said no since.
+    pub unrepeated: BTreeSet<DeviceId>,
+    /// Nobody is left who could say how it has ended. It is opened anew if it has not.
+    pub is_given_up: bool,
     /// The members whose devices put the question, and leave the answer to the people.
     pub askers: BTreeSet<DeviceId>,
     pub opened_at: Time,
@@ -62,6 +66,8 @@ impl PollTally {
             question,
             answers: BTreeMap::new(),
             known_to: BTreeMap::new(),
+            unrepeated: BTreeSet::new(),
+            is_given_up: false,
             askers: BTreeSet::new(),
             opened_at: now,
             lapses_at: now + POLL_LIFE,
@@ -114,7 +120,22 @@ impl PollTally {
 
     pub fn condemns(&self, view: &View) -> bool {
         self.question.motion == Motion::Expel
-            && (self.stands() || self.said(view, true).count() >= view.majority())
+            && (self.stands() || self.said(view, true).count() >= self.needed(view))
+    }
+
+    /// The answers, if any, of those who were asked and have dropped out. They may yet come back, and an
+    /// outage must not decide a person's question either way.
+    fn away(&self, view: &View) -> impl Iterator<Item = Option<bool>> {
+        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| &gone.device);
+        let asked =
+            dropped.filter(|it| self.were_asked.contains_key(it) || self.answers.contains_key(it));
+        asked.map(|it| self.answer_of(it))
+    }
+
+    /// How many yeses carry it: a majority of `view`, and of the noes that are away.
+    pub fn needed(&self, view: &View) -> usize {
+        let noes = self.away(view).filter(|it| *it == Some(false) && !self.guards_a_bar());
+        (view.seats.len() + noes.count()) / 2 + 1
     }
 
     /// The people's decision stands for as long as something holds it up.
@@ -136,7 +157,14 @@ impl PollTally {
     pub fn follow(&mut self, view: &View) {
         self.most_asked = self.most_asked.max(self.asked(view).count());
         let asked = view.seats.iter().filter(|seat| seat.device != self.question.subject);
-        self.were_asked.extend(asked.map(|seat| (seat.device, seat.since)));
+        for seat in asked {
+            let is_reseated = self.were_asked.insert(seat.device, seat.since) != Some(seat.since);
+            if is_reseated
+                && self.known_to.get(&seat.device).is_some_and(|life| *life != seat.incarnation)
+            {
+                self.unrepeated.insert(seat.device);
+            }
+        }
     }
 
     /// Whether the noes, with those of members who have gone, left no majority in the longest list.
@@ -192,10 +220,9 @@ impl PollTally {
                 self.said(view, true).count() < view.majority() && self.is_refused(view, shut_out)
             }
             noes => {
-                // Whoever has said yes and dropped out may yet come back.
-                let away = self.answers.iter().filter(|(it, (yes, _))| *yes && view.dropped(it));
-                let away = away.count();
-                2 * (self.asked(view).count() - noes + away) <= view.seats.len() + away
+                let may_agree = self.away(view).filter(|it| *it != Some(false)).count();
+                2 * (self.asked(view).count() - noes + may_agree)
+                    <= view.seats.len() + self.away(view).count()
             }
         }
     }
@@ -217,7 +244,7 @@ impl PollTally {
             name,
             yes: self.said(view, true).count(),
             no: self.said(view, false).count(),
-            needed: view.majority(),
+            needed: self.needed(view),
             mine: self.answer_of(me),
             outcome: self.closed.map(|(_, carried)| carried),
         }

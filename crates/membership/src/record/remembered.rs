@@ -6,6 +6,8 @@ use std::sync::Arc;
 use muster_base::{CallId, DeviceId, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::ViewNumber;
+
 /// What the device remembers of each channel or family of calls, by its gate or its oldest call.
 pub type ChannelBars = Arc<BTreeMap<CallId, Remembered>>;
 
@@ -27,6 +29,17 @@ pub struct Remembered {
     pub holders: Vec<(DeviceId, DeviceId)>,
     /// Tickets, each with a revoked device that has never been given its secret.
     pub withheld: Vec<(DeviceId, DeviceId)>,
+    /// Who has hung up in a relative, since the seat that this view of this call gave it.
+    pub leavers: Vec<(DeviceId, CallId, ViewNumber)>,
+    /// Guests of the barred, and this device if it is anybody's guest, each with who invited it.
+    pub hosts: Vec<(DeviceId, DeviceId)>,
+}
+
+impl Remembered {
+    /// Who invited `guest`, if it is among the [`Self::hosts`].
+    pub fn host_of(&self, guest: &DeviceId) -> Option<DeviceId> {
+        self.hosts.iter().find(|it| it.0 == *guest).map(|(_, host)| *host)
+    }
 }
 
 /// A change in what is [`Remembered`] of one device or ticket. Homes before format 6 have a `bool`
@@ -53,4 +66,8 @@ pub enum Memento {
     Holds(DeviceId),
     /// It is revoked, and has never been given the secret of this ticket.
     Lacks(DeviceId),
+    /// See [`Remembered::leavers`].
+    HungUp(CallId, ViewNumber),
+    /// See [`Remembered::hosts`]. `None` takes it off that list.
+    GuestOf(Option<DeviceId>),
 }

@@ -38,6 +38,11 @@ impl Peer {
         membership.map(|membership| membership.revoked_listeners()).unwrap_or_default()
     }
 
+    /// Whether it has been shown its own notice, so that nobody takes its word for another.
+    pub fn is_revoked(&self) -> bool {
+        self.calls.branches().any(|it| it.membership.is_disowned())
+    }
+
     /// Takes notices from a file or a message, and passes them on in every call. Any that the
     /// device's own organisation did not sign is ignored.
     pub fn take_notices(&mut self, notices: impl IntoIterator<Item = Notice>) {

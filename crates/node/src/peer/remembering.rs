@@ -132,6 +132,8 @@ impl Peer {
             Memento::Suspected => held.suspects.contains(device),
             Memento::Cleared => !held.suspects.contains(device),
             Memento::Revoked => true,
+            Memento::HungUp(call, since) => held.leavers.contains(&(*device, *call, *since)),
+            Memento::GuestOf(host) => held.host_of(device) == *host,
             Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
             Memento::Lacks(ticket) => held.withheld.contains(&(*ticket, *device)),
         };
@@ -149,6 +151,11 @@ impl Peer {
             Memento::Suspected => add(&mut held.suspects, *device),
             Memento::Cleared => set(&mut held.suspects, *device, false),
             Memento::Revoked => {}
+            Memento::HungUp(call, since) => add(&mut held.leavers, (*device, *call, *since)),
+            Memento::GuestOf(host) => {
+                held.hosts.retain(|(guest, _)| guest != device);
+                host.iter().for_each(|host| add(&mut held.hosts, (*device, *host)));
+            }
             Memento::Holds(ticket) => add(&mut held.holders, (*ticket, *device)),
             Memento::Lacks(ticket) => add(&mut held.withheld, (*ticket, *device)),
         }

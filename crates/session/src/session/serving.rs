@@ -94,8 +94,10 @@ impl Session {
             }
             ControlRequest::Network => ControlReply::Now(self.network(cx)),
             ControlRequest::Notices(notices) => {
+                let is_in_vain =
+                    cx.peer.is_revoked() && notices.iter().any(|it| it.device != self.device);
                 cx.peer.take_notices(notices);
-                return Ok(());
+                return if is_in_vain { Err(Failure::revoked_messenger()) } else { Ok(()) };
             }
             ControlRequest::Sync => {
                 fail_unless_kept(cx, sink);

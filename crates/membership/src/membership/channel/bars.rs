@@ -22,12 +22,11 @@ pub(in crate::membership) struct Barring {
     mementos: Vec<(DeviceId, Memento)>,
     /// See [`Membership::take_pardons`].
     pub pardoned: Vec<DeviceId>,
-    /// See [`Membership::note_leavers`].
-    pub leavers: Vec<DeviceId>,
+    pub(super) hosts: super::hosts::Hosts,
     /// Whom the people of this call have been asked about.
     asked: BTreeSet<DeviceId>,
     /// The bars that we have from their vote alone.
-    voted_here: BTreeSet<DeviceId>,
+    pub(super) voted_here: BTreeSet<DeviceId>,
     /// See [`Membership::suspect`].
     suspects: BTreeSet<DeviceId>,
 }
@@ -40,6 +39,7 @@ impl Membership {
         if is_restored {
             self.barring.suspects = self.remembered(|it| &it.suspects).iter().copied().collect();
         }
+        self.note_outcasts();
     }
 
     /// What the device is to remember of this call's family.
@@ -57,11 +57,14 @@ impl Membership {
         root.or(self.post.as_ref().map(|post| post.gate)).unwrap_or(self.call)
     }
 
-    /// The members whom the channel has barred, and this call has not.
+    /// The members whom the channel has barred and this call has not, and their guests.
     pub fn barred_listeners(&self) -> impl Iterator<Item = DeviceId> {
         let seated = |device: &DeviceId| self.view().is_some_and(|it| it.seat(device).is_some());
         let suspects = self.barring.suspects.iter().filter(|it| !self.lasting_bars().contains(it));
-        self.lasting_bars().iter().chain(suspects).copied().filter(seated)
+        let guests = self.remembered(|it| &it.hosts).iter().map(|(guest, _)| guest);
+        let guests = guests
+            .filter(|it| self.is_guest_of_the_barred(it) && !self.lasting_bars().contains(it));
+        self.lasting_bars().iter().chain(suspects).chain(guests).copied().filter(seated)
     }
 
     /// Notes whom a member has named as barred, as this call is left for its closing's successor. That
@@ -162,7 +165,13 @@ impl Membership {
         if self.who.probe.breaks(crate::Sabotage::IgnoreWarnings) && self.who.card.is_none() {
             return true;
         }
-        !self.shuts_out(device) && !self.barring.suspects.contains(device)
+        self.is_in_good_standing(device) && !self.may_be_their_guest(device)
+    }
+
+    pub(in crate::membership) fn is_in_good_standing(&self, device: &DeviceId) -> bool {
+        !(self.shuts_out(device)
+            || self.barring.suspects.contains(device)
+            || self.is_guest_of_the_barred(device))
     }
 
     /// Those whom our last vote would expel.
@@ -184,7 +193,7 @@ impl Membership {
         named.filter(|device| self.shuts_out(device) && seen.insert(*device)).collect()
     }
 
-    fn lasting_bars(&self) -> &[DeviceId] {
+    pub(super) fn lasting_bars(&self) -> &[DeviceId] {
         self.remembered(|it| &it.barred)
     }
 

@@ -75,7 +75,7 @@ impl Membership {
     }
 
     /// Whether a member has shown this device that it is revoked.
-    pub(in crate::membership) fn is_disowned(&self) -> bool {
+    pub fn is_disowned(&self) -> bool {
         self.enrolment.warnings.own.is_some() || self.revoked(&self.me.0)
     }
 

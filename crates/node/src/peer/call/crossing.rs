@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Time, ms};
 use muster_membership::{
-    Bars, CommandError, Ending, Event, Lead, Phase, Refusal, Regrouping, TELL_BY, Ticket, Trace,
+    Bars, CommandError, Ending, Event, Lead, Membership, Phase, Refusal, Regrouping, TELL_BY,
+    Ticket, Trace,
 };
 use muster_net::Past;
 
@@ -267,6 +268,8 @@ impl Call {
             }
             if lacks_ticket {
                 self.ask_for_ticket(cx, to, Refusal::Apart);
+            } else if matches!(refusal, Refusal::Denied | Refusal::Unanswered) {
+                cx.actions.push_back(Action::Event(from, Event::Refused(refusal)));
             }
         } else if trial.is_over() || is_news {
             self.needs_ticket = lacks_ticket.then_some(to).or(self.needs_ticket);
@@ -292,6 +295,7 @@ impl Crossing {
         }
         trial.lend(|it, net| it.renew_ticket(cx.now, net, &own.membership));
         trial.membership.note_disk_of(&own.membership);
+        trial.membership.note_leavers(&own.membership);
         let status = trial.membership.status(cx.now);
         let is_merge = matches!(self.cause, Cause::Merge(_));
         // Our own full disk may be what freezes it, and those whom we follow are there.
@@ -310,11 +314,18 @@ impl Crossing {
                 cause => cause == Cause::Regroup,
             };
             unite(cx, own, trial, is_asked).unwrap_or(Outcome::Arrived)
-        } else if is_merge || own.membership.ranks_after(&trial.membership) {
+        } else if self.gives_way(&own.membership, &trial.membership) {
             self.merge(cx, own, trial).unwrap_or(Outcome::Arrived)
         } else {
             self.merge(cx, trial, own).unwrap_or(Outcome::Fetched)
         }
+    }
+
+    /// Whether `own` is to go into `trial`, and not the other way round.
+    fn gives_way(&self, own: &Membership, trial: &Membership) -> bool {
+        let is_fetched = || own.would_be_overruled_by(trial);
+        (matches!(self.cause, Cause::Merge(_)) || own.ranks_after(trial))
+            && (own.may_be_headed() || !is_fetched())
     }
 
     /// How it ends, if the trial is getting nowhere.
@@ -415,7 +426,14 @@ fn unite(cx: &mut Context, loser: &Branch, winner: &mut Branch, is_asked: bool) 
     // Last night's bars are put to the people, but keep nobody out of this morning's call.
     let are_old = loser.membership.is_alone_on_channel()
         && ours.barred.iter().all(|device| theirs.seat(device).is_none());
-    let bars = if is_asked || are_old { Bars::United } else { bars };
+    // Nor do one person's keep newcomers from it. Each device shuts those out until the people have answered.
+    let may_follow = loser.membership.may_leave_its_bars_for(&theirs)
+        || loser.membership.heading().is_some_and(|it| it.to == winner.id());
+    let bars = if is_asked || are_old || may_follow && bars != Bars::TooMany {
+        Bars::United
+    } else {
+        bars
+    };
     winner.awaits_bars = bars != Bars::United;
     match bars {
         Bars::United => None,

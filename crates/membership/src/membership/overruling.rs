@@ -1,0 +1,49 @@
+//! What a few have decided by themselves must not bind the rest at a merge, whichever branch ranks first.
+
+use super::Membership;
+use crate::{Memento, View, ViewNumber};
+
+impl Membership {
+    /// Notes if a relative's ticket has led our person here. That relative may have cancelled it by then.
+    pub(super) fn note_old_ticket(&mut self) {
+        let given =
+            self.invitation.given().filter(|it| it.call() != self.call && !self.disk.has_record());
+        if let Some(ticket) = given.map(|it| it.secret.key().device()) {
+            self.remember(self.me.0, Memento::Holds(ticket));
+        }
+    }
+
+    /// Whether nobody here has invited our person, so that their own ticket must admit them at a merge.
+    pub(super) fn has_come_uninvited(&self, view: &View) -> bool {
+        view.tickets
+            .iter()
+            .any(|open| self.remembered(|it| &it.holders).contains(&(*open, self.me.0)))
+    }
+
+    /// Whether a move into `relative` would let its fewer people expel one of ours, or admit somebody
+    /// about whom ours must be asked. An ancestor has decided with a majority of the call that we were in.
+    pub fn would_be_overruled_by(&self, relative: &Self) -> bool {
+        let Some((ours, theirs)) = self.view().zip(relative.view()) else { return false };
+        let is_ours = |device| ours.seat(device).is_some() || ours.dropped(device);
+        let others =
+            Vec::from_iter(theirs.seats.iter().filter(|it| ours.seat(&it.device).is_none()));
+        let voters = ours.seats.iter().filter(|it| !theirs.barred.contains(&it.device));
+        let expels =
+            theirs.barred.iter().any(|it| ours.seat(it).is_some() && self.warning_of(it).is_none());
+        let admits = ours.charter.ask && others.iter().any(|it| !is_ours(&it.device));
+        (expels || admits)
+            && others.len() < voters.count()
+            && !(theirs.charter.ancestors.is_empty() || self.descends_from(relative.call))
+    }
+
+    /// Whether all here but one have come since the last expulsion. Such bars hold up no move into
+    /// `relative`, but for that of the person who voted them, if one of the barred has a seat there.
+    pub fn may_leave_its_bars_for(&self, relative: &View) -> bool {
+        self.view().is_some_and(|view| {
+            let (since, hearsay) = (view.course.since, self.remembered(|it| &it.hearsay));
+            since > ViewNumber(1)
+                && view.seats.iter().filter(|seat| seat.since <= since).count() <= 1
+                && view.barred.iter().all(|it| hearsay.contains(it) || relative.seat(it).is_none())
+        })
+    }
+}
