@@ -228,10 +228,10 @@ fn a_restart_forgets_nobody_who_was_named_as_barred_at_a_closing() {
 
 #[test]
 fn one_persons_bar_keeps_no_newcomers_from_the_channel() {
-    muster_known::issue("One person's bar keeps two calls apart", "still apart", || {
-        let mut site = newcomers_with_one_persons_bar();
-        assert!(site.vote("1,2", false).advance(30_000).hears(0, 4), "they are still apart");
-    });
+    let mut site = newcomers_with_one_persons_bar();
+    assert!(site.all_hear("1,2,4-7") && site.hears(4, 0), "they are still apart");
+    never_hears(site.vote("1,2", false), 0, &[3, 4, 5, 6, 7], 3_000);
+    assert!(site.vote("4,5", false).advance(3_000).hears(0, 4), "the bar is not lifted");
 }
 
 #[test]
