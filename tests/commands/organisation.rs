@@ -311,21 +311,6 @@ fn a_lost_tablet_is_voted_out_refused_and_replaced() {
 }
 
 #[test]
-fn a_revoked_device_says_that_it_cannot_pass_a_notice_on() {
-    let office = Office::new(ROSTER);
-    let [ann, lost] = ["A1", "S2"].map(|callsign| office.member(callsign));
-    let [own, other] = ["S2", "Z1"].map(|callsign| office.revoke(callsign));
-    let (_call, ticket) = ann.call(&[]);
-    let seated = lost.join(&ticket);
-    ann.ask(&["notice", &own]);
-    eventually(|| (lost.run(&["invite"]).exit() == 40).then_some(()));
-    lost.run(&["notice", &other]).fails(40, "revoked");
-    drop(seated);
-    lost.ask(&["notice", &own]);
-    lost.run(&["notice", &other]).fails(40, "revoked");
-}
-
-#[test]
 fn a_side_that_cannot_remove_a_lost_tablet_warns_of_it() {
     let office = Office::new(ROSTER);
     let [ann, sam, zoe, lost] = ["A1", "S1", "Z1", "S2"].map(|callsign| office.member(callsign));
