@@ -187,7 +187,7 @@ impl Membership {
             return way.addresses().take(1).for_each(|at| self.knock_soon(now, at));
         };
         let is_new =
-            self.notes.vouchers.of(&voucher.ticket).is_none() && !self.has_come_uninvited(view);
+            self.notes.vouchers.of(&voucher.ticket).is_none() && !self.has_come_uninvited();
         let lead = if is_new { Lead::Headed } else { Lead::Merge };
         if is_new {
             self.notes.vouchers.add(voucher);

@@ -6,18 +6,16 @@ use crate::{Memento, View, ViewNumber};
 impl Membership {
     /// Notes if a relative's ticket has led our person here. That relative may have cancelled it by then.
     pub(super) fn note_old_ticket(&mut self) {
-        let given =
-            self.invitation.given().filter(|it| it.call() != self.call && !self.disk.has_record());
-        if let Some(ticket) = given.map(|it| it.secret.key().device()) {
-            self.remember(self.me.0, Memento::Holds(ticket));
+        if self.invitation.given().is_some_and(|it| it.call() != self.call)
+            && !self.disk.has_record()
+        {
+            self.remember(self.me.0, Memento::LedTo(self.call));
         }
     }
 
     /// Whether nobody here has invited our person, so that their own ticket must admit them at a merge.
-    pub(super) fn has_come_uninvited(&self, view: &View) -> bool {
-        view.tickets
-            .iter()
-            .any(|open| self.remembered(|it| &it.holders).contains(&(*open, self.me.0)))
+    pub(super) fn has_come_uninvited(&self) -> bool {
+        self.remembered(|it| &it.led_to).contains(&self.call)
     }
 
     /// Whether a move into `relative` would let its fewer people expel one of ours, or admit somebody

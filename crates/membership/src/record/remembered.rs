@@ -33,6 +33,8 @@ pub struct Remembered {
     pub leavers: Vec<(DeviceId, CallId, ViewNumber)>,
     /// Guests of the barred, and this device if it is anybody's guest, each with who invited it.
     pub hosts: Vec<(DeviceId, DeviceId)>,
+    /// The calls that this device has entered on a relative's ticket.
+    pub led_to: Vec<CallId>,
 }
 
 impl Remembered {
@@ -70,4 +72,6 @@ pub enum Memento {
     HungUp(CallId, ViewNumber),
     /// See [`Remembered::hosts`]. `None` takes it off that list.
     GuestOf(Option<DeviceId>),
+    /// See [`Remembered::led_to`].
+    LedTo(CallId),
 }

@@ -132,6 +132,7 @@ impl Peer {
             Memento::Suspected => held.suspects.contains(device),
             Memento::Cleared => !held.suspects.contains(device),
             Memento::Revoked => true,
+            Memento::LedTo(call) => held.led_to.contains(call),
             Memento::HungUp(call, since) => held.leavers.contains(&(*device, *call, *since)),
             Memento::GuestOf(host) => held.host_of(device) == *host,
             Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
@@ -151,6 +152,7 @@ impl Peer {
             Memento::Suspected => add(&mut held.suspects, *device),
             Memento::Cleared => set(&mut held.suspects, *device, false),
             Memento::Revoked => {}
+            Memento::LedTo(call) => add(&mut held.led_to, *call),
             Memento::HungUp(call, since) => add(&mut held.leavers, (*device, *call, *since)),
             Memento::GuestOf(host) => {
                 held.hosts.retain(|(guest, _)| guest != device);
