@@ -17,11 +17,10 @@ use muster_org::{Notice, Notices};
 
 use super::Enrolment;
 use crate::membership::Membership;
-use crate::message::{Application, Flag, Message};
+use crate::message::{Application, Message};
 use crate::papers::Papers;
-use crate::presence::Reach;
 use crate::ticket::mark;
-use crate::tuning::{FEW, GUEST_LIFE};
+use crate::tuning::FEW;
 use crate::{Output, View, ViewNumber};
 
 /// The most notices in one message.
@@ -188,7 +187,8 @@ impl Membership {
         if view.seat_of(self.me).is_none() {
             return;
         }
-        self.draw_up_debts(view);
+        let movers = Vec::from_iter(self.movers());
+        self.draw_up_debts(view, &movers);
         let Warnings { debts, repeated_at, .. } = &mut self.enrolment.warnings;
         let repeats = now - *repeated_at >= REPEAT;
         *repeated_at = if repeats { now } else { *repeated_at };
@@ -200,7 +200,7 @@ impl Membership {
                 && reach(voice).is_some_and(|it| {
                     let has_no_papers = self.retired || !is_verified(&it.device);
                     it.in_touch && (it.device == subject || has_no_papers)
-                        || has_moved(it) && it.silence < GUEST_LIFE
+                        || movers.contains(&it.device)
                 })
         });
         let oldest = overdue.min_by_key(|(_, debt)| **debt).map(|((voice, _), _)| *voice);
@@ -223,13 +223,11 @@ impl Membership {
 
     /// Our own organisation's people get all its notices with their papers, and are owed no warning. But
     /// papers stop at a move, and the mover is heard here for some seconds more.
-    fn draw_up_debts(&mut self, view: &View) {
+    fn draw_up_debts(&mut self, view: &View, movers: &[DeviceId]) {
         let Warnings { held, own, basis, .. } = &mut self.enrolment.warnings;
         let count = self.enrolment.notices.summary().count
             + held.summary().count
             + u16::from(own.is_some());
-        let movers = self.presence.seats().iter().filter(|it| count > 0 && has_moved(it));
-        let movers = Vec::from_iter(movers.map(|it| it.device));
         let before = std::mem::replace(
             basis,
             (view.number, count, self.round.proposals.len(), movers.len()),
@@ -261,8 +259,4 @@ impl Membership {
             }
         }
     }
-}
-
-fn has_moved(seat: &Reach) -> bool {
-    seat.status.is(Flag::Retired)
 }

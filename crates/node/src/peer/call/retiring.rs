@@ -101,9 +101,15 @@ impl Call {
         let gone = there.view.iter().flat_map(|view| &view.absent);
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
         // Whoever still takes part in the old branch is listening there, whatever the new one records.
-        let moved = there.in_touch.iter().copied().chain(left).filter(|it| !here.contains(it));
-        old.media.exclude(&Vec::from_iter(moved));
-        let needed = there.view.is_none() || here.iter().any(|it| !old.membership.shuts_out(it));
+        // So is a scout, who has a seat in the new one and plays nothing of it.
+        let scouts = next.media.hearing(now, &next.links).not_following;
+        let come = there.in_touch.iter().copied().filter(|it| !scouts.contains(it));
+        let moved = Vec::from_iter(come.chain(left).filter(|it| !here.contains(it)));
+        old.media.exclude(&moved);
+        // Whoever has gone on to another relative is heard only here, until the two merge.
+        let astray = old.membership.movers().filter(|it| !moved.contains(it));
+        let needed = there.view.is_none()
+            || here.iter().copied().chain(astray).any(|it| !old.membership.shuts_out(&it));
         let due = since + if needed { PATIENCE } else { OVERLAP };
         let is_due = now >= due;
         old.given_up_at = (!is_due).then_some(due);
