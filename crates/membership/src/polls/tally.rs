@@ -123,19 +123,15 @@ impl PollTally {
             && (self.stands() || self.said(view, true).count() >= self.needed(view))
     }
 
-    /// The answers, if any, of those who were asked and have dropped out. They may yet come back, and an
-    /// outage must not decide a person's question either way.
-    fn away(&self, view: &View) -> impl Iterator<Item = Option<bool>> {
-        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| &gone.device);
-        let asked =
-            dropped.filter(|it| self.were_asked.contains_key(it) || self.answers.contains_key(it));
-        asked.map(|it| self.answer_of(it))
+    /// How many have given this answer and dropped out. They may yet come back.
+    fn away(&self, view: &View, answer: bool) -> usize {
+        self.answers.iter().filter(|(it, (yes, _))| *yes == answer && view.dropped(it)).count()
     }
 
     /// How many yeses carry it: a majority of `view`, and of the noes that are away.
     pub fn needed(&self, view: &View) -> usize {
-        let noes = self.away(view).filter(|it| *it == Some(false) && !self.guards_a_bar());
-        (view.seats.len() + noes.count()) / 2 + 1
+        let noes = if self.guards_a_bar() { 0 } else { self.away(view, false) };
+        (view.seats.len() + noes) / 2 + 1
     }
 
     /// The people's decision stands for as long as something holds it up.
@@ -220,9 +216,8 @@ impl PollTally {
                 self.said(view, true).count() < view.majority() && self.is_refused(view, shut_out)
             }
             noes => {
-                let may_agree = self.away(view).filter(|it| *it != Some(false)).count();
-                2 * (self.asked(view).count() - noes + may_agree)
-                    <= view.seats.len() + self.away(view).count()
+                let away = self.away(view, true);
+                2 * (self.asked(view).count() - noes + away) <= view.seats.len() + away
             }
         }
     }

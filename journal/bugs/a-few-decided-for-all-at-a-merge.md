@@ -1,0 +1,17 @@
+# A few decided for all at a merge
+
+**Found by** testers (models), with real processes. The rules are in `membership/overruling.rs`, and the tests in `crates/lab/tests/channels/bars.rs` and `secrecy/answers.rs`.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| One person regrouped and expelled a member, or admitted somebody whom four had refused. The others then moved into that call | Only the winner's people were asked, and blackouts put a call last | A smaller relative that would overrule the scout's call goes into that one instead |
+| Newcomers to such a regroup stayed apart from the channel. Its founder's alert reached nobody while the others were asked | A move waited until the winner had every bar | It does not wait if all but one have come since the expulsion. Their devices still shut the barred out |
+| A ticket was used at a regroup after its cancel, and led into the call that had cancelled it | Every mover got a voucher | One who came on a relative's ticket takes none |
+| A mover who was voted down was not told | A merge reported no such refusal | It does |
+
+**Not taken.** Asking the loser's people about each of the winner's bars: a minority would then have to vote before any merge. Moving only after a refusal: the scouts' silent seats keep the noes from being half.
+
+**What failed.** The first rule for old tickets held only while the ticket was open in the regroup, whose scout cancels it there.
+
+**Cost.** Size now counts in those two cases, so two calls could each vote to move into the other, until those votes lapse. A scout that has seen the regroup's bar shuts its subject out until the people say no.
+Somebody who used an old ticket just before its cancel needs a new one too.
