@@ -34,6 +34,8 @@ pub(crate) struct TicketBook {
     pub withheld: BTreeSet<Withheld>,
     /// Whether we have drawn one, or a member has given us one, since they last changed.
     pub is_briefed: bool,
+    /// The one that we have drawn for the call's first view, until the device has said what it knows.
+    pub first_drawn: Option<DeviceId>,
     /// When to ask a member for a secret, and how often we have.
     asking: Option<(Time, usize)>,
 }

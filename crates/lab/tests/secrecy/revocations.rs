@@ -328,3 +328,36 @@ fn the_checker_notices_a_guest_who_has_been_warned_and_talks_on() {
     assert_eq!(sound.exit_status(), 0, "{sound}");
     assert!(broken.violations.iter().any(|it| it.detail.contains("or revoked")), "{broken}");
 }
+
+/// The lost device is dead and revoked, and the guests have not answered.
+fn with_a_revoked_absentee() -> Incident {
+    let mut call = with_guests(5, 6);
+    revoke(call.make("1", "kill").advance(4_000), 0, LOST);
+    call.advance(6_000);
+    call
+}
+
+#[test]
+fn no_blackout_cancels_a_ticket_from_after_the_revocation() {
+    let mut call = with_a_revoked_absentee();
+    let ticket = call.invite(0);
+    (0..2).for_each(|_| _ = call.restart("0,2-4", "intact").advance(8_000));
+    call.join("5", &ticket).within(3_000, |it| it.members(0).contains(&5));
+}
+
+#[test]
+fn a_guest_who_has_regrouped_alone_since_merges_back() {
+    let mut call = with_a_revoked_absentee();
+    call.split(&["0,2,3", "4"]).advance(5_000).command(4, Peer::regroup).unwrap();
+    call.advance(2_000).heal().becomes_call_of("0,2-4", 10_000);
+}
+
+#[test]
+fn two_quick_blackouts_forget_nobody_who_holds_a_ticket() {
+    let mut call = with_guests(4, 5);
+    let ticket = call.invite(0);
+    call.command(LOST, Peer::leave).unwrap();
+    (0..2).for_each(|_| _ = call.advance(2_000).restart("0,2,3", "intact"));
+    revoke(call.advance(2_000), 0, LOST);
+    assert_eq!(call.advance(4_000).join("4", &ticket).advance(5_000).members(0), [0, 2, 3]);
+}

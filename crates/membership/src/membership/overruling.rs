@@ -36,12 +36,18 @@ impl Membership {
 
     /// Whether all here but one have come since the last expulsion. Such bars hold up no move into
     /// `relative`, but for that of the person who voted them, if one of the barred has a seat there.
+    /// Nor do those of the revoked, of whom its members are warned.
     pub fn may_leave_its_bars_for(&self, relative: &View) -> bool {
         self.view().is_some_and(|view| {
             let (since, hearsay) = (view.course.since, self.remembered(|it| &it.hearsay));
-            since > ViewNumber(1)
-                && view.seats.iter().filter(|seat| seat.since <= since).count() <= 1
-                && view.barred.iter().all(|it| hearsay.contains(it) || relative.seat(it).is_none())
+            let is_shut_out = |it| relative.barred.contains(it) || self.warning_of(it).is_some();
+            view.barred.iter().all(is_shut_out)
+                || since > ViewNumber(1)
+                    && view.seats.iter().filter(|seat| seat.since <= since).count() <= 1
+                    && view
+                        .barred
+                        .iter()
+                        .all(|it| hearsay.contains(it) || relative.seat(it).is_none())
         })
     }
 }

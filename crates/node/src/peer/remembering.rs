@@ -74,7 +74,10 @@ impl Peer {
         let next = own.and_then(|it| it.membership.view());
         let (in_touch, me) = (ended.membership.status(now).in_touch, self.who.identity.device());
         let is_missed = |view: &View, device: &DeviceId| match next {
-            Some(next) => ended.heard_as().is_some() && !knows(next, device),
+            Some(next) => {
+                (ended.heard_as().is_some() || ended.membership.was_retired())
+                    && !knows(next, device)
+            }
             // Only a channel has later calls that owe nothing to this one.
             None if view.charter.channel.is_none() || ended.ending != Some(Ending::Left) => false,
             None if view.seat(device).is_none() => view.dropped(device),

@@ -40,6 +40,7 @@ impl Membership {
             self.barring.suspects = self.remembered(|it| &it.suspects).iter().copied().collect();
         }
         self.note_outcasts();
+        self.note_first_drawn();
     }
 
     /// What the device is to remember of this call's family.

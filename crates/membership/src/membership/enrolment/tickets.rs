@@ -10,7 +10,7 @@ use muster_keys::Holder;
 use crate::membership::Membership;
 use crate::ticket::TicketSecret;
 use crate::ticket_book::Withheld;
-use crate::{Memento, View};
+use crate::{Memento, TELL_BY, View};
 
 impl Membership {
     /// Each open ticket, with each revoked device that has been where it was open.
@@ -50,7 +50,16 @@ impl Membership {
 
     /// Notes that `view` opens a `ticket` whose secret has yet to leave this device.
     pub(in crate::membership) fn note_drawn(&mut self, view: &View, ticket: DeviceId) {
+        self.tickets.first_drawn = (view.number.0 == 1).then_some(ticket);
         self.withhold(self.exposures(view).into_iter().filter(|(open, _)| *open == ticket));
+    }
+
+    /// A founder draws its ticket before the device has said what it knows.
+    pub(in crate::membership) fn note_first_drawn(&mut self) {
+        if let Some((view, ticket)) = self.view().cloned().zip(self.tickets.first_drawn) {
+            self.note_drawn(&view, ticket);
+        }
+        self.tickets.first_drawn = None;
     }
 
     pub(in crate::membership) fn handle_ticket(
@@ -84,7 +93,14 @@ impl Membership {
             self.polls.expelling(device).is_some() && self.verified().len() >= view.majority()
         };
         let is_doomed = |open: &DeviceId| self.remembered(|it| &it.cancelled).contains(open);
-        let can_ask = || !self.tickets.is_briefed && !self.ticket_givers().is_empty();
+        // Whoever has drawn a new one may not have said so yet.
+        let may_learn = || {
+            now - self.round.began_at < TELL_BY
+                && view.leader != self.me.0
+                && !self.shuts_out(&view.leader)
+        };
+        let can_ask =
+            || !self.tickets.is_briefed && (may_learn() || !self.ticket_givers().is_empty());
         if self.revoked_ticket_holders(view).iter().all(is_going) {
             self.enrolment.cancelling = Retry::default();
         } else if view.seat_of(self.me).is_some()

@@ -107,7 +107,7 @@ impl Call {
         let moved = Vec::from_iter(come.chain(left).filter(|it| !here.contains(it)));
         old.media.exclude(&moved);
         // Whoever has gone on to another relative is heard only here, until the two merge.
-        let astray = old.membership.movers().filter(|it| !moved.contains(it));
+        let astray = Vec::from_iter(old.membership.movers().filter(|it| !moved.contains(it)));
         let needed = there.view.is_none()
             || here.iter().copied().chain(astray).any(|it| !old.membership.shuts_out(&it));
         let due = since + if needed { PATIENCE } else { OVERLAP };
