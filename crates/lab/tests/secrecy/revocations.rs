@@ -332,8 +332,8 @@ fn the_checker_notices_a_guest_who_has_been_warned_and_talks_on() {
 /// The lost device is dead and revoked, and the guests have not answered.
 fn with_a_revoked_absentee() -> Incident {
     let mut call = with_guests(5, 6);
-    revoke(call.make("1", "kill").advance(4_000), 0, LOST);
-    call.advance(6_000);
+    revoke(call.split(&["1", "0,2-5"]).advance(4_000), 0, LOST);
+    call.make("1", "kill").advance(6_000);
     call
 }
 
