@@ -37,6 +37,8 @@ pub(super) struct Recall {
     members: Vec<DeviceId>,
     /// Those of them who signed its closing in another home, and so can recall nothing.
     strangers: Vec<DeviceId>,
+    /// Those of them who ran until then, and so would have seen a vote lapse.
+    survivors: Vec<DeviceId>,
     /// The answers that we have brought from there, until enough of its members are here.
     brought: Vec<(PollId, bool)>,
     /// Who recalls each in each view, as far as they have told us, and whether they could still say yes.
@@ -77,6 +79,9 @@ impl Membership {
     pub fn answer_again(&mut self, now: Time, earlier: &Self) {
         let Some(view) = earlier.view() else { return };
         self.recall = Recall::new(earlier.open_expulsions(view), view);
+        let seats = earlier.presence.seats().iter();
+        let running = seats.filter(|it| view.seat_of((it.device, it.voice)).is_some());
+        self.recall.survivors = running.map(|it| it.device).collect();
         self.note_leavers(earlier);
         // That call went on without us, and those who saw how its votes ended have restarted.
         let has_missed = |(call, at): &(_, Parting)| {
@@ -168,7 +173,7 @@ impl Membership {
         let is_ours = self.recall.basis == Some(basis);
         let subject =
             self.recall.find(id).filter(|_| is_ours).map(|(question, _)| question.subject);
-        let Recall { members, strangers, recalled_by, .. } = &mut self.recall;
+        let Recall { members, strangers, survivors, recalled_by, .. } = &mut self.recall;
         if recalled_by.len() > MAX_POLLS {
             recalled_by.clear();
         }
@@ -180,7 +185,8 @@ impl Membership {
             members.iter().filter(|it| Some(**it) != subject && !strangers.contains(it));
         let willing = recalled_by.values().filter(|it| **it).count();
         let enough = enough.map(usize::from).or(is_ours.then_some(members.len() / 2 + 1));
-        if enough.is_some_and(|enough| willing >= enough)
+        let is_current = survivors.iter().all(|it| recalled_by.contains_key(it));
+        if is_current && enough.is_some_and(|enough| willing >= enough)
             || subject.is_some() && witnesses.all(|it| recalled_by.contains_key(it))
         {
             let is_told = |it: &DeviceId| {
