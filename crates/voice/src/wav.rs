@@ -12,6 +12,8 @@ const MAX_CHANNELS: u16 = 64;
 const MAX_TRAILER: usize = 1 << 20;
 /// Of those, so many may be of no tag that gives its length. An ID3v1 tag has 128.
 const MAX_STRAY: usize = 256;
+/// The chunks that taggers add to a WAV without counting them into its length.
+const UNCOUNTED: [&[u8]; 4] = [b"LIST", b"id3 ", b"ID3 ", b"_PMX"];
 /// `RIFF`, a length, and `WAVE`.
 pub const OPENING: usize = 12;
 /// Some writers count the first bytes of a file into its length, which leaves them out.
@@ -69,15 +71,19 @@ impl Format {
 
     /// Refuses what follows the sound, if more than tags would be passed over.
     pub fn check_trailer(&self, bytes: &[u8]) -> io::Result<()> {
-        let has_tags = !bytes.windows(OPENING).take(2).any(is_opening);
-        let mut at = if has_tags { (self.tags as usize).saturating_sub(MISCOUNTED) } else { 0 };
-        let mut strays = 0;
+        let (mut at, mut strays) = (0, 0);
         while bytes.get(at..at + OPENING).is_some_and(|it| !is_opening(it)) {
-            let tag = tag_length(&bytes[at..]).filter(|it| *it <= bytes.len() - at);
+            let counted = (self.tags as usize).saturating_sub(at);
+            let tag = tag_length(&bytes[at..], counted).filter(|it| *it <= bytes.len() - at);
             strays += usize::from(tag.is_none() && bytes[at] != 0);
             at += tag.unwrap_or(1);
         }
-        if strays > MAX_STRAY { Err(not_another()) } else { Ok(()) }
+        match &bytes[at..] {
+            _ if strays > MAX_STRAY && self.tags > MAX_STRAY as u64 => Err(damaged()),
+            _ if strays > MAX_STRAY => Err(not_another()),
+            rest if rest.len() < OPENING && rest.starts_with(b"RIFF") => Err(damaged()),
+            _ => Ok(()),
+        }
     }
 
     fn find_sound(stream: &mut impl Read) -> io::Result<(Self, u64)> {
@@ -86,8 +92,10 @@ impl Format {
             return Err(not_a_wav());
         }
         let (mut format, mut left) = (None, known(size).unwrap_or(0).saturating_sub(4));
+        let mut long_length = None;
         loop {
-            let head = words::<2>(stream)?;
+            let mut head = words::<2>(stream)?;
+            head[1] = long_length.filter(|_| head == [*b"data", [0xff; 4]]).unwrap_or(head[1]);
             let length = u64::from(u32::from_le_bytes(head[1]));
             left = left.saturating_sub(8 + length);
             if head[0] == *b"data" {
@@ -99,6 +107,12 @@ impl Format {
                 let mut fields = Vec::new();
                 chunk.by_ref().take(26).read_to_end(&mut fields)?;
                 format = Some(Self::parse(&fields)?);
+            } else if head[0] == *b"ds64"
+                && let [file, [0, 0, 0, 0], sound, [0, 0, 0, 0]] = words(&mut chunk)?
+            {
+                // An RF64 file has its lengths here, in its first chunk.
+                left = known(file).unwrap_or(0).saturating_sub(12 + length);
+                long_length = Some(sound);
             }
             io::copy(&mut chunk, &mut io::sink())?;
         }
@@ -157,13 +171,15 @@ pub fn is_id3(bytes: &[u8]) -> bool {
 }
 
 /// That of the ID3 tag or the chunk with which `bytes` begin, which are at least [`OPENING`].
-fn tag_length(bytes: &[u8]) -> Option<usize> {
+/// A chunk of an unknown kind must be within those that their WAV has `counted`.
+fn tag_length(bytes: &[u8], counted: usize) -> Option<usize> {
     let (name, length) = (&bytes[..4], u32::from_le_bytes(bytes.as_chunks().0[1]) as usize);
     if is_id3(bytes) {
         return Some(10 + bytes[6..10].iter().fold(0, |sum, it| sum << 7 | usize::from(*it)));
     }
     let is_name = name.iter().all(|it| it.is_ascii_alphanumeric() || b" _".contains(it));
-    (is_name && name != b"RIFX").then_some(length.saturating_add(8))
+    let is_counted = is_name && name != b"data" && length < counted;
+    (is_counted || UNCOUNTED.contains(&name)).then_some(length.saturating_add(8))
 }
 
 fn not_another() -> io::Error {
@@ -185,7 +201,6 @@ fn integer(bytes: &[u8]) -> f32 {
     from_pcm(i16::from_le_bytes([bytes[bytes.len() - 2], bytes[bytes.len() - 1]]))
 }
 
-/// G.711's two scales, which telephone and radio equipment uses: a sign, a segment and a step.
 pub fn not_a_wav() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "it is not a WAV file")
 }

@@ -233,3 +233,27 @@ fn no_sound_after_a_message_s_first_wav_is_passed_over() {
         whole([&one[..one.len() - 2], &one, id3, b"TAG", &[b' '; 125]].concat(), 9).unwrap();
     twice.chunks(twice.len().div_ceil(2)).for_each(assert_is_the_note);
 }
+
+#[test]
+fn sound_does_not_pass_for_a_message_s_tags() {
+    let sound = pcm(&note(440.0, 8_000));
+    let (one, length) = (wav(1, 16, 1, 8_000, &sound), (sound.len() as u32).to_le_bytes());
+    let understated = [&one[..52], &4_000_u32.to_le_bytes(), &sound].concat();
+    let avi = [&one[..], b"RIFF", &length, b"AVI ", &sound[4..]].concat();
+    let wavpack = [&one[..], b"wvpk", &length, &sound].concat();
+    let begun = [&one[..], &one[..8]].concat();
+    let said = [understated, avi, wavpack, begun].map(|bytes| whole(bytes, 9).is_ok());
+    assert_eq!(said, [false; 4]);
+}
+
+#[test]
+fn the_tags_of_an_rf64_file_are_not_played() {
+    let one = wav(1, 16, 1, 8_000, &pcm(&note(440.0, 8_000)));
+    let sizes = [20_092_u64, 16_000, 8_000].map(u64::to_le_bytes).concat();
+    #[rustfmt::skip]
+    let parts: [&[u8]; 8] = [
+        b"RF64\xff\xff\xff\xffWAVEds64\x1c\0\0\0", &sizes, &[0; 4], &one[12..52], &[0xff; 4],
+        &one[56..], b"levl\xa0\x0f\0\0", &[7; 4_000],
+    ];
+    assert_is_the_note(&whole(parts.concat(), 9).unwrap());
+}
