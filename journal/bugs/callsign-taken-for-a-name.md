@@ -27,5 +27,8 @@ The session now gives the peer those callsigns before each ring: `ringing_back_a
 Only the office knows both people. `enrol` now refuses a new callsign that would also ring somebody else on the roster: `nobody_is_given_a_callsign_that_is_another_s_name`.
 The cost is that a roster with a callsign MIKE and another person named Mike must be edited. A callsign that has been issued is left alone, since a new one takes a new card and key.
 
-**Still open** for those: callsigns from before 0.5.0, and those whose namesake is enrolled later. A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
+A tester (a model) then had MIKE issued from a latecomers' roster, while Mike Ross had a card. Every card that is not revoked is now compared too, in both directions:
+`nor_does_a_later_roster_make_namesakes_of_those_who_have_cards`. So a Mike who comes after MIKE must be entered under another form of his name, or that card revoked.
+
+**Still open** for pairs from before 0.6.0, and those of two offices that have not exchanged a backup. A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
 is the same as if the word were only a name. Only giving up rings by one word would end that. `a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name` is marked.

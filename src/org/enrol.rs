@@ -1,6 +1,6 @@
 //! From a roster to a folder of cards. A rerun writes only the files that would differ.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -43,7 +43,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         || (by_callsign(register), Handed::read(folder), Drawn::read(folder)),
         || roster::parse(&text, register.channels()),
     );
-    let people = people.and_then(|people| check_namesakes(&people, &given).map(|()| people));
+    let people = people.and_then(|people| check_namesakes(&people, register).map(|()| people));
     let people = people.map_err(|problem| {
         Reason::BadRoster
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
@@ -150,18 +150,27 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     Ok(OrgReport::Enrolled(report))
 }
 
-/// Refuses a new callsign that also rings somebody else. No device has the roster, to tell the two apart.
-fn check_namesakes(people: &[Person], given: &HashMap<String, Vec<Entry>>) -> Result<(), String> {
-    let new = people.iter().filter(|it| !given.contains_key(&it.callsign.folded()));
-    let new = HashMap::<_, _>::from_iter(new.map(|it| (Name::plain(it.callsign.as_str()), it)));
-    let problems = in_parallel(people, |other| {
-        let names = handles(&other.callsign, &other.name).into_iter().skip(1);
-        let Person { callsign, name, .. } =
-            names.filter_map(|it| new.get(&it)).find(|it| it.name != other.name)?;
-        Some(format!(
-            "{name}'s callsign \"{callsign}\" also rings {}: give it a number",
-            other.name
-        ))
+/// Refuses a callsign that also rings somebody else, on the roster or with a good card, unless both
+/// have theirs already. No device has the roster, to tell the two apart.
+fn check_namesakes(people: &[Person], register: &Register) -> Result<(), String> {
+    let holders = register.issued().filter(|it| !register.notices().revokes(&it.device));
+    let issued = BTreeSet::from_iter(register.issued().map(|it| (&it.callsign, &it.name)));
+    let listed = people.iter().map(|it| (&it.callsign, &it.name));
+    let mut all = Vec::from_iter(listed.chain(holders.map(|it| (&it.callsign, &it.name))));
+    all.sort();
+    all.dedup();
+    let mut by_callsign = HashMap::<_, Vec<_>>::new();
+    all.iter().for_each(|it| by_callsign.entry(Name::plain(it.0.as_str())).or_default().push(it));
+    let problems = in_parallel(&all, |other| {
+        let names = handles(other.0, other.1).into_iter().skip(1);
+        let mut alike = names.filter_map(|it| by_callsign.get(&it)).flatten().copied();
+        let one @ (callsign, name) = alike
+            .find(|it| it.1 != other.1 && !(issued.contains(*it) && issued.contains(other)))?;
+        let remedy = match issued.contains(one) {
+            true => "write that name another way, or revoke the callsign",
+            false => "give it a number",
+        };
+        Some(format!("{name}'s callsign \"{callsign}\" also rings {}: {remedy}", other.1))
     });
     let problems = Vec::from_iter(problems.into_iter().flatten());
     if problems.is_empty() { Ok(()) } else { Err(problems.join("\n  ")) }

@@ -426,3 +426,17 @@ fn nobody_is_given_a_callsign_that_is_another_s_name() {
     assert!(refused.next("error")["message"].as_str().unwrap().contains("also rings Charlie Fox"));
     assert!(refused.exit() != 0 && !Path::new(&office.card("CHARLIE")).exists());
 }
+
+#[test]
+fn nor_does_a_later_roster_make_namesakes_of_those_who_have_cards() {
+    let office = Office::new("name,callsign,channels\nMike Ross,MED-1,\nDi Cole,CHARLIE,\n");
+    for (row, rung) in [("Sue Day,MIKE,", "Mike Ross"), ("Charlie Fox,LOG-2,", "Charlie Fox")] {
+        let file = office.file("late.csv", format!("name,callsign,channels\n{row}\n"));
+        let enrol = ["org", "enrol", "--roster", &file, "--out", &office.path("late")];
+        let mut refused = office.device.run(&enrol);
+        assert!(refused.next("error")["message"].as_str().unwrap().contains(rung));
+    }
+    office.device.ask(&["org", "revoke", "CHARLIE"]);
+    let (file, out) = (office.path("late.csv"), office.path("late"));
+    office.device.ask(&["org", "enrol", "--roster", &file, "--out", &out]);
+}
