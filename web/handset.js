@@ -10,6 +10,8 @@ import { ASKING, explain, openMicrophone, playFallingTone } from "./sound.js";
 const PATIENCE_MS = 3000;
 /** How long the handshakes may take. */
 const SETTING_UP_MS = 6000;
+/** A card that came and went sooner would only move the buttons under a finger. */
+const UNTOLD_MS = 1500;
 /** A browser gives the same statistics again if it is asked sooner. */
 const STATISTICS_MS = 100;
 /** One size, since sizes that vary give away what is said. After a loss, copies take part of it. */
@@ -44,6 +46,8 @@ export class HandsetSound {
   #cause = "";
   #silent = false;
   #linked = false;
+  /** Whether the present link has been so long in coming that its person is told. */
+  #slow = false;
 
   /**
    * @param {(trouble: string) => void} onTrouble Gets "" for none.
@@ -131,7 +135,12 @@ export class HandsetSound {
     clearTimeout(this.#timer);
     this.#microphone?.stop();
     this.#hangUp = this.#microphone = undefined;
+    this.#slow &&= this.#needed && !document.hidden && !this.#linked;
     this.#linked = false;
+    setTimeout(() => {
+      this.#slow ||= turn === this.#turn && this.#needed && !document.hidden;
+      this.#report();
+    }, UNTOLD_MS);
     this.#cause = this.#needed && !document.hidden ? ASKING : "";
     this.#report();
     if (!this.#cause) return;
@@ -204,6 +213,8 @@ export class HandsetSound {
   #report() {
     const silent = this.#silent && "This window is silent until you tap it.";
     const waiting = this.#hangUp && !this.#linked && "The sound is being connected.";
-    this.#onTrouble(this.#needed ? [this.#cause, silent, waiting].filter(Boolean).join(" ") : "");
+    const lasting = [this.#cause !== ASKING && this.#cause, silent];
+    const troubles = this.#slow ? [this.#cause, silent, waiting] : lasting;
+    this.#onTrouble(this.#needed ? troubles.filter(Boolean).join(" ") : "");
   }
 }

@@ -14,5 +14,7 @@ while the card was up, and tapped 430 ms after it went. The page now shows the c
 
 **Tests.** "nor is it told so while it takes up the sound for a call" and "a page does not ask for a microphone that it is allowed", in `desk.test.js`. **Cost.** None.
 
-**Not done.** By its code, a handset's page still shows that card each time it opens the microphone.
-And "frozen channels share one card", in `room.test.js`, failed once on five badly overloaded cores: "Regroup TEAM-12" was not there after the tap on "Show them". That is not traced.
+**On a handset** that card, and then "The sound is being connected", came each time the screen was unlocked. Both now wait 1.5 s, which also serves a browser that does not say what is allowed.
+The test is "a handset tells that it is taking up its sound only if that is slow". A first one, which watched the start of a call, passed without the fix.
+
+**Not done.** "frozen channels share one card", in `room.test.js`, failed once on five badly overloaded cores: "Regroup TEAM-12" was not there after the tap on "Show them". That is not traced.

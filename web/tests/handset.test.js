@@ -426,3 +426,20 @@ test("removing a handset ends its roll call", async (t) => {
   await confirm(desk, "Remove");
   await eventually("its end", () => !stands());
 });
+
+test("a handset tells that it is taking up its sound only if that is slow", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await joinWith(phone, await new Peer(t, "Ana").start("call"));
+  await setLocked(phone, true);
+  const isToldAtOnce = await phone.locator("#trouble").evaluate((trouble) => {
+    navigator.mediaDevices.getUserMedia = () => new Promise(() => {});
+    Object.defineProperty(document, "hidden", { value: false });
+    document.dispatchEvent(new Event("visibilitychange"));
+    return trouble.checkVisibility();
+  });
+  assert.equal(isToldAtOnce, false);
+  await sees(phone, "Allow the microphone");
+});
