@@ -1,6 +1,6 @@
 # One log can be partial
 
-**Found by** a reader (a model) of the manual's limits. A cut export is mended. **The rows of a long absence are still missing.**
+**Found by** a reader (a model) of the manual's limits. Both are mended, but for the cases at the end.
 
 ## An export that lost its end passed
 
@@ -9,7 +9,9 @@
 **Fix.** Its first line counts the lines that follow, and `muster log` exits with 50 if there are fewer. Exports of earlier releases have no count, and are read as before.
 A cut on purpose cannot be caught: whoever holds the device holds its key, and would count or sign again. Only another member's log shows what followed.
 
-**Tests.** `an_export_that_has_lost_its_last_view_does_not_verify` and `an_export_that_is_cut_anywhere_is_noticed`.
+A tester (a model) found that `log CUT --export` counted anew, and so printed a copy that passed. An export now counts a line more for each damage in its source.
+
+**Tests.** `a_cut_export_is_not_made_whole_by_exporting_it`, `an_export_that_has_lost_its_last_view_does_not_verify` and `an_export_that_is_cut_anywhere_is_noticed`.
 
 **Cost.** None. **Not tried:** signatures on the rows of texts and talk, which no audit claims to cover.
 
@@ -31,6 +33,12 @@ A cut on purpose cannot be caught: whoever holds the device holds its key, and w
 
 In the run that was looked at, a new key took 4.8 s.
 
-**Left to try.** Jump first, and fetch the missed steps for the log afterwards, as a keeper does. The log would have to take a stretch that comes after its successor.
+**Fix.** It jumps first. From 2 s later it fetches the pages that it lacks, as a keeper does, and the log takes their views as `late` rows, once their votes are checked.
+The step to the view that it had jumped to joins the two stretches. In a call of over 12, on a radio or behind a cap, a page has 8 steps and all who ask share one turn.
+Elsewhere, somebody who hangs up at once stays up to 1 s for them. After a restart, the gaps in the archive tell what is owed.
 
-**Test.** `a_returner_s_log_has_the_changes_of_a_long_absence`, marked.
+**Tests.** `a_returner_s_log_has_the_changes_of_a_long_absence`, which was marked, `a_side_that_has_jumped_fetches_the_steps_afterwards_and_nobody_hears_a_gap` and `so_does_one_that_restarts_before_it_has_them`.
+
+**Cost.** Each returner downloads all that it missed. A leaver is given pages too, of views that it could already fetch.
+
+**Still open.** The rows stay missing if the returner hangs up, or its call moves, before the pages have come, or if nobody has kept them. `one_of_many_who_hangs_up_straight_after_a_jump_has_every_step` is marked.

@@ -83,8 +83,6 @@ fn an_old_log_marks_the_revoked_and_keeps_its_callsign() {
     assert!(log("unshown").contains("  member8 (MEMBER8-1) joined"));
 }
 
-const PARTIAL: &str = "One log can be partial";
-
 #[test]
 fn an_export_that_has_lost_its_last_view_does_not_verify() {
     let devices = ["Ann", "Bob"].map(Device::new);
@@ -113,7 +111,23 @@ fn a_returner_s_log_has_the_changes_of_a_long_absence() {
     cats.signal(Signal::SIGINT);
     cats.exit();
     let visits = cat.words(&["log"]).matches("Dan left").count();
-    muster_known::issue(PARTIAL, "visits are missing", || {
-        assert!(visits >= 25, "visits are missing")
-    });
+    assert_eq!(visits, 25, "visits are missing");
+    let audit = cat.run(&["log", "--verify"]).next("verified");
+    assert_eq!(audit["stretches"].as_array().unwrap().len(), 1, "{audit}");
+}
+
+#[test]
+fn a_cut_export_is_not_made_whole_by_exporting_it() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let (_call, ann) = (call_of(&devices), &devices[0]);
+    eventually(|| ann.words(&["log"]).contains("Bob joined").then_some(()));
+    let (export, file) = (ann.words(&["log", "--export"]), ann.home.with_file_name("export"));
+    let path = file.to_str().unwrap();
+    for (cut, _) in
+        [export.trim_end().rsplit_once('\n'), export.split_once('\n')].map(Option::unwrap)
+    {
+        fs::write(path, cut).unwrap();
+        fs::write(path, ann.command(&["log", path, "--export"]).output().unwrap().stdout).unwrap();
+        ann.run(&["log", "--verify", path]).fails(50, "bad_log");
+    }
 }

@@ -157,6 +157,15 @@ impl Archive {
         (end > self.floor.max(ViewNumber(1))).then_some((before.unwrap_or_default(), end))
     }
 
+    /// The view before the oldest gap between pages, and the one after the newest.
+    pub fn holes(&self) -> Option<(ViewNumber, ViewNumber)> {
+        let reach = |until: ViewNumber, &(first, last): &(ViewNumber, ViewNumber)| {
+            if first <= until { until.max(last) } else { until }
+        };
+        let before = self.pages.keys().fold(self.pages.keys().next()?.0, reach);
+        Some((before, self.gap()?.1)).filter(|(before, after)| before < after)
+    }
+
     /// Up to `views` views from `first` on, as far as they are held without a gap.
     pub fn read(&self, first: ViewNumber, views: u32) -> Option<History> {
         let until = ViewNumber(first.0.saturating_add(views));

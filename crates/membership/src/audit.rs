@@ -81,6 +81,13 @@ impl Passage {
         self.made_by.as_ref().map(|(previous, _)| previous)
     }
 
+    /// Whether the vote is known, and has every signature that it needs.
+    pub fn is_signed(&self) -> bool {
+        self.made_by.as_ref().is_some_and(|(previous, it)| {
+            it.certificate.certifies(previous, &self.view) && it.step.is_signed(previous)
+        })
+    }
+
     /// The links that lead here, for a chain that ends at `last`.
     pub fn links(&self, last: Option<&View>) -> Vec<ChainLink> {
         let Some((previous, certified)) = &self.made_by else {

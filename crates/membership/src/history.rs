@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planning::{Leg, continues, is_endorsed};
 use crate::limits::{HISTORY_BYTES, HISTORY_VIEWS, MAX_COMMITS_BEHIND};
-use crate::{View, ViewNumber};
+use crate::{Passage, View, ViewNumber};
 
 /// How many certificates go to a peer whose view we cannot look up. A certificate is a bare
 /// quorum; four together hold the votes of nearly everyone.
@@ -144,6 +144,13 @@ impl History {
     pub fn between(&self, after: ViewNumber, until: ViewNumber) -> Option<Chain> {
         let (start, end) = (self.position(after.max(self.first()))?, self.position(until)?);
         (start < end).then(|| self.chain(start, end, false))
+    }
+
+    /// Each view after the oldest, with how it came about.
+    pub fn passages(&self) -> impl Iterator<Item = Passage> {
+        self.entries.iter().zip(self.entries.iter().skip(1)).map(|(before, it)| {
+            Passage::new(it.view.clone(), Some(before.view.clone()).zip(it.made_by.clone()))
+        })
     }
 
     /// All of it, for the disk.

@@ -104,6 +104,8 @@ pub enum Event {
     View(Arc<View>),
     /// A view is known to be committed, for an audit. It need not be saved, or seat this peer.
     Committed(crate::Passage),
+    /// Earlier views in a row, which this peer had jumped over. Their votes have not been checked.
+    FilledIn(Vec<crate::Passage>),
     /// This peer's place in the call changed.
     Phase(Phase),
     /// A join or leave of ours was refused or must wait. The peer goes on asking, unless

@@ -102,7 +102,7 @@ impl Timeline {
             return;
         }
         let (detail, call, what) = match action {
-            Action::Send(_) | Action::Event(_, Event::Committed(_)) => return,
+            Action::Send(_) | Action::Event(_, Event::Committed(_) | Event::FilledIn(_)) => return,
             Action::Groups(_)
             | Action::Archive(..)
             | Action::Keep(_)

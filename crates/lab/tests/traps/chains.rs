@@ -287,3 +287,61 @@ fn a_minority_whom_no_trail_reaches_is_told_to_get_a_ticket() {
     let ticket = call.invite(7);
     call.join("3,4", &ticket).becomes_call_of(&format!("3,4,{rest}"), 5_000);
 }
+
+/// Whether `peer` has been told of the step after each of these views.
+fn has_every_step(events: &[(usize, Event)], peer: usize, mut views: std::ops::Range<u32>) -> bool {
+    let passages = events.iter().filter(|it| it.0 == peer).flat_map(|(_, event)| match event {
+        Event::Committed(passage) => std::slice::from_ref(passage),
+        Event::FilledIn(passages) => passages,
+        _ => &[],
+    });
+    let told = Vec::from_iter(passages.filter_map(|it| Some(it.previous()?.number.0)));
+    views.all(|number| told.contains(&number))
+}
+
+/// Nine of twenty have missed sixty views, of which this is the first. Peer 0 talks.
+fn healed_by_a_jump(settings: &str) -> (Incident, u32) {
+    let mut call = Incident::with_settings(20, &format!("{settings}\n{}", crate::TAKING_TURNS));
+    let first = call.talk("1-19", false).talk("0", true).view_number(19);
+    call.split(&["0-10", "11-19"]).within(5_000, |call| call.members(0).len() == 11);
+    churn_views(&mut call, 0, 60);
+    call.heal().within(5_000, |call| (11..20).all(|it| call.view_number(it) > first + 60));
+    assert!(took_path(&mut call, "jump"));
+    (call, first)
+}
+
+#[test]
+fn one_of_many_who_hangs_up_straight_after_a_jump_has_every_step() {
+    let (mut call, first) = healed_by_a_jump("");
+    let last = call.view_number(19);
+    let events = call.make("19", "leave").advance(10_000).take_events();
+    muster_known::issue("One log can be partial", "steps are missing", || {
+        assert!(has_every_step(&events, 19, first..last), "steps are missing")
+    });
+}
+
+#[test]
+fn a_side_that_has_jumped_fetches_the_steps_afterwards_and_nobody_hears_a_gap() {
+    let radio = "radio = [{ name = 'camp', members = '0-19', kbit = 6000, multicast_kbit = 2000 }]";
+    for settings in ["network.uplink_kbit = 1000", radio] {
+        let (mut call, first) = healed_by_a_jump(settings);
+        call.advance(1_000).listen().advance(40_000);
+        let gap = (1..20).map(|listener| call.gap(listener, 0)).max();
+        assert!(gap <= Some(2 * UNNOTICED), "{gap:?} ms with {settings}");
+        let events = call.take_events();
+        assert!(
+            (11..20).all(|peer| has_every_step(&events, peer, first..call.view_number(peer))),
+            "{settings}"
+        );
+    }
+}
+
+#[test]
+fn so_does_one_that_restarts_before_it_has_them() {
+    let (mut call, _) = long_apart(1, 30);
+    let first = call.view_number(7);
+    call.heal().becomes_call_of("0-8", 5_000).advance(300);
+    call.make("7", "kill").advance(100).restart("7", "intact").advance(15_000);
+    let events = call.take_events();
+    assert!(has_every_step(&events, 7, first..call.view_number(7)));
+}

@@ -212,7 +212,9 @@ impl Membership {
                 let may_be_seated =
                     self.may_yet_be_seated(now, net, view.as_deref()) && now - since < LINGER_FOR;
                 let may_go = |view: Arc<View>| {
-                    self.is_dispensable(now, net, &view) && !self.hands_on(now, net, &view)
+                    self.is_dispensable(now, net, &view)
+                        && !self.hands_on(now, net, &view)
+                        && !self.stays_for_skipped(now, net, &view)
                 };
                 if !may_be_seated && view.is_none_or(may_go) {
                     self.end(Ending::Left);

@@ -73,7 +73,7 @@ impl LogCommand {
         let flaws = stories.iter().filter_map(|(call, story)| {
             Some(format!("{}: {}", tag(&story.name, call), story.flaw.as_ref()?))
         });
-        let flaw = damaged.into_iter().chain(flaws).next();
+        let flaw = damaged.iter().cloned().chain(flaws).next();
         let flaw = flaw.map(|flaw| match stories.values().map(|story| story.unread).sum() {
             0_usize => flaw,
             unread => format!("{flaw}. Views whose joins and leaves are not shown: {unread}"),
@@ -81,13 +81,12 @@ impl LogCommand {
         if self.verify && stories.is_empty() && flaw.is_none() {
             return Err(Reason::NotPossible.because("the log holds no call to verify"));
         }
-        match self.print(
-            &lines,
-            &stories,
-            flaw.is_none(),
-            json,
-            &mut BufWriter::new(io::stdout().lock()),
-        ) {
+        let out = &mut BufWriter::new(io::stdout().lock());
+        let printed = match self.export {
+            true => files::export(&lines, damaged.len(), out),
+            false => self.print(&lines, &stories, flaw.is_none(), json, out),
+        };
+        match printed.and_then(|()| out.flush()) {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),
             _ => {}
         }
@@ -110,9 +109,7 @@ impl LogCommand {
         });
         let verified = stories.iter().filter(|_| self.verify && sound);
         let zone = TimeZone::system();
-        if self.export {
-            files::export(lines, out)?;
-        } else if self.csv {
+        if self.csv {
             print::csv(&rows, &zone, out)?;
         } else if json {
             rows.iter().try_for_each(|row| write!(out, "{}", files::text(row)))?;
@@ -132,7 +129,7 @@ impl LogCommand {
                 writeln!(out, "{}", print::verdict(call, story))?;
             }
         }
-        out.flush()
+        Ok(())
     }
 }
 

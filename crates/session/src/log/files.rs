@@ -197,7 +197,7 @@ fn distilled(
     }
     let mut text = Vec::new();
     let kept = kept::distil(&reading.lines, doomed, held);
-    write_versions(&kept, Source::Home, &mut text).map(|()| text)
+    write_versions(&kept, stored, None, &mut text).map(|()| text)
 }
 
 /// The files that make up the log, by number, with those that are known to be lost.
@@ -365,7 +365,8 @@ impl Reading {
             }
         }
         if owed > 0 {
-            self.damaged.push(format!("{path:?} lacks {owed} of its lines of views and cards"));
+            self.damaged
+                .push(format!("{path:?} lacks {owed} of its lines of views and cards, or more"));
         }
         if (bytes.len() as u64) < synced {
             return Err(io::Error::other("it has lost its end"));
@@ -387,19 +388,20 @@ fn without_torn_end(bytes: &[u8]) -> &[u8] {
     if is_torn { whole } else { written }
 }
 
-/// Writes `lines` as [`Reading::of_file`] reads them.
-pub fn export(lines: &[LogLine], out: &mut dyn Write) -> io::Result<()> {
-    write_versions(lines, Source::Export, out)
+/// Writes `lines` as [`Reading::of_file`] reads them. Those that its source was `lacking` are counted too.
+pub fn export(lines: &[LogLine], lacking: usize, out: &mut dyn Write) -> io::Result<()> {
+    write_versions(lines, text, Some(lines.len().saturating_add(lacking)), out)
 }
 
-/// Writes each line as `source` has it, under the header of its version.
-fn write_versions(lines: &[LogLine], source: Source, out: &mut dyn Write) -> io::Result<()> {
-    let (form, mut count): (fn(&LogLine) -> String, _) = match source {
-        Source::Export => (text, Some(lines.len())),
-        Source::Home | Source::Newest => (stored, None),
-    };
+/// Writes each line in this `form`, under the header of its version. The first of those bears `count`.
+fn write_versions(
+    lines: &[LogLine],
+    form: fn(&LogLine) -> String,
+    mut count: Option<usize>,
+    out: &mut dyn Write,
+) -> io::Result<()> {
     if lines.is_empty() {
-        write!(out, "{}", header(VERSION))?;
+        write!(out, "{}", text(&LogHeader { muster_log: VERSION, lines: count }))?;
     }
     lines.chunk_by(|one, next| one.version == next.version).try_for_each(|alike| {
         write!(out, "{}", text(&LogHeader { muster_log: alike[0].version, lines: count.take() }))?;

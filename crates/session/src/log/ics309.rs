@@ -13,8 +13,6 @@ use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil};
 
 use self::form::Form;
-use super::print;
-use super::story::Happening;
 use crate::failure::{Failure, Reason};
 
 #[derive(Args)]
@@ -81,14 +79,13 @@ impl ReportCommand {
         let logs = self.logs.iter().map(|it| sources::read(it)).collect::<Result<Vec<_>, _>>()?;
         let flaws = Vec::from_iter(logs.iter().filter_map(|log| log.flaw.clone()));
         let calls = self.chosen_calls(&logs)?;
-        let holes = Vec::from_iter(logs.iter().flat_map(|log| holes(log, from)));
-        let (mut entries, mut remarks) = merge::merge(logs);
+        let (mut entries, mut remarks) = merge::merge(logs, from);
         entries.retain(|it| {
             from.is_none_or(|from| it.time >= from || it.end().duration_since(from) >= RUNS_ON)
                 && to.is_none_or(|to| it.time < to)
                 && (calls.is_empty() || calls.contains(&it.row.call_name))
         });
-        remarks.extend(holes.into_iter().chain(merge::doubts(&entries)));
+        remarks.extend(merge::doubts(&entries));
         if self.csv {
             remarks.iter().for_each(|remark| eprintln!("muster: {remark}"));
         }
@@ -118,20 +115,6 @@ impl ReportCommand {
         }
         Ok(names)
     }
-}
-
-/// What `log` is known to lack of a period that begins at `from`.
-fn holes(log: &sources::Log, from: Option<Timestamp>) -> Vec<String> {
-    let begins = log.begins.filter(|time| Some(*time) > from);
-    let begins = begins.map(|time| format!("{} {}.", log.name, print::beginning(time)));
-    let losses = log.rows.iter().filter(|it| it.event == Happening::Lost && Some(it.time) > from);
-    let losses = losses.map(|row| {
-        let time = print::time(row.time, &TimeZone::system());
-        format!("{} lacks some rows before {time}, which its disk did not take.", log.name)
-    });
-    let mut holes = Vec::from_iter(begins.into_iter().chain(losses));
-    holes.dedup();
-    holes
 }
 
 /// In this system's zone, unless it names an offset. A bare date `is_end` of its day, or the start.

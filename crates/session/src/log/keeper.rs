@@ -128,6 +128,7 @@ impl LogKeeper {
                 self.known.extend(told.then_some(call));
                 return;
             }
+            Event::FilledIn(passages) => LogNews::Earlier(passages.clone()),
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
                 LogNews::Entry(LogEntry::CutOff)
             }

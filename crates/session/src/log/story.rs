@@ -300,10 +300,10 @@ impl Story {
             voters,
             outcomes,
         } = shown;
-        let known = self.hashes.insert(number, hash);
         if call.to_string() != line.call {
             return self.reject(format!("view {number} is of another call"));
         }
+        let known = self.hashes.insert(number, hash);
         if known.is_some_and(|known| known != hash) {
             return self.reject(format!("there are two different views {number}"));
         }
@@ -317,13 +317,19 @@ impl Story {
         self.unbarred = people.filter(|device| !barred.contains(device)).collect();
         absent.iter().for_each(|(device, former)| self.introduce(&device.to_string(), former));
         (self.name, self.family) = (name.to_string(), [vec![call], ancestors].concat());
-        if known.is_some() {
+        let last = number.0;
+        let at = self.stretches.partition_point(|it| it.last < last);
+        if known.is_none() {
+            self.stretches.insert(at, ViewRun { first: last, last, code: safety_code(&hash) });
+        }
+        // The step to a view that was jumped to may come later, and joins two stretches.
+        let joins = matches!(&self.stretches[..=at], [.., one, next] if one.last + 1 == last && next.first == last);
+        if joins && !voters.is_empty() {
+            let earlier = self.stretches.remove(at - 1);
+            self.stretches[at - 1].first = earlier.first;
+        } else if known.is_some() {
             return;
         }
-        let (last, code) = (number.0, safety_code(&hash));
-        let follows = |stretch: &mut ViewRun| !voters.is_empty() && stretch.last + 1 == last;
-        let first = self.stretches.pop_if(follows).map_or(last, |stretch| stretch.first);
-        self.stretches.push(ViewRun { first, last, code });
         if voters.is_empty() {
             let event = if last == 1 { Happening::Started } else { Happening::Present };
             let members = self.names_of(seats.iter().map(|(device, _)| device));

@@ -35,6 +35,8 @@ pub enum LogNews {
         passage: Passage,
         late: bool,
     },
+    /// Views in a row that the log has passed over.
+    Earlier(Vec<Passage>),
     Paper(DeviceId, Paper, LogEntry),
 }
 
@@ -281,15 +283,18 @@ impl LogWriter {
                 let is_seated = |device| passage.view.seat(&device).is_some();
                 self.context.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
                 let last = self.context.views.insert(call, passage.view.clone());
-                let links = passage.links(last.as_deref());
-                let (newest, earlier) = links.split_last().expect("a passage has a link");
-                let spare = passage.previous().filter(|it| {
-                    it.seats.len() <= CROWD || it.number.0.is_multiple_of(CROWD_SPARE_EVERY)
-                });
-                let spare = spare.map(|it| text(&ChainLink::base(it.clone())));
-                self.spared += spare.as_ref().map_or(0, String::len);
-                let earlier = earlier.iter().map(|it| link(it, None, true));
-                earlier.chain([link(newest, spare, late)]).collect()
+                self.links(&passage, last.as_deref(), late)
+            }
+            LogNews::Earlier(passages) => {
+                let Some(newest) = self.context.views.get(&call).cloned() else {
+                    return Vec::new();
+                };
+                let (mut entries, mut last) = (Vec::new(), None);
+                for passage in passages.iter().filter(|it| it.is_signed()) {
+                    entries.extend(self.links(passage, last.replace(&*passage.view), true));
+                }
+                entries.push(link(&ChainLink::base(newest), None, true));
+                entries
             }
             LogNews::Paper(device, kind, paper) => {
                 self.context.papers.insert((call, device, kind), paper.clone());
@@ -301,6 +306,18 @@ impl LogWriter {
             }
             LogNews::Entry(other) => Vec::from_iter(self.can_tell(&call, &other).then_some(other)),
         }
+    }
+
+    fn links(&mut self, passage: &Passage, last: Option<&View>, late: bool) -> Vec<LogEntry> {
+        let links = passage.links(last);
+        let (newest, earlier) = links.split_last().expect("a passage has a link");
+        let spare = passage
+            .previous()
+            .filter(|it| it.seats.len() <= CROWD || it.number.0.is_multiple_of(CROWD_SPARE_EVERY));
+        let spare = spare.map(|it| text(&ChainLink::base(it.clone())));
+        self.spared += spare.as_ref().map_or(0, String::len);
+        let earlier = earlier.iter().map(|it| link(it, None, true));
+        earlier.chain([link(newest, spare, late)]).collect()
     }
 
     /// A join that came to nothing is no part of any call's story, unless somebody was heard there.

@@ -52,7 +52,7 @@ impl Session {
                 self.calls.remove(&id);
                 return;
             }
-            Event::Committed(_) => return,
+            Event::Committed(_) | Event::FilledIn(_) => return,
             Event::Held(held) => return self.handle_held(id, held),
             Event::Urgent(speaker, first) => return self.handle_urgent(cx, id, speaker, first),
             Event::Moved { successor } => return self.move_on(cx, id, successor),

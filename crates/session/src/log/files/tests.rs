@@ -222,7 +222,7 @@ fn an_export_that_is_cut_anywhere_is_noticed() {
     let lines =
         [2, 3, 3, VERSION].map(|version| LogLine { entry: LogEntry::Ended, version, ..line(1) });
     let (file, mut whole) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
-    export(&lines, &mut whole).unwrap();
+    export(&lines, 0, &mut whole).unwrap();
     for length in 0..=whole.len() {
         fs::write(&file, &whole[..length]).unwrap();
         let passes = Reading::of_file(file.path()).is_ok_and(|it| it.damaged.is_empty());

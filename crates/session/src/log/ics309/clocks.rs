@@ -13,9 +13,10 @@ use muster_node::FRAME_PERIOD;
 use super::sources::{Log, Row};
 use crate::log::print;
 use crate::log::story::Happening;
+use crate::report::AlertChange;
 
 /// A smaller difference between clocks may be the network's delay, and is not worth a remark.
-const UNREMARKED: SignedDuration = SignedDuration::from_secs(5);
+pub const UNREMARKED: SignedDuration = SignedDuration::from_secs(5);
 /// Landmarks that either of two runs saw this close together count as one.
 const BURST: SignedDuration = SignedDuration::from_millis(300);
 
@@ -51,9 +52,13 @@ struct Landmarks(BTreeMap<Landmark, (Timestamp, bool)>);
 #[derive(Default)]
 pub struct Dial(BTreeMap<Timestamp, SignedDuration>);
 
-/// Every row of `logs`, and what a reader should know about their clocks.
-pub fn set(logs: Vec<Log>) -> (Vec<Sighting>, Dial, Vec<String>) {
+/// For each author's notes: what its clock showed, and how much later on the time line each was first logged.
+pub struct Authors(BTreeMap<String, BTreeMap<Timestamp, SignedDuration>>);
+
+/// Every row of `logs`, and what a reader should know about their clocks, and of what they lack `from` then on.
+pub fn set(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Sighting>, Dial, Vec<String>) {
     let names = Vec::from_iter(logs.iter().map(|log| log.name.clone()));
+    let beginnings = Vec::from_iter(logs.iter().map(|log| log.begins));
     let mut left = Vec::from_iter(logs.into_iter().enumerate().flat_map(runs).enumerate());
     let (mut known, mut dial) = (Landmarks::default(), Dial::default());
     let mut done = BTreeMap::<usize, Vec<Sighting>>::new();
@@ -78,7 +83,11 @@ pub fn set(logs: Vec<Log>) -> (Vec<Sighting>, Dial, Vec<String>) {
     let sightings = Vec::from_iter(done.into_values().flatten());
     let others = sightings.chunk_by(|one, next| one.log == next.log).filter(|it| it[0].log > 0);
     let remarks = others.flat_map(|rows| dial.corrections(&names[rows[0].log], rows));
-    let remarks = dial.settings(&names[0]).chain(remarks).collect();
+    let holes = beginnings.into_iter().enumerate().flat_map(|(log, begins)| {
+        let rows = Vec::from_iter(sightings.iter().filter(|it| it.log == log));
+        dial.holes(&names[log], begins, &rows, from)
+    });
+    let remarks = dial.settings(&names[0]).chain(remarks).chain(holes).collect();
     (sightings, dial, remarks)
 }
 
@@ -142,6 +151,34 @@ impl Run {
     }
 }
 
+impl Authors {
+    pub fn of(sightings: &[Sighting]) -> Self {
+        let mut authors = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for Sighting { time, row, .. } in sightings.iter().filter(|it| it.is_timed && !it.row.late)
+        {
+            if let (Some(author), Some(sent), None | Some(AlertChange::Raised)) =
+                (&row.device, row.note.sent, row.state)
+            {
+                let lag = authors
+                    .entry(author.clone())
+                    .or_default()
+                    .entry(sent)
+                    .or_insert(SignedDuration::MAX);
+                *lag = time.duration_since(sent).min(*lag);
+            }
+        }
+        Self(authors)
+    }
+
+    /// What to add to the time at which that row's note says that it was sent. A note may have waited
+    /// on its way, so the quickest of the nearest counts.
+    pub fn lag(&self, row: &Row) -> Option<SignedDuration> {
+        let (notes, sent) = (self.0.get(row.device.as_ref()?)?, row.note.sent?);
+        let near = notes.range(..sent).rev().take(2).chain(notes.range(sent..).take(2));
+        near.map(|(_, lag)| *lag).min()
+    }
+}
+
 impl Dial {
     /// What the first log's clock showed at that place of the time line.
     pub fn show(&self, time: Timestamp) -> Timestamp {
@@ -159,6 +196,35 @@ impl Dial {
             let time = print::time(time, &TimeZone::system());
             format!("The clock of {name} was put {way} by {by} s before {time}. Rows bear what it showed.")
         })
+    }
+
+    /// What a log is known to lack `from` then on. Where its clock is unchecked, all may be of that period.
+    fn holes(
+        &self,
+        name: &str,
+        begins: Option<Timestamp>,
+        rows: &[&Sighting],
+        from: Option<Timestamp>,
+    ) -> Vec<String> {
+        let in_period = |time: Timestamp, near: Option<&Sighting>| match near
+            .filter(|it| it.is_timed)
+        {
+            Some(near) => Some(shifted(time, self.show(near.time).duration_since(near.row.time)))
+                .filter(|it| Some(*it) > from),
+            None => Some(time),
+        };
+        let nearest =
+            |time| rows.iter().copied().min_by_key(|it| it.row.time.duration_since(time).abs());
+        let begins = begins.and_then(|time| in_period(time, nearest(time)));
+        let begins = begins.map(|time| format!("{name} {}.", print::beginning(time)));
+        let losses = rows.iter().filter(|it| it.row.event == Happening::Lost);
+        let losses = losses.filter_map(|it| in_period(it.row.time, Some(it))).map(|time| {
+            let time = print::time(time, &TimeZone::system());
+            format!("{name} lacks some rows before {time}, which its disk did not take.")
+        });
+        let mut holes = Vec::from_iter(begins.into_iter().chain(losses));
+        holes.dedup();
+        holes
     }
 
     /// The remarks on the clock of another log.

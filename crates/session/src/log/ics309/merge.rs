@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 
-use super::clocks::{self, Sighting, periods, shifted};
+use super::clocks::{self, Authors, Sighting, periods, shifted};
 use super::sources::{Log, Row};
 use crate::log::story::Happening;
 use crate::log::{Frames, print};
@@ -53,20 +53,25 @@ enum Timing {
     Known,
     /// It happened before that.
     Late,
-    /// It is by a clock that could not be checked.
+    /// It is by its author's clock, which has been compared with the time line.
+    Reckoned,
+    /// It is by a log's clock that could not be checked.
     Unchecked,
+    /// It is by its author's, which could not be either.
+    Claimed,
 }
 
 /// The call's origin, the sender, and what kind of thing it sent.
 type Kind = (String, String, Happening);
 
-/// The entries in the order in which they happened, and what a reader should know about the clocks.
-pub fn merge(logs: Vec<Log>) -> (Vec<Entry>, Vec<String>) {
-    let (sightings, dial, remarks) = clocks::set(logs);
+/// The entries in the order in which they happened, and what a reader of those `from` then on should know.
+pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String>) {
+    let (sightings, dial, mut remarks) = clocks::set(logs, from);
+    let authors = Authors::of(&sightings);
     let mut kinds = BTreeMap::<Kind, Vec<Entry>>::new();
     for sighting in sightings {
         if let Some(kind) = kind_of(&sighting.row) {
-            kinds.entry(kind).or_default().push(Entry::of(sighting));
+            kinds.entry(kind).or_default().push(Entry::of(sighting, &authors));
         }
     }
     kinds.values_mut().for_each(|copies| copies.sort_by_key(|it| it.time));
@@ -81,9 +86,17 @@ pub fn merge(logs: Vec<Log>) -> (Vec<Entry>, Vec<String>) {
     }
     order::keep(&mut entries);
     entries.sort_by_key(|entry| entry.time);
-    for entry in entries.iter_mut().filter(|it| it.timing != Timing::Unchecked) {
-        entry.time = dial.show(entry.time);
+    // Those that have no place on the time line go by what the clocks showed.
+    let (timed, unchecked): (Vec<_>, Vec<_>) =
+        entries.drain(..).partition(|it| it.timing < Timing::Unchecked);
+    let mut unchecked = unchecked.into_iter().peekable();
+    for entry in timed {
+        let time = dial.show(entry.time);
+        entries.extend(std::iter::from_fn(|| unchecked.next_if(|it| it.time < time)));
+        entries.push(Entry { time, ..entry });
     }
+    entries.extend(unchecked);
+    remarks.extend(entries.iter().filter_map(Entry::remark));
     (entries, remarks)
 }
 
@@ -188,9 +201,18 @@ fn with_doubts(mut entries: Vec<Entry>, span: SignedDuration) -> Vec<Entry> {
 }
 
 impl Entry {
-    fn of(Sighting { log, time, is_timed, row }: Sighting) -> Self {
+    fn of(Sighting { log, time, is_timed, row }: Sighting, authors: &Authors) -> Self {
         let (time, timing) = match row.note.sent.filter(|_| row.note.recovered) {
-            Some(sent) => (sent, Timing::Unchecked),
+            Some(sent) => {
+                let own = (row.note.own && is_timed).then(|| time.duration_since(row.time));
+                match authors.lag(&row).or(own).map(|lag| shifted(sent, lag)) {
+                    reckoned if is_timed && reckoned.unwrap_or(sent) > time => {
+                        (time, Timing::Reckoned)
+                    }
+                    Some(reckoned) => (reckoned, Timing::Reckoned),
+                    None => (sent, Timing::Claimed),
+                }
+            }
             None if !is_timed => (time, Timing::Unchecked),
             None => (time, if row.late { Timing::Late } else { Timing::Known }),
         };
@@ -207,6 +229,22 @@ impl Entry {
             is_in_doubt: false,
             row,
         }
+    }
+
+    /// What to say of a note that only its author's clock has dated.
+    fn remark(&self) -> Option<String> {
+        let moved = self.time.duration_since(self.row.note.sent?).abs();
+        let how = match self.timing {
+            Timing::Claimed => "which could not be checked".into(),
+            Timing::Reckoned if moved >= clocks::UNREMARKED => {
+                format!("corrected by {} s", moved.as_secs())
+            }
+            _ => return None,
+        };
+        let time = print::time(self.time, &TimeZone::system());
+        Some(format!(
+            "A message of {time} was logged late, and is dated by its sender's clock, {how}."
+        ))
     }
 
     /// The files of the recorder that has most. Another's would only repeat them.

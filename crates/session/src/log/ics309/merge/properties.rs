@@ -77,7 +77,7 @@ fn each_thing_stands_once_and_at_its_time_if_the_first_clock_is_right() {
         for row in logs.iter().flat_map(|log| &log.rows).filter(|row| row.view.is_none()) {
             *expected.entry(number(row)).or_default() += 1;
         }
-        let entries = merge(logs).0;
+        let entries = merge(logs, None).0;
         let mut found = Vec::from_iter(entries.iter().map(|it| (number(&it.row), it.logs.len())));
         found.sort();
         assert_eq!(found, Vec::from_iter(expected), "seed {seed}");

@@ -29,7 +29,7 @@ fn text(at: f64, words: &str) -> Row {
 fn merged<const N: usize>(logs: [Vec<Row>; N]) -> (Vec<(i64, i64, usize)>, Vec<String>) {
     let logs = logs.into_iter().zip(1..);
     let logs = logs.map(|(rows, at)| Log { name: format!("log{at}"), rows, ..Log::default() });
-    let (entries, remarks) = merge(logs.collect());
+    let (entries, remarks) = merge(logs.collect(), None);
     let seconds = |span: SignedDuration| span.as_secs_f64().round() as i64;
     let brief = |it: &Entry| {
         (seconds(it.time.duration_since(view(0.0, 2).time)), seconds(it.length), it.logs.len())
@@ -113,9 +113,9 @@ fn the_same_text_sent_twice_stands_twice() {
 #[test]
 fn old_logs_keep_both_of_two_texts_that_may_be_one_and_the_form_says_so() {
     let log = |at| Log { rows: vec![view(0.0, 2), text(at, "ok")], ..Log::default() };
-    let (entries, _) = merge(vec![log(5.0), log(25.0)]);
+    let (entries, _) = merge(vec![log(5.0), log(25.0)], None);
     assert!(entries.len() == 2 && doubts(&entries).is_some());
-    assert!(doubts(&merge(vec![log(5.0), log(5.1)]).0).is_none());
+    assert!(doubts(&merge(vec![log(5.0), log(5.1)], None).0).is_none());
 }
 
 #[test]
@@ -170,7 +170,7 @@ fn a_row_links_to_the_recorder_that_has_most_of_it() {
         rows: vec![view(0.0, 2), Row { recording: Some(file.into()), ..talk(5.0, "01", seconds) }],
         ..Log::default()
     };
-    assert_eq!(merge(vec![log(2.0, "part"), log(9.0, "whole")]).0[0].recordings(), ["whole"]);
+    assert_eq!(merge(vec![log(2.0, "part"), log(9.0, "whole")], None).0[0].recordings(), ["whole"]);
 }
 
 #[test]
@@ -181,4 +181,39 @@ fn a_press_is_one_row_with_the_late_word_of_it() {
         vec![view(0.0, 2), row(at, alert), row(at + if late { 2.0 } else { 0.1 }, press)]
     };
     assert_eq!(merged([log(5.0, false), log(2_000.0, true)]).0, [(5, 0, 2); 2]);
+}
+
+#[test]
+fn a_recovered_text_is_dated_by_its_author_s_corrected_clock_or_else_remarked_on() {
+    // The author's clock is an hour slow.
+    let note = |at: f64, sent: f64, own: bool| {
+        let (sent, late) = (view(sent - 3_600.0, 2).time, at % 100.0 == 0.0);
+        let about = json!({"event": "text", "device": "01", "id": sent, "sent": sent, "late": late, "recovered": late, "own": own});
+        row(at, about)
+    };
+    let (entries, remarks) =
+        merged([vec![view(0.0, 2), note(10.0, 10.0, false), note(900.0, 60.0, false)]]);
+    assert_eq!(entries, [(10, 0, 1), (60, 0, 1)]);
+    assert!(remarks[0].ends_with("corrected by 3600 s."), "{remarks:?}");
+    let authors = vec![view(-3_600.0, 2), note(-2_700.0, 60.0, true)];
+    assert_eq!(merged([vec![view(0.0, 2)], authors]).0, [(60, 0, 1)]);
+    let (_, remarks) = merged([vec![view(0.0, 2), note(900.0, 60.0, false)]]);
+    assert!(remarks[0].ends_with("could not be checked."), "{remarks:?}");
+}
+
+#[test]
+fn a_stranger_s_rows_stand_by_their_times_though_the_first_clock_was_set() {
+    let steady = |seconds: u64, row| Row { steady: Some((1, seconds * 1_000_000)), ..row };
+    let post = vec![steady(0, view(-3_600.0, 2)), steady(20, text(20.0, "b"))];
+    let (entries, _) = merged([post, vec![text(10.0, "a"), text(30.0, "c")]]);
+    assert_eq!(entries, [10, 20, 30].map(|at| (at, 0, 1)));
+}
+
+#[test]
+fn what_a_slow_clock_s_log_lacks_of_the_period_is_remarked_on() {
+    let rows = vec![view(-7_200.0, 2), row(-7_190.0, json!({"event": "lost"}))];
+    let slow = Log { begins: Some(rows[0].time), rows, ..Log::default() };
+    let logs = vec![Log { rows: vec![view(0.0, 2)], ..Log::default() }, slow];
+    let remarks = merge(logs, Some(view(-60.0, 2).time)).1.concat();
+    assert!(remarks.contains("may be missing") && remarks.contains("lacks some rows"), "{remarks}");
 }
