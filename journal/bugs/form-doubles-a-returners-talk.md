@@ -7,8 +7,8 @@
 **Cause.** Copies of talk are matched by the speaker's incarnation and the frames' numbers. The log looked the incarnation up at the first frame only,
 when the speaker's own newest view did not seat it yet. Its row had none.
 
-**Fix.** The log looks again at each frame until it has one. Talk that ends before that view comes can still stand twice, with the remark.
+**Fix.** The log looks again at each frame until it has one. That left talk which ends before the view comes, so a device now takes its own incarnation from its links.
 
-**Test.** `talk_that_begins_before_its_speaker_s_seat_is_chosen_bears_its_voice`.
+**Test.** `talk_that_begins_before_its_speaker_s_seat_is_chosen_bears_its_voice` and `a_returner_knows_its_voice_before_it_has_a_seat`.
 
 **Cost.** None.

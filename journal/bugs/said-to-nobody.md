@@ -12,4 +12,12 @@ It now goes by the list of the last frame: `a_message_does_not_go_back_for_someb
 
 **Test.** `a_message_pauses_beside_a_member_who_cannot_hear_and_goes_back_over_what_was_lost`.
 
-**Cost.** A listener may hear a word twice after an outage. An outage in a message's last second is still not noticed by the command, only by `not_heard`.
+**Cost.** A listener may hear a word twice after an outage.
+
+## At its end
+
+A message whose listeners had all gone in its last second, or before a short one began, still ended with `said`.
+The command now waits 2 s after the last frame. It exits with 12 if each who listened at the end has since been missed, or has said that it lost words.
+The test is `a_message_fails_if_its_only_listener_turns_out_to_have_gone_before_its_end`.
+
+Each `say` takes 2 s longer, though the next in the queue does not wait. What a gateway drops later is told only by `not_heard`.

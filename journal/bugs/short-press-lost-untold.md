@@ -17,5 +17,7 @@ The program asks for recaps and the lab's people do not, so the fault search has
 **Still open.**
 
 - While the outage lasts, *Heard by* counts the listener for about a second: `a_listener_whose_link_is_out_for_all_of_a_short_press_is_not_counted` is marked. Only steady receipts could shorten that.
-- Of those who get the talk through another member, only 16 are asked. An overloaded uplink asks nobody.
-- `say` has exited before the answers to its last recap come.
+- An uplink that stays overloaded for 5 s asks nobody.
+
+**Mended since.** Of those who get the talk through another member, only 16 were asked. The rest now follow in turns, within 4 s, at a packet each: `so_does_the_last_of_many_who_hear_through_others`.
+And [`say` waits for the answers](said-to-nobody.md#at-its-end).

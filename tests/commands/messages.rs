@@ -30,6 +30,10 @@ fn until_it_is(message: &mut Process, state: &str) {
     message.until("message", |event| event["state"] == state);
 }
 
+fn listener_count(device: &Device) -> usize {
+    device.ask(&["status"])["calls"][0]["listeners"].as_array().map_or(0, Vec::len)
+}
+
 fn frames_heard(device: &Device) -> u64 {
     let status = device.ask(&["status"]);
     let mut speakers = status["calls"][0]["speakers"].as_array().into_iter().flatten();
@@ -203,4 +207,46 @@ fn a_message_does_not_go_back_for_a_newcomer_whose_view_is_not_saved_yet() {
     let _bobs = bob.join(&ticket);
     assert_eq!(message.exit(), 0);
     assert!(before + frames_heard(&bob) <= 400 + FRAMES);
+}
+
+#[test]
+fn a_listener_who_restarts_at_once_in_a_message_is_named() {
+    // With half of them gone, the call goes on in a successor.
+    for (count, restarts) in [(2, 1), (1, 1), (3, 2)] {
+        let [ann, others @ ..] = ["Ann", "Bob", "Cat", "Dee"].map(Device::new);
+        let mut anns = Process::spawn(peer(&ann, &["call"]));
+        let ticket = anns.ticket();
+        let mut listeners = Vec::from_iter(others[..count].iter().map(|it| it.join(&ticket)));
+        let mut message = begin_to_say(&ann, &[]);
+        eventually(|| (listener_count(&ann) == count).then_some(()));
+        message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(2)).unwrap();
+        eventually(|| (frames_heard(&others[0]) > 25).then_some(()));
+        listeners.drain(..restarts);
+        std::thread::sleep(std::time::Duration::from_millis(400));
+        listeners.extend(others[..restarts].iter().map(|it| it.start(&["join"])));
+        assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Bob");
+    }
+}
+
+#[test]
+fn a_message_fails_if_its_only_listener_turns_out_to_have_gone_before_its_end() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let bobs = bob.join(&anns.ticket());
+    let mut message = begin_to_say(&ann, &[]);
+    eventually(|| (listener_count(&ann) == 1).then_some(()));
+    drop(bobs);
+    message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000))[..6_400]).unwrap();
+    message.fails(12, "unreachable");
+}
+
+#[test]
+fn a_listener_may_hang_up_as_soon_as_it_has_heard_a_message() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let _bobs = bob.join(&anns.ticket());
+    let mut message = say_the_tune(&ann, &[]);
+    eventually(|| (frames_heard(&bob) == FRAMES).then_some(()));
+    bob.ask(&["leave"]);
+    assert_eq!(message.exit(), 0);
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use muster_base::{DeviceId, Time, ms, wire};
+use muster_base::{DeviceId, Incarnation, Time, ms, wire};
 use muster_link::Cargo;
 use muster_membership::ViewNumber;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,11 @@ const KEPT_FOR: Duration = ms(5_000);
 const LONGEST: u32 = 512;
 /// So many frames in a row can hold a word.
 const WORD: usize = 15;
-/// A recap takes at most so many packets more than a bundle did.
+/// Listeners are asked in turns this far apart. One takes so many packets more than a bundle did,
+/// or as many as ask all in so many turns.
+const TURN: Duration = ms(200);
 const MORE_PACKETS: usize = 16;
+const MAX_TURNS: usize = 12;
 /// The most answers that wait to be taken.
 const MAX_MISSED: usize = 2_048;
 
@@ -39,7 +42,10 @@ pub struct Recap {
 #[derive(Default)]
 pub struct Recaps {
     stretches: VecDeque<Stretch>,
-    missed: BTreeSet<(DeviceId, u32)>,
+    /// Who has said that it has lost which frame, and words with it.
+    pub missed: BTreeSet<(DeviceId, u32)>,
+    /// Which gateway has said that it has yet to air which.
+    pub waiting: BTreeSet<(DeviceId, u32)>,
     /// How many listeners got the last bundle in a packet of their own.
     pub unicasts: usize,
 }
@@ -48,6 +54,8 @@ struct Stretch {
     recap: Recap,
     last_at: Time,
     times_told: usize,
+    /// Who has yet to be asked, and when the next turn is due.
+    unasked: (Vec<Incarnation>, Time),
 }
 
 impl Recap {
@@ -74,6 +82,7 @@ impl Recaps {
                 recap: Recap { view, first: sequence, sent: Vec::new() },
                 last_at: now,
                 times_told: 0,
+                unasked: Default::default(),
             });
         }
         let Some(Stretch { recap, last_at, .. }) = self.stretches.back_mut() else { return };
@@ -88,35 +97,42 @@ impl Recaps {
         let Some(view) = cx.keys.seated_in().filter(|_| !cx.is_overloaded()).cloned() else {
             return;
         };
-        for stretch in &mut self.stretches {
+        let now = cx.now;
+        // A listener forgets what it has played.
+        for stretch in self.stretches.iter_mut().filter(|it| now - it.last_at < KEPT_FOR) {
             let due = TOLD_AFTER.iter().filter(|it| cx.now - stretch.last_at >= **it).count();
-            if std::mem::replace(&mut stretch.times_told, due) == due {
-                continue;
+            let packet = || wire::encode(&Item::Recap(stretch.recap.clone()));
+            let (unasked, turn_at) = &mut stretch.unasked;
+            if std::mem::replace(&mut stretch.times_told, due) != due {
+                let peers = cx.keys.audience(&view).of(&view).map(|(_, seat)| seat.incarnation);
+                let (near, far): (Vec<_>, Vec<_>) = peers
+                    .filter(|it| {
+                        cx.links.health(it).is_some_and(|link| link.present_since.is_some())
+                    })
+                    .partition(|it| cx.links.in_earshot(cx.now, it));
+                if !near.is_empty() {
+                    cx.links.multicast(cx.now, Cargo::Media, &packet());
+                }
+                if unasked.is_empty() {
+                    *unasked = far;
+                }
             }
-            let packet = wire::encode(&Item::Recap(stretch.recap.clone()));
-            let peers = cx.keys.audience(&view).of(&view).map(|(_, seat)| seat.incarnation);
-            let (near, far): (Vec<_>, Vec<_>) = peers
-                .filter(|it| cx.links.health(it).is_some_and(|link| link.present_since.is_some()))
-                .partition(|it| cx.links.in_earshot(cx.now, it));
-            if !near.is_empty() {
-                cx.links.multicast(cx.now, Cargo::Media, &packet);
-            }
-            for peer in far.iter().take(self.unicasts + MORE_PACKETS) {
-                cx.links.pass_media(cx.now, peer, &packet);
+            if !unasked.is_empty() && cx.now >= *turn_at {
+                let count = (self.unicasts + MORE_PACKETS).max(view.seats.len() / MAX_TURNS);
+                let packet = packet();
+                for peer in unasked.drain(..count.min(unasked.len())) {
+                    cx.links.pass_media(cx.now, &peer, &packet);
+                }
+                *turn_at = cx.now + TURN;
             }
         }
     }
 
-    /// Takes a listener's word that it has lost this frame, and words with it.
-    pub fn handle_missed(&mut self, listener: DeviceId, frame: u32) {
-        if self.missed.len() < MAX_MISSED {
-            self.missed.insert((listener, frame));
+    pub fn handle_answer(&mut self, listener: DeviceId, frame: u32, is_lost: bool) {
+        let answers = if is_lost { &mut self.missed } else { &mut self.waiting };
+        if answers.len() < MAX_MISSED {
+            answers.insert((listener, frame));
         }
-    }
-
-    /// Gives what they have said since the last call.
-    pub fn take_missed(&mut self) -> BTreeSet<(DeviceId, u32)> {
-        std::mem::take(&mut self.missed)
     }
 }
 

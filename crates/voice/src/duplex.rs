@@ -22,6 +22,8 @@ const RECOVERY: Duration = ms(400);
 const CLEAR: Duration = ms(500);
 /// Talk that has waited so long for the frequency, or for the transmitter, is no longer worth airing.
 const STALE: Duration = ms(30_000);
+/// A transmitter may have failed for so long before that is known.
+const UNNOTICED: Duration = ms(3_500);
 /// Talk that is thrown away is noted once in this time.
 const NOTE_EVERY: Duration = ms(200);
 
@@ -42,6 +44,8 @@ pub struct Duplex {
     has_dropped: bool,
     /// When the call played blocks that were thrown away, and the last such time that was noted.
     unaired: (Vec<Time>, Time),
+    /// When the last blocks were aired, and when the call had played them, until the key is let go in good order.
+    unconfirmed: VecDeque<(Time, Time)>,
     deaf_until: Time,
     voice: Squelch,
     /// The radio's last blocks, each with its time of capture.
@@ -111,6 +115,7 @@ impl Duplex {
             is_locked_out: false,
             has_dropped: false,
             unaired: Default::default(),
+            unconfirmed: VecDeque::new(),
             deaf_until: Time::default(),
             voice: Squelch::default(),
             delayed: VecDeque::new(),
@@ -125,6 +130,10 @@ impl Duplex {
     /// Takes the call's next block, and gives the radio's. `is_keyed` is the transmitter's own word.
     pub fn air(&mut self, now: Time, block: &Block, is_keyed: bool) -> Block {
         self.queue(now, block);
+        if !is_keyed && self.key.as_ref().is_some_and(|key| key.up.is_some()) {
+            self.handle_failure();
+        }
+        self.unconfirmed.retain(|(at, _)| is_keyed && now - *at < UNNOTICED);
         let is_clear = now >= self.clear_at;
         if self.key.is_none() && !self.waiting.is_empty() && is_clear {
             // A key that is still down from the last time may be about to come up.
@@ -157,6 +166,7 @@ impl Duplex {
                 self.events.push_back(RadioEvent::TimedOut);
             } else if key.up.is_some_and(|at| now - at >= self.lead) && has_more {
                 (aired, key.sounded_at) = (key.take(&mut self.waiting), now);
+                self.unconfirmed.extend(key.reached.map(|played| (now, played)));
             } else if !has_more && now - key.sounded_at >= TAIL || !is_keyed && !is_clear {
                 self.key = None;
             }
@@ -168,15 +178,30 @@ impl Duplex {
             self.events.extend((!self.has_dropped).then_some(RadioEvent::Dropped));
             self.has_dropped = true;
         }
-        for at in lost.into_iter().chain(self.is_locked_out.then_some(now)) {
+        self.note_unaired(lost.into_iter().chain(self.is_locked_out.then_some(now)));
+        self.has_dropped &= !self.waiting.is_empty();
+        self.note_state();
+        aired.unwrap_or(SILENCE)
+    }
+
+    /// The transmitter has failed, and may not have sent what it was last given.
+    pub fn handle_failure(&mut self) {
+        let doubtful = std::mem::take(&mut self.unconfirmed);
+        self.note_unaired(doubtful.into_iter().map(|(_, played)| played));
+    }
+
+    /// When the call played the oldest talk that has yet to be aired.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.waiting.front().map(|(at, _)| *at)
+    }
+
+    fn note_unaired(&mut self, times: impl Iterator<Item = Time>) {
+        for at in times {
             if at >= self.unaired.1 + NOTE_EVERY {
                 self.unaired.0.push(at);
                 self.unaired.1 = at;
             }
         }
-        self.has_dropped &= !self.waiting.is_empty();
-        self.note_state();
-        aired.unwrap_or(SILENCE)
     }
 
     fn queue(&mut self, now: Time, block: &Block) {

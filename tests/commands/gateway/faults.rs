@@ -14,6 +14,11 @@ struct BlindRig {
 impl BlindRig {
     /// `kind` is Hamlib's number for the kind of key.
     fn start(kind: u8) -> Self {
+        Self::slow(kind, Duration::ZERO)
+    }
+
+    /// It takes so long to say that it has let go.
+    fn slow(kind: u8, delay: Duration) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let it =
             Self { address: listener.local_addr().unwrap().to_string(), orders: Arc::default() };
@@ -27,8 +32,10 @@ impl BlindRig {
                         "t" => "RPRT -4\n".into(),
                         _ => "RPRT 0\n".to_owned(),
                     };
-                    let _ = (&client).write_all(answer.as_bytes());
+                    let delay = delay * u32::from(line == "T 0");
                     orders.lock().unwrap().push(line);
+                    thread::sleep(delay);
+                    let _ = (&client).write_all(answer.as_bytes());
                 }
             }
         });
@@ -44,6 +51,18 @@ impl Rig {
     /// Behind the gateway's back, as an order that was held up on its way would.
     fn set_key(&self, state: u8) {
         assert_eq!(self.ask(&format!("T {state}")), "RPRT 0");
+    }
+}
+
+impl Gateway {
+    /// The id of its keyer's process.
+    fn keyer(&self) -> Option<i32> {
+        let parent = format!("PPid:\t{}\n", self.process.child.id());
+        fs::read_dir("/proc").unwrap().flatten().find_map(|it| {
+            let status = fs::read_to_string(it.path().join("status")).ok()?;
+            let is_it = status.contains(&parent) && status.starts_with("Name:\tmuster\n");
+            it.file_name().to_str()?.parse().ok().filter(|_| is_it)
+        })
     }
 }
 
@@ -189,14 +208,7 @@ fn a_keyer_is_started_again_under_its_name_once_the_program_s_file_has_gone() {
     command.args(usual.get_args());
     let gateway = Gateway::spawn(command, 0.0);
     gateway.becomes("transmitting");
-    let parent = format!("PPid:\t{}\n", gateway.process.child.id());
-    let keyer = || {
-        fs::read_dir("/proc").unwrap().flatten().find_map(|it| {
-            let status = fs::read_to_string(it.path().join("status")).ok()?;
-            let is_it = status.contains(&parent) && status.starts_with("Name:\tmuster\n");
-            it.file_name().to_str()?.parse().ok().filter(|_| is_it)
-        })
-    };
+    let keyer = || gateway.keyer();
     let first = eventually(keyer);
     drop(folder);
     nix::sys::signal::kill(nix::unistd::Pid::from_raw(first), Signal::SIGKILL).unwrap();
@@ -244,4 +256,63 @@ fn a_speaker_is_told_of_talk_that_a_busy_frequency_has_kept_off_the_air() {
     say_tune(&ann, "Ops");
     gateway.becomes("dropped");
     assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Radio");
+}
+
+#[test]
+fn a_gateway_that_wakes_airs_nothing_until_it_is_keyed_again() {
+    let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+    let ((_anns, ticket), rig) = (endless_talk(&ann), BlindRig::slow(6, Duration::from_secs(1)));
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    eventually(|| gateway.sounds().pop());
+    let releases = rig.count("T 0");
+    gateway.process.signal(Signal::SIGSTOP);
+    eventually(|| (rig.count("T 0") > releases).then_some(()));
+    let (before, presses) = (gateway.sounds().len(), rig.count("T 1"));
+    gateway.process.signal(Signal::SIGCONT);
+    // One block may have been on its way out.
+    eventually(|| (gateway.sounds().len() > before + 2).then_some(()));
+    assert!(rig.count("T 1") > presses, "the radio got sound with its key up");
+}
+
+#[test]
+fn a_speaker_is_told_of_waiting_talk_that_is_lost_with_the_gateway_or_its_rig() {
+    for signal in [Some(Signal::SIGTERM), Some(Signal::SIGKILL), None] {
+        let ([ann, radio], mut rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+        let (mut anns, ticket) = ops(&ann);
+        let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+        until_listeners_are(&ann, 1);
+        (0..10).for_each(|_| gateway.receive_tune());
+        gateway.becomes("receiving");
+        say_tune(&ann, "Ops");
+        thread::sleep(Duration::from_secs(3));
+        if let Some(signal) = signal {
+            gateway.process.signal(signal);
+        } else {
+            gateway.to_receive.lock().unwrap().clear();
+            eventually(|| gateway.sounds().pop());
+            rig.daemon.child.kill().unwrap();
+        }
+        let lost_at = Instant::now();
+        assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Radio");
+        assert!(lost_at.elapsed() < Duration::from_secs(15), "it was told only of stale talk");
+    }
+}
+
+#[test]
+fn a_gateway_does_not_key_while_the_last_one_s_keyer_may_still_let_go() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), BlindRig::start(6));
+    let (_anns, ticket) = endless_talk(&ann);
+    let start = || Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    let mut first = start();
+    first.becomes("transmitting");
+    // With its orders kept open, that keyer outlives its gateway.
+    let keyer = eventually(|| first.keyer());
+    let orders = fs::File::options().write(true).open(format!("/proc/{keyer}/fd/0")).unwrap();
+    first.process.signal(Signal::SIGTERM);
+    first.process.exit();
+    let second = start();
+    eventually(|| radio.words(&["status"]).contains("still trying to let go").then_some(()));
+    assert!(second.sounds().is_empty());
+    drop(orders);
+    second.becomes("transmitting");
 }

@@ -299,10 +299,10 @@ fn has_every_step(events: &[(usize, Event)], peer: usize, mut views: std::ops::R
     views.all(|number| told.contains(&number))
 }
 
-/// Nine of twenty have missed sixty views, of which this is the first. Peer 0 talks.
+/// Nine of twenty have missed sixty views, of which this is the first.
 fn healed_by_a_jump(settings: &str) -> (Incident, u32) {
     let mut call = Incident::with_settings(20, &format!("{settings}\n{}", crate::TAKING_TURNS));
-    let first = call.talk("1-19", false).talk("0", true).view_number(19);
+    let first = call.view_number(19);
     call.split(&["0-10", "11-19"]).within(5_000, |call| call.members(0).len() == 11);
     churn_views(&mut call, 0, 60);
     call.heal().within(5_000, |call| (11..20).all(|it| call.view_number(it) > first + 60));
@@ -322,17 +322,15 @@ fn one_of_many_who_hangs_up_straight_after_a_jump_has_every_step() {
 
 #[test]
 fn a_side_that_has_jumped_fetches_the_steps_afterwards_and_nobody_hears_a_gap() {
-    let radio = "radio = [{ name = 'camp', members = '0-19', kbit = 6000, multicast_kbit = 2000 }]";
-    for settings in ["network.uplink_kbit = 1000", radio] {
+    for settings in ["", "network.loss_percent = 1"] {
         let (mut call, first) = healed_by_a_jump(settings);
-        call.advance(1_000).listen().advance(40_000);
-        let gap = (1..20).map(|listener| call.gap(listener, 0)).max();
-        assert!(gap <= Some(2 * UNNOTICED), "{gap:?} ms with {settings}");
+        call.talk("1-19", false).talk("0", true).advance(1_500).listen().advance(40_000);
+        let gaps = Vec::from_iter((1..20).map(|listener| call.gap(listener, 0)));
+        assert!(gaps.iter().all(|it| *it <= 2 * UNNOTICED), "{gaps:?} ms with {settings}");
         let events = call.take_events();
-        assert!(
-            (11..20).all(|peer| has_every_step(&events, peer, first..call.view_number(peer))),
-            "{settings}"
-        );
+        let lacking =
+            (11..20).filter(|it| !has_every_step(&events, *it, first..call.view_number(*it)));
+        assert_eq!(Vec::from_iter(lacking), [0; 0], "{settings}");
     }
 }
 

@@ -95,3 +95,29 @@ fn whoever_has_lost_words_in_a_short_outage_says_so_afterwards_and_nobody_else()
         }
     }
 }
+
+#[test]
+fn so_does_the_last_of_many_who_hear_through_others() {
+    let mut call = Incident::with_settings(
+        60,
+        &format!("network.uplink_kbit = 1000\n{}", crate::TAKING_TURNS),
+    );
+    call.talk("0-59", false).advance(6_000).talk("0", true).advance(6_000);
+    let last = *call.members(0).last().unwrap();
+    let others = Vec::from_iter((0..60).filter(|it| *it != last).map(|it| it.to_string()));
+    call.split(&[&others.join(","), &last.to_string()]).advance(600);
+    call.talk("0", false).advance(100).heal();
+    assert!([asked(&mut call, 60), asked(&mut call, 60)].concat().contains(&last));
+}
+
+/// The log tells copies of one transmission by it.
+#[test]
+fn a_returner_knows_its_voice_before_it_has_a_seat() {
+    let mut call = Incident::with_members(3);
+    call.split(&["0,1", "2"]).make("2", "kill").advance(100).restart("2", "intact").advance(500);
+    let device = call.device(2);
+    let voice = |call: &mut Incident, at| call.command(at, |it, _, id| it.voice_of(id, &device));
+    let own = voice(&mut call, 2);
+    call.heal().becomes_call_of("0-2", 5_000);
+    assert_eq!(own, voice(&mut call, 0));
+}

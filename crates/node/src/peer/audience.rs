@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Time};
+use muster_base::{CallId, DeviceId, Incarnation, Time};
 use muster_media::{Earshot, RUNGS};
 use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
 
@@ -68,6 +68,28 @@ impl Peer {
         listeners
     }
 
+    /// The incarnation of the speaker's newest seat in any branch of the call. This device knows its
+    /// own sooner, since it is on the air before that seat is chosen.
+    pub fn voice_of(&self, call: CallId, speaker: &DeviceId) -> Option<Incarnation> {
+        let relatives = self.calls.branches().filter(|held| held.id().origin() == call.origin());
+        let voices = relatives.filter_map(|held| {
+            let view = held.membership.view()?;
+            let seated = view.seat(speaker).map(|seat| seat.incarnation);
+            let is_own = *speaker == self.device() && (seated.is_some() || held.id() == call);
+            Some((
+                view.charter.ancestors.len(),
+                if is_own { held.links.incarnation() } else { seated? },
+            ))
+        });
+        voices.max_by_key(|(depth, _)| *depth).map(|(_, voice)| voice)
+    }
+
+    /// Who has come back from a restart since that time, to a branch of `call` that has not seated it anew.
+    pub fn restarted_since(&self, call: CallId, since: Time) -> Vec<DeviceId> {
+        let relatives = self.calls.branches().filter(|held| held.id().origin() == call.origin());
+        relatives.flat_map(|held| held.membership.restarted_since(since)).collect()
+    }
+
     /// How many [listeners](Self::listeners) get the frames that are going out, if any are.
     pub(super) fn heard_by(&self, now: Time, call: CallId) -> Option<usize> {
         let sending = self.earshots(now, call).filter(|(_, it)| it.heard_by.is_some());
@@ -97,17 +119,31 @@ impl Peer {
     }
 
     /// Who has newly said that it lost words of `call` though it counted as a listener, each with one
-    /// of those frames. Listeners are asked only by this: call it four times a second, until 2 s after
+    /// of those frames. Listeners are asked only by this: call it four times a second, until 5 s after
     /// the last frame.
     pub fn ask_who_missed(&mut self, now: Time, call: CallId) -> Vec<(DeviceId, u32)> {
         let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
         speaking.flat_map(|held| held.media.ask_who_missed(now, &mut held.links)).collect()
     }
 
-    /// Tells `speaker`, in one packet, that its words at this frame reached nobody through this device.
-    pub fn tell_missed(&mut self, now: Time, call: CallId, speaker: &DeviceId, frame: u32) {
+    /// The gateways that have newly said that talk of ours waits for their radios, each with one of its frames.
+    pub fn take_waiting(&mut self, call: CallId) -> Vec<(DeviceId, u32)> {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+        speaking.flat_map(|held| held.media.take_waiting()).collect()
+    }
+
+    /// Tells `speaker`, in one packet, that its words at this frame have reached nobody through this
+    /// device: for good if they `are_lost`, and else not yet.
+    pub fn tell_unaired(
+        &mut self,
+        now: Time,
+        call: CallId,
+        speaker: &DeviceId,
+        frame: u32,
+        are_lost: bool,
+    ) {
         for held in self.calls.branches_mut().filter(|held| held.heard_as() == Some(call)) {
-            held.media.tell_missed(now, &mut held.links, speaker, frame);
+            held.media.tell_unaired(now, &mut held.links, speaker, frame, are_lost);
         }
     }
 

@@ -181,6 +181,7 @@ impl Session {
     }
 
     pub(super) fn end(&mut self, id: CallId, how: HowEnded, refusal: Option<Refusal>) {
+        self.conclude_messages(id, |_| true);
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.stage != CallStage::Over)
         else {
             return;

@@ -1,15 +1,18 @@
 //! The queue of `muster say`. A message belongs to one call, whichever the button talks on. It moves
-//! on only as its frames go out, and lasts only as long as its command waits.
+//! on only as its frames go out, and lasts only as long as its command waits. That ends once the
+//! listeners have had time to be missed.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use muster_node::{CallId, Context, View};
+use muster_node::{CallId, Context, DeviceId, Time, View};
 use muster_voice::Spoken;
 
 use super::Session;
 use super::audience::{Subscriber, Until};
 use super::serving::ControlReply;
+use super::transmissions::{LOOK, Reach};
 use crate::failure::{Failure, Reason};
 use crate::names::tag;
 use crate::report::{MessageState, Report};
@@ -19,6 +22,8 @@ use crate::sound::{Message, Turn};
 const MAX_QUEUED: usize = 16;
 /// The frames that may have gone to nobody by the time that the last listener is missed.
 const HINDSIGHT: usize = 75;
+const UNHEARD: &str =
+    "the message has gone out, but everybody who listened may have lost some of it";
 const UNVERIFIED: &str =
     "nothing proves who is in this call: check its members, and `muster talk` if you trust them";
 
@@ -26,6 +31,8 @@ const UNVERIFIED: &str =
 pub struct Messages {
     /// The one that was played last is first. Those of one call stay in order.
     queue: VecDeque<Queued>,
+    /// Those that have gone out, each with those who counted as listeners at its end.
+    sent: Vec<(Queued, Vec<DeviceId>)>,
     count: u64,
     /// Whether a thread asks for turns.
     is_played: bool,
@@ -41,6 +48,14 @@ struct Queued {
     stretch: Option<Stretch>,
     /// Where it last went back to. It never does so twice, so a listener who comes and goes gets to its end.
     went_back_to: Option<usize>,
+    run: Option<Run>,
+}
+
+/// The frames of a message that have gone out since it last had to wait, and who has got them.
+struct Run {
+    frames: RangeInclusive<u32>,
+    last_at: Time,
+    reach: Reach,
 }
 
 /// What has been played of a message since it last lacked listeners.
@@ -85,7 +100,7 @@ impl Session {
         message: Message,
         sink: &mut Subscriber,
     ) -> Result<ControlReply, Failure> {
-        let Messages { queue, count, is_played } = &mut self.messages;
+        let Messages { queue, count, is_played, .. } = &mut self.messages;
         if queue.len() >= MAX_QUEUED {
             let problem = format!("{MAX_QUEUED} messages are waiting already");
             return Err(Reason::NotPossible.because(problem));
@@ -99,6 +114,7 @@ impl Session {
             state: MessageState::Queued,
             stretch: None,
             went_back_to: None,
+            run: None,
         };
         sink.send(queued.report(call));
         queue.push_back(queued);
@@ -142,12 +158,55 @@ impl Session {
         self.set_state(0, if has_words { MessageState::Playing } else { MessageState::Waiting });
         let queued = &mut self.messages.queue[0];
         queued.said += usize::from(has_words);
-        if queued.message.frame(queued.said).is_none() {
-            let until = queued.until;
-            self.set_state(0, MessageState::Said);
-            self.messages.queue.pop_front();
-            self.audience.dismiss(call, until);
+        frames.iter().for_each(|it| queued.handle_sent(cx.now, it.frame.sequence));
+        if let Some(sent) =
+            self.messages.queue.pop_front_if(|it| it.message.frame(it.said).is_none())
+        {
+            self.messages.sent.push((sent, cx.peer.listeners(cx.now, call).into_keys().collect()));
             self.next_review = Some(cx.now);
+        }
+    }
+
+    /// Follows who hears the messages of `call`, where these frames were `lost`. Gives when it is next due.
+    pub(super) fn review_messages(
+        &mut self,
+        cx: &Context,
+        call: CallId,
+        lost: &[(DeviceId, u32)],
+    ) -> Option<Time> {
+        let people = self.notes.people.get(&call.origin())?;
+        let Messages { queue, sent, .. } = &mut self.messages;
+        sent.retain(|(it, _)| self.audience.waiter(it.until).is_some());
+        let mut settled = Vec::new();
+        for Queued { until, run, .. } in queue.iter_mut().chain(sent.iter_mut().map(|it| &mut it.0))
+        {
+            let Some(run) = run.as_mut().filter(|_| self.audience.awaited(*until) == [call]) else {
+                continue;
+            };
+            let lost = lost.iter().filter(|(_, frame)| run.frames.contains(frame));
+            lost.for_each(|(device, _)| run.reach.handle_lost(*device));
+            settled.extend(run.reach.follow(cx, call, people, run.last_at).then_some(*until));
+        }
+        self.conclude_messages(call, |until| settled.contains(until));
+        (!self.messages.sent.is_empty()).then_some(cx.now + LOOK)
+    }
+
+    /// Ends the command of each message that has gone out on `call` and `is_due`, by what is known now.
+    pub(super) fn conclude_messages(&mut self, call: CallId, is_due: impl Fn(&Until) -> bool) {
+        let due = self.messages.sent.extract_if(.., |(it, _)| {
+            is_due(&it.until) && self.audience.awaited(it.until) == [call]
+        });
+        for (sent, listeners) in Vec::from_iter(due) {
+            let has_heard = |device| sent.run.iter().all(|it| !it.reach.was_lost_by(device));
+            let until = sent.until;
+            let report = match listeners.iter().any(has_heard) {
+                true => Queued { state: MessageState::Said, ..sent }.report(call),
+                false => Report::Error(Reason::Unreachable.because(UNHEARD)),
+            };
+            if let Some(waiter) = self.audience.waiter(until) {
+                waiter.sink.send(report);
+            }
+            self.audience.dismiss(call, until);
         }
     }
 
@@ -171,6 +230,7 @@ impl Session {
 
     fn set_state(&mut self, at: usize, state: MessageState) {
         let queued = &mut self.messages.queue[at];
+        queued.run.take_if(|_| queued.state == MessageState::Waiting);
         if std::mem::replace(&mut queued.state, state) != state
             && let Some(waiter) = self.audience.waiter(queued.until)
         {
@@ -180,6 +240,12 @@ impl Session {
 }
 
 impl Queued {
+    fn handle_sent(&mut self, now: Time, frame: u32) {
+        let (first, reach) =
+            self.run.take().map_or((frame, Reach::default()), |it| (*it.frames.start(), it.reach));
+        self.run = Some(Run { frames: first..=frame, last_at: now, reach });
+    }
+
     /// Once listeners are back, goes back over what they may have lost. A newcomer hears none of that.
     fn follow_listeners(&mut self, view: Arc<View>, is_heard: bool) {
         self.stretch.iter_mut().for_each(|it| it.to = it.to.max(self.said));

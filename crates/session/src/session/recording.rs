@@ -1,6 +1,6 @@
 //! Logging each frame that is heard or sent, and recording it where its row will point.
 
-use muster_node::{CallId, Context, DeviceId, Frame, Incarnation, Peer};
+use muster_node::{CallId, Context, DeviceId, Frame};
 use muster_voice::Reel;
 
 use super::Session;
@@ -18,7 +18,7 @@ impl Session {
     ) {
         let recorder = self.sound.as_ref().and_then(|sound| sound.recorder());
         let Some(call) = self.calls.get(&id) else { return };
-        let (talker, voice) = ((seated_in, speaker), || incarnation(cx.peer, id, &speaker));
+        let (talker, voice) = ((seated_in, speaker), || cx.peer.voice_of(id, &speaker));
         let Some(recorder) = recorder.filter(|_| call.is_played() && Reel::takes(frame)) else {
             self.log.handle_frame(cx.now, talker, frame.sequence, voice);
             return;
@@ -47,12 +47,4 @@ impl Session {
             self.log.handle_recording();
         }
     }
-}
-
-/// That of the speaker's newest seat in any branch of the call. It is heard before that view is saved.
-fn incarnation(peer: &Peer, call: CallId, speaker: &DeviceId) -> Option<Incarnation> {
-    let views = peer.newest_views().filter(|view| view.call().origin() == call.origin());
-    let seats =
-        views.filter_map(|it| Some((it.charter.ancestors.len(), it.seat(speaker)?.incarnation)));
-    seats.max_by_key(|(depth, _)| *depth).map(|(_, incarnation)| incarnation)
 }

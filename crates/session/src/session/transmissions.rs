@@ -12,7 +12,8 @@ use jiff::Timestamp;
 use muster_node::{CallId, Context, DeviceId, FRAME_PERIOD, Frame, Name, Origin, Time};
 use muster_voice::Clip;
 
-use self::missed::{Debts, Reach};
+use self::missed::Debts;
+pub(super) use self::missed::{LOOK, Reach};
 use super::{Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::report::{ReplayState, Report, Somebody, TransmissionReport};

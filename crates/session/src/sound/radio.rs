@@ -22,7 +22,11 @@ use super::{Sound, lock};
 use crate::failure::Failure;
 use crate::report::{Condition, RadioState, Report, SoundPart};
 
+/// How often speakers are told that their talk still waits.
+const TELL_EVERY: Duration = Duration::from_millis(400);
+
 pub struct Radio {
+    told_of_waiting_at: Mutex<Time>,
     duplex: Mutex<Duplex>,
     far_side: FarSide,
 }
@@ -39,7 +43,7 @@ impl Radio {
             None => (FarSide::Rtp(Rtp::open(options)?), 0),
         };
         let duplex = Duplex::new(Duration::from_millis(lead), Duration::from_secs(options.timeout));
-        Ok(Self { duplex: Mutex::new(duplex), far_side })
+        Ok(Self { duplex: Mutex::new(duplex), far_side, told_of_waiting_at: Mutex::default() })
     }
 
     pub fn rtp(&self) -> Option<&Rtp> {
@@ -66,7 +70,11 @@ impl Radio {
         let is_mute = has_failed(SoundPart::Speaker);
         let duplex = &mut *lock(&self.duplex);
         let is_keyed = match &self.far_side {
-            FarSide::Rig(keyer) => keyer.state().is_keyed,
+            FarSide::Rig(keyer) => {
+                let state = keyer.state();
+                state.trouble.inspect(|_| duplex.handle_failure());
+                state.is_keyed
+            }
             FarSide::Rtp(_) => duplex.wants_key(),
         };
         // Talk waits for a lost network as for a lost rig.
@@ -78,6 +86,12 @@ impl Radio {
         let unaired = duplex.take_unaired();
         if let Some(session) = sound.session.get().filter(|_| !unaired.is_empty()) {
             session.post(move |session, cx| session.tell_of_unaired(cx, &unaired));
+        }
+        let told_at = &mut *lock(&self.told_of_waiting_at);
+        let since = duplex.waiting_since().filter(|_| now() - *told_at >= TELL_EVERY);
+        if let Some((session, since)) = sound.session.get().zip(since) {
+            session.post(move |session, cx| session.tell_of_waiting(cx, since));
+            *told_at = now();
         }
         tell(sound, duplex);
         block

@@ -135,3 +135,13 @@ fn pauses_in_talk_that_has_waited_cost_no_second_lead() {
     assert_eq!(outcome.events, [Receiving, Idle, Transmitting, Idle]);
     assert_eq!(outcome.words(), Vec::from_iter(talks.into_iter().flatten()));
 }
+
+#[test]
+fn talk_that_was_on_the_air_as_the_key_came_up_counts_as_unaired() {
+    let mut duplex = Duplex::new(ms(0), ms(10_000));
+    for now in 100..200 {
+        assert!(duplex.take_unaired().is_empty());
+        duplex.air(at(now * 10), &word(now), duplex.wants_key() && now < 199);
+    }
+    assert!(!duplex.take_unaired().is_empty());
+}

@@ -1,11 +1,11 @@
 //! Who did not get what this device said. Its person sees that, and so does each once it is back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_node::{Body, CallId, CallStatus, Context, DeviceId, Frame, Origin, Time};
+use muster_node::{Body, CallId, CallStatus, Context, DeviceId, Frame, Incarnation, Origin, Time};
 
-use super::{KEPT_FOR, Transmissions};
+use super::{KEPT_FOR, Transmission, Transmissions};
 use crate::failure::Failure;
 use crate::report::Report;
 use crate::session::notes::people::People;
@@ -13,19 +13,25 @@ use crate::session::notes::stamp;
 use crate::session::{ControlRequest, Session, Subscriber};
 
 /// How often the listeners of a transmission are looked at.
-const LOOK: Duration = Duration::from_millis(250);
+pub(in crate::session) const LOOK: Duration = Duration::from_millis(250);
 /// A member is found to be out of touch up to this long after it is.
 const HINDSIGHT: Duration = Duration::from_millis(1_500);
 /// By then one whose outage was shorter has been asked twice what it has lost, and has answered.
 const SETTLED: Duration = Duration::from_secs(2);
+/// In a large call they are asked in turns, for so long.
+const ASKED_FOR: Duration = Duration::from_secs(5);
 
 /// How far one transmission of our own has got.
 #[derive(Default)]
-pub(super) struct Reach {
-    /// All who should have heard it.
-    expected: BTreeSet<DeviceId>,
+pub(in crate::session) struct Reach {
+    /// All who should have heard it, each with the seat in which it was last seen.
+    expected: BTreeMap<DeviceId, Option<(CallId, Incarnation)>>,
     /// Those who may have missed some, and whether each was out of touch, and so does not know it.
     missed: BTreeMap<DeviceId, bool>,
+    /// When each gateway last said that it has yet to air it.
+    waits_at: BTreeMap<DeviceId, Time>,
+    /// The first look, and the last.
+    since: Option<Time>,
     looked_at: Option<Time>,
     is_held: bool,
     is_settled: bool,
@@ -41,21 +47,67 @@ impl Reach {
         self.missed.keys().filter(|_| self.is_settled && !self.is_let_be)
     }
 
-    fn look(&mut self, cx: &Context, call: CallId, people: &People, is_talking: bool) {
+    /// Whether `device` has been out of touch for some of it, or has said that it lost words.
+    pub fn was_lost_by(&self, device: &DeviceId) -> bool {
+        self.missed.get(device) == Some(&true)
+    }
+
+    pub fn handle_lost(&mut self, device: DeviceId) {
+        self.missed.extend(self.expected.contains_key(&device).then_some((device, true)));
+    }
+
+    /// Looks again, if that is due for talk whose latest frame went at `last`. Gives whether it is settled.
+    pub fn follow(&mut self, cx: &Context, call: CallId, people: &People, last: Time) -> bool {
+        if self.looked_at.is_none_or(|at| cx.now - at >= LOOK) {
+            let is_recent = self.looked_at.is_none_or(|at| at < last + HINDSIGHT);
+            if is_recent || !self.waits_at.is_empty() {
+                let is_talking = self.looked_at.is_none() || cx.now - last < LOOK;
+                self.look(cx, call, people, is_talking, is_recent);
+            }
+            self.waits_at.retain(|_, at| cx.now - *at < SETTLED);
+            (self.looked_at, self.is_settled) = (Some(cx.now), cx.now - last >= SETTLED);
+        }
+        self.is_settled
+    }
+
+    /// Unless the talk `is_recent`, only the gateways at which it waits can still lose it.
+    fn look(
+        &mut self,
+        cx: &Context,
+        call: CallId,
+        people: &People,
+        is_talking: bool,
+        is_recent: bool,
+    ) {
         let (me, is_first) = (cx.peer.device(), self.looked_at.is_none());
         let Some(view) = people.view() else { return };
         let listeners = cx.peer.listeners(cx.now, call);
+        let restarted = cx.peer.restarted_since(call, *self.since.get_or_insert(cx.now));
+        let gone = self.waits_at.keys().filter(|it| view.seat(it).is_none());
+        self.missed.extend(gone.map(|it| (*it, true)));
         let is_lately_lost = |it: &DeviceId| cx.now - people.lost_by(it) < KEPT_FOR;
         let dropped =
             view.absent.iter().filter(|it| it.dropped).map(|it| it.device).filter(is_lately_lost);
         for device in
             view.seats.iter().map(|seat| seat.device).chain(dropped).filter(|it| *it != me)
         {
-            let is_late = is_talking && self.expected.insert(device) && !is_first;
+            let is_open = is_recent || self.waits_at.contains_key(&device);
+            if !(is_talking || is_open && self.expected.contains_key(&device)) {
+                continue;
+            }
+            let seat = view.seat(&device).map(|seat| (view.call(), seat.incarnation));
+            let before = self.expected.insert(device, seat);
+            let is_late = before.is_none() && !is_first;
+            // It can be back before its last life is missed.
+            let has_restarted = restarted.contains(&device)
+                || before
+                    .flatten()
+                    .zip(seat)
+                    .is_some_and(|(old, new)| old.0 == new.0 && old != new);
             let is_away = !people.is_in_touch(&device) && !listeners.contains_key(&device);
-            let is_deaf = !listeners.contains_key(&device) || self.is_held;
-            if self.expected.contains(&device) && (is_late || is_deaf) {
-                *self.missed.entry(device).or_default() |= is_away;
+            let is_deaf = is_recent && (!listeners.contains_key(&device) || self.is_held);
+            if is_late || is_deaf || is_away || has_restarted {
+                *self.missed.entry(device).or_default() |= is_away || has_restarted;
             }
         }
     }
@@ -106,26 +158,27 @@ impl Session {
             let Transmissions { all, debts, .. } = &mut self.transmissions;
             let mut missed = Vec::new();
             let lost = self.sound.as_ref().map(|_| cx.peer.ask_who_missed(cx.now, call));
+            let waiting = cx.peer.take_waiting(call);
             for (number, it) in all.iter_mut().filter(|(_, it)| it.origin == call.origin()) {
-                let (length, silence) = (it.length(), cx.now - it.last);
+                let length = it.length();
                 let Some(reach) = it.reach.as_mut() else { continue };
                 let known = reach.missed_by().count();
                 for (device, frame) in lost.iter().flatten() {
-                    if reach.expected.contains(device) && it.clip.numbers().any(|it| it == *frame) {
-                        reach.missed.insert(*device, true);
+                    if it.clip.numbers().any(|it| it == *frame) {
+                        reach.handle_lost(*device);
                     }
                 }
+                let waiting =
+                    waiting.iter().filter(|(_, frame)| it.clip.numbers().any(|it| it == *frame));
+                reach.waits_at.extend(waiting.map(|(device, _)| (*device, cx.now)));
                 if reach.is_settled {
+                    reach.follow(cx, call, people, it.last);
+                    let is_open = cx.now - it.last < ASKED_FOR || !reach.waits_at.is_empty();
+                    due = due.into_iter().chain(is_open.then_some(cx.now + LOOK)).min();
                     missed.extend((reach.missed_by().count() > known).then_some(*number));
                     continue;
                 }
-                if reach.looked_at.is_none_or(|at| cx.now - at >= LOOK) {
-                    if reach.looked_at.is_none_or(|at| at < it.last + HINDSIGHT) {
-                        reach.look(cx, call, people, reach.looked_at.is_none() || silence < LOOK);
-                    }
-                    (reach.looked_at, reach.is_settled) = (Some(cx.now), silence >= SETTLED);
-                }
-                if !reach.is_settled {
+                if !reach.follow(cx, call, people, it.last) {
                     due = due.into_iter().chain(reach.looked_at.map(|at| at + LOOK)).min();
                     continue;
                 }
@@ -141,6 +194,8 @@ impl Session {
                 self.audience.announce(Report::NotHeard(report));
             }
             self.tell_returners(cx, call);
+            let messages = self.review_messages(cx, call, &lost.unwrap_or_default());
+            due = due.into_iter().chain(messages).min();
         }
         self.transmissions.debts.retain(|_, (.., at)| cx.now - *at < KEPT_FOR);
         let waits = (!self.transmissions.debts.is_empty()).then_some(cx.now + 4 * LOOK);
@@ -149,11 +204,27 @@ impl Session {
 
     /// Tells those who were played at these `times` that the radio has not aired them.
     pub fn tell_of_unaired(&mut self, cx: &mut Context, times: &[Time]) {
-        for it in self.transmissions.all.values().filter(|it| it.reach.is_none()) {
-            if times.iter().any(|at| (it.began..=it.last + LOOK).contains(at))
-                && let Some((call, frame)) = self.call_of(it.origin).zip(it.clip.numbers().next())
-            {
-                cx.peer.tell_missed(cx.now, call, &it.speaker, frame);
+        self.tell_speakers(cx, true, |it| {
+            times.iter().any(|at| (it.began..=it.last + LOOK).contains(at))
+        });
+    }
+
+    /// Tells those who were played `since` then, and have ended, that the radio has yet to air them.
+    /// They then know of the loss if this gateway goes.
+    pub fn tell_of_waiting(&mut self, cx: &mut Context, since: Time) {
+        let now = cx.now;
+        self.tell_speakers(cx, false, |it| (since..=now).contains(&(it.last + LOOK)));
+    }
+
+    fn tell_speakers(
+        &self,
+        cx: &mut Context,
+        is_lost: bool,
+        is_meant: impl Fn(&Transmission) -> bool,
+    ) {
+        for it in self.transmissions.all.values().filter(|it| it.reach.is_none() && is_meant(it)) {
+            if let Some((call, frame)) = self.call_of(it.origin).zip(it.clip.numbers().next()) {
+                cx.peer.tell_unaired(cx.now, call, &it.speaker, frame, is_lost);
             }
         }
     }

@@ -19,6 +19,8 @@ pub const KEYER_VERB: &str = "hold-key";
 /// How often the peer repeats that it wants the key, and how long the keyer believes that.
 const REPEAT: Duration = Duration::from_millis(100);
 const BELIEVED: Duration = Duration::from_secs(1);
+/// After so long with no order, the peer takes it that the keyer may have let go.
+const TRUSTED: Duration = Duration::from_millis(800);
 /// How often the squelch is read.
 const POLL: Duration = Duration::from_millis(30);
 const RETRY: Duration = Duration::from_millis(500);
@@ -26,19 +28,21 @@ const RETRY: Duration = Duration::from_millis(500);
 /// no way to the rig, and once that way is known to lead to nothing.
 const OUT_OF_REACH: Duration = Duration::from_secs(3_600);
 const GONE: Duration = Duration::from_secs(60);
-const DOWN: u8 = b'1';
-const UP: u8 = b'0';
+/// The order to let go. Any other byte is the number of a press, which the keyer's answers bear.
+const UP: u8 = 0;
 
 /// The peer's end.
 pub struct Keyer(Arc<Mutex<Shared>>);
 
 struct Shared {
-    state: RigState,
+    /// The last order that the keyer has carried out, and what came of it.
+    answer: (u8, RigState),
     orders: Option<ChildStdin>,
-    last_order: (bool, Instant),
+    last_order: (u8, Instant),
+    last_press: u8,
 }
 
-/// What the keyer says, in a line of JSON at each change.
+/// What the keyer says with each answer, in a line of JSON at each change.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct RigState {
     pub is_keyed: bool,
@@ -70,32 +74,43 @@ impl Keyer {
             &mut command,
             windows_sys::Win32::System::Threading::DETACHED_PROCESS,
         );
-        let (state, last_order) = (RigState::unknown(&line, None), (false, Instant::now()));
-        let shared = Arc::new(Mutex::new(Shared { state, orders: None, last_order }));
+        let (answer, last_order) = ((UP, RigState::unknown(&line, None)), (UP, Instant::now()));
+        let shared =
+            Arc::new(Mutex::new(Shared { answer, orders: None, last_order, last_press: UP }));
         let theirs = shared.clone();
         thread::Builder::new().name("muster-keyer".into()).spawn(move || {
             loop {
                 let cause = follow(&mut command, &theirs).err().map(|it| it.to_string());
                 let trouble =
                     format!("its keyer has ended ({})", cause.unwrap_or("stopped".into()));
-                lock(&theirs).state = RigState::unknown(&line, Some(trouble));
+                lock(&theirs).answer = (UP, RigState::unknown(&line, Some(trouble)));
                 thread::sleep(RETRY);
             }
         })?;
         Ok(Self(shared))
     }
 
+    /// A key that is wanted counts as down only by an answer to this press, and while that has not lapsed.
     pub fn state(&self) -> RigState {
-        lock(&self.0).state.clone()
+        let Shared { answer: (answered, state), last_order: (order, at), .. } = &*lock(&self.0);
+        let is_current = *order == UP || order == answered && at.elapsed() < TRUSTED;
+        RigState { is_keyed: state.is_keyed && is_current, ..state.clone() }
     }
 
     /// Call it for each block.
     pub fn hold(&self, is_down: bool) {
-        let Shared { orders: Some(orders), last_order, .. } = &mut *lock(&self.0) else { return };
-        if last_order.0 != is_down || is_down && last_order.1.elapsed() >= REPEAT {
-            *last_order = (is_down, Instant::now());
+        let Shared { orders: Some(orders), last_order, last_press, .. } = &mut *lock(&self.0)
+        else {
+            return;
+        };
+        let (was_down, now) = (last_order.0 != UP, Instant::now());
+        if is_down && (!was_down || now - last_order.1 >= TRUSTED) {
+            *last_press = *last_press % u8::MAX + 1;
+        }
+        if was_down != is_down || is_down && now - last_order.1 >= REPEAT {
+            *last_order = (if is_down { *last_press } else { UP }, now);
             // A keyer that has gone is noticed by its reader.
-            let _ = orders.write_all(&[if is_down { DOWN } else { UP }]);
+            let _ = orders.write_all(&[last_order.0]);
         }
     }
 }
@@ -104,8 +119,8 @@ fn follow(command: &mut Command, shared: &Mutex<Shared>) -> io::Result<()> {
     let mut keyer = command.spawn()?;
     lock(shared).orders = keyer.stdin.take();
     let lines = BufReader::new(keyer.stdout.take().expect("it is piped")).lines();
-    for state in lines.map_while(|line| serde_json::from_str(&line.ok()?).ok()) {
-        lock(shared).state = state;
+    for answer in lines.map_while(|line| serde_json::from_str(&line.ok()?).ok()) {
+        lock(shared).answer = answer;
     }
     lock(shared).orders = None;
     keyer.wait().map(drop)
@@ -122,28 +137,26 @@ pub fn serve_as_keyer(line: &str, stop: impl FnOnce() + Send + 'static) -> io::R
     });
     thread::spawn(move || {
         let bytes = io::stdin().lock().bytes().map_while(Result::ok);
-        bytes
-            .map(|it| Some((it == DOWN).then(Instant::now)))
-            .chain([None])
-            .try_for_each(|it| sender.send(it))
+        bytes.map(|it| Some((it, Instant::now()))).chain([None]).try_for_each(|it| sender.send(it))
     });
-    let (mut rig, mut asked_at, mut told) = (Rig::new(&line), None, None);
+    let (mut rig, mut order, mut told) = (Rig::new(&line), (UP, Instant::now()), None);
     loop {
-        let is_wanted = asked_at.is_some_and(|at: Instant| at.elapsed() < BELIEVED);
+        let is_wanted = order.0 != UP && order.1.elapsed() < BELIEVED;
         let state = rig.work(is_wanted).unwrap_or_else(|error| {
             RigState::unknown(&line, Some(format!("{}: {error}", line.port)))
         });
-        if told.as_ref() != Some(&state) {
-            let _ = writeln!(io::stdout(), "{}", serde_json::to_string(&state)?);
+        let answer = (order.0, state);
+        if told.as_ref() != Some(&answer) {
+            let _ = writeln!(io::stdout(), "{}", serde_json::to_string(&answer)?);
         }
-        let wait = if told.insert(state).trouble.is_some() { RETRY } else { POLL };
+        let wait = if told.insert(answer).1.trouble.is_some() { RETRY } else { POLL };
         let first = match orders.recv_timeout(wait) {
             Err(RecvTimeoutError::Timeout) => continue,
             first => first.unwrap_or(None),
         };
         // Only the last counts, after a rig that was slow to answer.
         match Option::<Vec<_>>::from_iter([first].into_iter().chain(orders.try_iter())) {
-            Some(orders) => asked_at = *orders.last().expect("it has the first"),
+            Some(orders) => order = *orders.last().expect("it has the first"),
             None => break,
         }
     }

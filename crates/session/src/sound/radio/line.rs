@@ -25,6 +25,8 @@ const MOST_LINES: usize = 1_000;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Line {
     pub port: Port,
+    /// The file that the port's keyer locks while it lives.
+    pub lock: std::ffi::OsString,
     pub squelch: SquelchSource,
     pub is_inverted: bool,
 }

@@ -10,6 +10,9 @@ use super::line::{Input, KeyPin, Line, Pins, Port, SquelchSource};
 #[derive(Args, Clone)]
 #[command(group = ArgGroup::new("far_side").required(true), next_help_heading = "The far side")]
 pub struct RadioOptions {
+    /// The gateway's home, once that is open.
+    #[arg(skip)]
+    pub home: PathBuf,
     /// Key the radio through Hamlib's rigctld, which usually listens at localhost:4532
     #[arg(long, value_name = "HOST:PORT", group = "far_side")]
     rigctld: Option<String>,
@@ -82,7 +85,14 @@ impl RadioOptions {
         let pins = Pins { key: self.ptt, is_other_raised: self.raise_other_line };
         let port = self.serial.clone().map(|path| Port::Serial(path, pins));
         let port = self.rigctld.clone().map(|at| Port::Rigctld(at, self.input)).or(port)?;
-        Some(Line { port, squelch: self.squelch, is_inverted: self.invert_squelch })
+        let lock =
+            self.home.join(format!("keyer-{:08x}", crc32fast::hash(port.to_string().as_bytes())));
+        Some(Line {
+            port,
+            lock: lock.into(),
+            squelch: self.squelch,
+            is_inverted: self.invert_squelch,
+        })
     }
 
     /// What is surely a slip.

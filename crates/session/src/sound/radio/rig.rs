@@ -1,6 +1,7 @@
 //! Keeps a rig's key as it is wanted. No order is taken to last: the rig may restart, and an order
 //! that went unanswered may yet arrive. So the key is read again and again, and set if it differs.
 
+use std::fs::{File, TryLockError};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,10 @@ const CONFIRM: Duration = Duration::from_millis(1_200);
 
 pub struct Rig<'a> {
     line: &'a Line,
+    /// An earlier gateway's keyer may still be trying to let go, and must not cut our talk short.
+    /// A full disk may have no room for it, and the radio must work even so.
+    lock: Option<File>,
+    has_lock: bool,
     open: Option<Open>,
     /// What was last ordered, on any connection.
     is_down: bool,
@@ -29,7 +34,8 @@ struct Open {
 
 impl<'a> Rig<'a> {
     pub fn new(line: &'a Line) -> Self {
-        Self { line, open: None, is_down: false, is_in_doubt: false }
+        let lock = File::options().create(true).append(true).read(true).open(&line.lock).ok();
+        Self { line, lock, has_lock: false, open: None, is_down: false, is_in_doubt: false }
     }
 
     pub fn may_be_down(&self) -> bool {
@@ -38,6 +44,11 @@ impl<'a> Rig<'a> {
 
     /// After a failure it connects afresh, and first lets go: a crash may have left the key down.
     pub fn work(&mut self, is_wanted: bool) -> io::Result<RigState> {
+        let is_taken = |file: &File| matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        if !self.has_lock && self.lock.as_ref().is_some_and(is_taken) {
+            return Err(io::Error::other("the last gateway's keyer is still trying to let go"));
+        }
+        self.has_lock = true;
         let (mut open, mut order) = match self.open.take() {
             Some(open) => (open, (is_wanted != self.is_down).then_some(is_wanted)),
             None => {
