@@ -33,11 +33,13 @@ A tester (a model) found that `log CUT --export` counted anew, and so printed a 
 
 In the run that was looked at, a new key took 4.8 s.
 
-**Fix.** It jumps first. From 2 s later it fetches the pages that it lacks, as a keeper does, and the log takes their views as `late` rows, once their votes are checked.
+**Fix.** It jumps first. From 2 s later, or 30 s if room has been short, it fetches the pages that it lacks, as a keeper does, and the log takes their views as `late` rows, once their votes are checked.
 The step to the view that it had jumped to joins the two stretches. In a call of over 12, on a radio or behind a cap, a page has 8 steps and all who ask share one turn.
 Elsewhere, somebody who hangs up at once stays up to 1 s for them. After a restart, the gaps in the archive tell what is owed.
 
 **Tests.** `a_returner_s_log_has_the_changes_of_a_long_absence`, which was marked, `a_side_that_has_jumped_fetches_the_steps_afterwards_and_nobody_hears_a_gap` and `so_does_one_that_restarts_before_it_has_them`.
+
+A first version never asked while room had lately been short. On a radio or a thin uplink that was for good, since the heal itself makes a queue.
 
 **Cost.** Each returner downloads all that it missed. A leaver is given pages too, of views that it could already fetch.
 

@@ -322,9 +322,10 @@ fn one_of_many_who_hangs_up_straight_after_a_jump_has_every_step() {
 
 #[test]
 fn a_side_that_has_jumped_fetches_the_steps_afterwards_and_nobody_hears_a_gap() {
-    for settings in ["", "network.loss_percent = 1"] {
+    let radio = "radio = [{ name = 'camp', members = '0-19', kbit = 6000, multicast_kbit = 2000 }]";
+    for settings in ["network.uplink_kbit = 1000", radio] {
         let (mut call, first) = healed_by_a_jump(settings);
-        call.talk("1-19", false).talk("0", true).advance(1_500).listen().advance(40_000);
+        call.talk("1-19", false).talk("0", true).advance(1_500).listen().advance(100_000);
         let gaps = Vec::from_iter((1..20).map(|listener| call.gap(listener, 0)));
         assert!(gaps.iter().all(|it| *it <= 2 * UNNOTICED), "{gaps:?} ms with {settings}");
         let events = call.take_events();

@@ -15,6 +15,8 @@ use crate::{Event, Passage, View, ViewNumber};
 
 /// How long a returner waits before it asks, and how much longer for each seat before its own.
 const WAIT: [Duration; 2] = [ms(2_000), ms(200)];
+/// The same while room has lately been short.
+const WAIT_IF_SHORT: [Duration; 2] = [ms(30_000), ms(1_000)];
 /// How long one who hangs up first stays for it.
 const LEAVER_STAYS: Duration = ms(1_000);
 /// The most views that are told of at once. Audio waits while they are read.
@@ -44,10 +46,9 @@ impl Membership {
 
     /// Whether it is time to ask for a page of them.
     pub(super) fn wants_skipped(&self, now: Time, net: &dyn Net, view: &View) -> bool {
-        let wait = WAIT[0] + WAIT[1] * view.index(&self.me.0).map_or(0, u32::from);
-        self.lacks_skipped()
-            && self.presence.quorate_for(now) > wait
-            && net.pressure(now).past != Past::Short
+        let wait = if net.pressure(now).past == Past::Short { WAIT_IF_SHORT } else { WAIT };
+        let wait = wait[0] + wait[1] * view.index(&self.me.0).map_or(0, u32::from);
+        self.lacks_skipped() && self.presence.quorate_for(now) > wait
     }
 
     /// Whether we have hung up without them, in a call where they are quickly had.
