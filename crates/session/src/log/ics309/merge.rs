@@ -25,8 +25,6 @@ const UNHEARD_AFTER: SignedDuration = SignedDuration::from_secs(2);
 /// Rows that are alike and this close may be copies, of which one came late or by a clock that drifts.
 const NOTE_IN_DOUBT: SignedDuration = SignedDuration::from_hours(24);
 const TALK_IN_DOUBT: SignedDuration = SignedDuration::from_secs(30);
-/// A note's own time is cut to this. Its end counts, since what a log loses comes after what it has.
-const STAMPED_TO: SignedDuration = SignedDuration::from_secs(1);
 /// The most rows that a remark names.
 const NAMED: usize = 20;
 
@@ -87,7 +85,7 @@ pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String
         entries.extend(if event == Happening::Spoke { talk(copies) } else { notes(copies) });
     }
     order::keep(&mut entries);
-    entries.sort_by_key(|it| (it.time, it.row.time, it.row.state.map(|state| state as u8)));
+    entries.sort_by_key(|entry| entry.time);
     // Those that have no place on the time line go by what the clocks showed.
     let (timed, unchecked): (Vec<_>, Vec<_>) =
         entries.drain(..).partition(|it| it.timing < Timing::Unchecked);
@@ -207,7 +205,7 @@ impl Entry {
         let (time, timing) = match row.note.sent.filter(|_| row.note.recovered) {
             Some(sent) => {
                 let own = (row.note.own && is_timed).then(|| time.duration_since(row.time));
-                match authors.lag(&row).or(own).map(|lag| shifted(sent, lag + STAMPED_TO)) {
+                match authors.lag(&row).or(own).map(|lag| shifted(sent, lag)) {
                     reckoned if is_timed && reckoned.unwrap_or(sent) > time => {
                         (time, Timing::Reckoned)
                     }

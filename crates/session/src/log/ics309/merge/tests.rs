@@ -91,7 +91,7 @@ fn what_is_recovered_of_an_alert_stands_after_its_raising() {
             alert(900.1, "a", "acknowledged", 5.0),
             alert(900.2, "a", "cancelled", 5.0),
         ];
-        let entries = merge(vec![Log { rows, ..Log::default() }]).0;
+        let entries = merge(vec![Log { rows, ..Log::default() }], None).0;
         Vec::from_iter(entries.iter().flat_map(|it| it.row.state))
     };
     let states = [AlertChange::Raised, AlertChange::Acknowledged, AlertChange::Cancelled];
@@ -193,10 +193,10 @@ fn a_recovered_text_is_dated_by_its_author_s_corrected_clock_or_else_remarked_on
     };
     let (entries, remarks) =
         merged([vec![view(0.0, 2), note(10.0, 10.0, false), note(900.0, 60.0, false)]]);
-    assert_eq!(entries, [(10, 0, 1), (61, 0, 1)]);
-    assert!(remarks[0].ends_with("corrected by 3601 s."), "{remarks:?}");
+    assert_eq!(entries, [(10, 0, 1), (60, 0, 1)]);
+    assert!(remarks[0].ends_with("corrected by 3600 s."), "{remarks:?}");
     let authors = vec![view(-3_600.0, 2), note(-2_700.0, 60.0, true)];
-    assert_eq!(merged([vec![view(0.0, 2)], authors]).0, [(61, 0, 1)]);
+    assert_eq!(merged([vec![view(0.0, 2)], authors]).0, [(60, 0, 1)]);
     let (_, remarks) = merged([vec![view(0.0, 2), note(900.0, 60.0, false)]]);
     assert!(remarks[0].ends_with("could not be checked."), "{remarks:?}");
 }
