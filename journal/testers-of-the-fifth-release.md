@@ -11,12 +11,8 @@ No fix was tried for these, for want of time.
 | How it shows | Cause |
 | --- | --- |
 | After a revocation in a call of mostly guests, a card holder who joins later cancels the new ticket too. So is one that is made straight after `notice`. New with `6b13781e`, which stays since it shuts a revoked device's tickets | Each device cancels whatever is open when it first learns of the revocation |
-| A listener who crashes in a message, and is back in 0.5 s, is not named as having missed it | It answers a recap only for views since its seat |
 | After a restart, `leave` and `status` say nothing of a roll call's answer that has not left | `owes_answer` is not saved. It has a marked test |
 | After a lost vote, the asker and a voter restart, and the asker asks again. The voter sees the old question too, and a yes by that number exits with 0 and does not count | Only somebody who sends `Open` is told `Lost` |
-| `enrol` issues MIKE while a Mike Ross of an earlier roster has a card | Only this roster's names are compared |
-| `say` exits with 0 and leaves sound out, for a WAV whose `data` length is too small, or one followed by AVI or WavPack | Any four letters with a fitting length pass for a tag |
-| A gateway that wakes from a stop of over 1 s gives nine blocks to an unkeyed radio, and does not count them as unaired. The check from outside saw this once, in `keyed_radio` | The keyer's state is cached |
 
 These two showed at `fd6b2eea`, and were not played again: `init --replace` leaves the last holder's roll call standing, and `position on` or a restart discards a cancel that waits for a map. The first has a marked test.
 
@@ -27,15 +23,13 @@ These two showed at `fd6b2eea`, and were not played again: `init --replace` leav
 - An acknowledgement was not shown, once. Promise 5 alarmed in 10 of 82 recorded rounds, on cores that stalled for up to 1.6 s. Not all were read.
 - Removing a handset left its roll call standing, once.
 - A refused Urgent stays in the page's `unraised`. An alert's copy bears its position after `position off`.
-- A recovered text is dated on the ICS 309 by its author's uncorrected clock. A returner's talk that ends before its view arrives may stand there twice.
 - Two tied lists of channels may together pass the limit of 100,000.
-- `log CUT --export` fails, but prints a copy that passes `--verify`.
 - `expel` forgets absent members' callsigns at a restart. A revoked leader draws the next ticket's secret.
 - Untraced in the search, on builds between those two: `progress` on seeds 9100000000125 and 9100000000313, `time` on 9100000001537 and 9100000002238, and seed 7730000003710.
 
 ## Not tried
 
-Calls of over 20, power cuts, NATs, backup and restore, RTP, serial keys, gpsd and pedals. The changes to the Windows host have not been compiled.
+Calls of over 20, power cuts, NATs, backup and restore, RTP, serial keys, gpsd and pedals.
 
 ## The search, and CI under load
 
