@@ -13,11 +13,11 @@ use crate::marks::Mark;
 
 /// One test for each name. After a colon come its [`marks`].
 macro_rules! found {
-    ($($name:ident $(: $($kind:ident($title:expr, [$($symptom:ident),+], $during:expr)),+)?;)*) => {$(
+    ($($name:ident $(: $($kind:ident($title:expr, [$($symptom:ident),+], $during:expr) $(up to $ms:literal)?),+)?;)*) => {$(
         #[test]
         fn $name() {
             crate::holds_on_nine_seeds(stringify!($name), &[$($(
-                crate::marks::$kind($title, &[$(crate::marks::Symptom::$symptom),+], $during)
+                crate::marks::$kind($title, &[$(crate::marks::Symptom::$symptom),+], $during)$(.up_to($ms))?
             ),+)?]);
         }
     )*};

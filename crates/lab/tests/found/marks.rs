@@ -15,6 +15,8 @@ pub struct Mark {
     symptoms: &'static [Symptom],
     /// Holds every moment that a violation names, on the scenario's clock.
     during_s: RangeInclusive<f64>,
+    /// The most speech that one gap may cost, if that is bounded.
+    most_ms: Option<u32>,
 }
 
 /// A way to break `time` or `progress`. No other promise can be excused.
@@ -39,7 +41,7 @@ pub fn shows(
     symptoms: &'static [Symptom],
     during_s: RangeInclusive<f64>,
 ) -> Mark {
-    Mark { title, is_directed: true, symptoms, during_s }
+    Mark { title, is_directed: true, symptoms, during_s, most_ms: None }
 }
 
 /// The scenario shows the issue with bad luck, so it proves nothing by passing.
@@ -48,13 +50,20 @@ pub fn may_show(
     symptoms: &'static [Symptom],
     during_s: RangeInclusive<f64>,
 ) -> Mark {
-    Mark { title, is_directed: false, symptoms, during_s }
+    Mark { title, is_directed: false, symptoms, during_s, most_ms: None }
 }
 
 impl Mark {
+    pub fn up_to(self, ms: u32) -> Self {
+        Self { most_ms: Some(ms), ..self }
+    }
+
     pub fn excuses(&self, violation: &Violation) -> bool {
+        let missed =
+            || violation.detail.split_once(" missed ")?.1.split_once(" ms")?.0.parse().ok();
         Symptom::of(violation).is_some_and(|it| self.symptoms.contains(&it))
             && moments(&violation.detail).all(|at| self.during_s.contains(&at))
+            && self.most_ms.is_none_or(|most| missed().is_some_and(|ms: u32| ms <= most))
     }
 }
 
@@ -97,6 +106,8 @@ fn a_mark_excuses_its_own_violation_and_no_other() {
     let report = crate::play(crate::load("co_movers_unseated_third_2", None));
     let gap = &report.violations[0];
     assert!(shows("", &[Symptom::Gap], 4.0..=8.0).excuses(gap), "{gap:?}");
+    let bounded = |ms| shows("", &[Symptom::Gap], 4.0..=8.0).up_to(ms).excuses(gap);
+    assert_eq!([500, 4_000].map(bounded), [false, true]);
     assert!(!shows("", &[Symptom::Gap], 0.0..=5.0).excuses(gap), "it ends later");
     assert!(!shows("", &[Symptom::Gap], 5.0..=8.0).excuses(gap), "it begins earlier");
     assert!(!shows("", &[Symptom::BridgedGap, Symptom::Deaf], 4.0..=8.0).excuses(gap));
