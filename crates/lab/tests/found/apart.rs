@@ -1,6 +1,7 @@
 //! Relatives that do not come together.
 
 found! {
+    left_call_gains_a_companion: may_show("Thin links have gaps", [Gap], 7.0..=17.0) up to 1500;
     closed_for_good;
     no_chain_in_a_frozen_call;
     no_chain_on_a_channel_1;
@@ -34,13 +35,6 @@ found! {
 fn nobody_talks_in_a_call_that_seats_anew_whom_its_successor_bars() {
     let report = crate::play(crate::load("retired_call_seats_the_barred", None));
     assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");
-}
-
-/// Its backhaul is too thin to keep time on other seeds, and only this one has the race.
-#[test]
-fn left_call_gains_a_companion() {
-    let report = crate::play(crate::load("left_call_gains_a_companion", None));
-    assert!(report.violations.is_empty(), "{report}");
 }
 
 #[test]
