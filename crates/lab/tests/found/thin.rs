@@ -3,6 +3,7 @@
 found! {
     backhaul_control: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
     backhaul_control_two_camps: may_show("Thin links have gaps", [Gap], 1.9..=6.5);
+    backhaul_stays_full;
     backhaul_shared: may_show("Thin links have gaps", [Gap], 0.2..=6.0);
     backhaul_voice;
     cap_not_found: may_show("Thin links have gaps", [Gap], 2.9..=6.0);

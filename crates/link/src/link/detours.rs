@@ -30,6 +30,11 @@ impl Link {
         self.try_alternatives(now);
     }
 
+    /// Whether the peer still reaches us, and has just said again that we do not reach it.
+    pub(super) fn awaits_bridge(&self, now: Time) -> bool {
+        self.paths.relay().is_none() && self.stuck_at.is_some_and(|at| now - at < 8 * STALL)
+    }
+
     /// Whether its relay repeats multicast.
     pub fn is_repeated(&self, now: Time) -> bool {
         self.paths.relay().is_some() && now < self.paths.repeated_until

@@ -150,6 +150,7 @@ impl Links {
         let is_needed = pressure.past == Past::Short && link.paths.relay().is_none();
         let is_futile = link.is_search_futile(now, &self.common) || self.is_blamed(now);
         if is_cheap && is_needed && !is_futile && now >= self.common.round_at {
+            self.table[slot].stuck_at = Some(now);
             self.search(now, vec![(slot, Search::new(Need::Receipt, now))]);
         }
     }
@@ -163,6 +164,7 @@ impl Links {
 
     /// Notes a frame of our own. If it `resumes` after a pause, no listener has noticed a cut meanwhile.
     pub fn note_frame(&mut self, now: Time, resumes: bool, talkers: usize) {
+        self.review_hearsay(now, talkers);
         self.common.talkers = talkers;
         self.common.talked_at = now;
         self.common.resumed_at = if resumes { now } else { self.common.resumed_at };

@@ -6,6 +6,7 @@ use muster_base::{Incarnation, Time, ms, wire};
 use muster_net::{Jam, Past, Pressure};
 
 use super::Links;
+use super::multicast::LARGE_CAMP;
 use crate::frame::{LinkFrame, Prefix};
 use crate::group::{Cargo, Group, PAUSE};
 use crate::link::{FAR, FEW, Link, Need};
@@ -142,6 +143,15 @@ impl Links {
         }
     }
 
+    /// Forgets others' word of who is deaf, if so many `talkers` begin a chorus. It may rest on one no.
+    pub(super) fn review_hearsay(&mut self, now: Time, talkers: usize) {
+        if talkers > CHORUS
+            && (self.common.talkers <= CHORUS || now - self.common.talked_at > PAUSE)
+        {
+            self.table.links_mut().for_each(|link| link.reception.hearsay_until = now);
+        }
+    }
+
     /// A multicast between us and `peer` has been missed.
     pub fn doubt_multicast(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer).filter(|_| self.in_earshot(now, peer)) else {
@@ -162,11 +172,13 @@ impl Links {
         }
         let is_rare = self.count_spared(now) < MAX_SPARED && self.pressure(now).past == Past::Calm;
         let is_chorus = self.count_talkers(now) > CHORUS;
+        let must_multicast = self.must_multicast(now);
         let link = &mut self.table[slot];
         // A link's own estimate may have been made behind a queue.
         let is_far = link.round_trip(&self.common).mean.min(self.witnesses.least_trip()) > FAR;
         // A packet for each listener of a chorus would only fill the radio again.
         let is_far = is_far && !(is_chorus && self.common.uplink.pressure(now).filled);
+        let is_far = is_far && !must_multicast;
         let multicasts = |group: &&mut Box<Group>| group.is_in_talk(now) && relied_on && !queued;
         if let Some(group) = self.group.as_mut().filter(multicasts).filter(|_| is_far || is_rare) {
             group.trial.believe(now, &mut link.reception, is_far);
@@ -174,6 +186,11 @@ impl Links {
                 group.trial.confirm(now);
             }
         }
+    }
+
+    /// Whether the radio carries others' multicast, and a packet for each listener would fill it.
+    fn must_multicast(&self, now: Time) -> bool {
+        self.hears_multicast(now) && self.site_mates() > LARGE_CAMP
     }
 
     /// Whether several talks have stopped coming, and all other multicast, on paths too slow to
@@ -225,7 +242,14 @@ impl Links {
     /// Sends the beacons and the questions that are due.
     pub(super) fn tend_group(&mut self, now: Time) {
         let outside = self.is_outside();
+        // Behind a queue nobody is asked, so the unicast that keeps it full would never end.
+        let is_trapped = self.group.as_ref().is_some_and(|it| !it.trial.works())
+            && self.must_multicast(now)
+            && self.is_queued(now);
         if let Some(group) = &mut self.group {
+            if is_trapped {
+                group.trial.resume(now);
+            }
             group.expire(now);
             group.camping.check_hearsay(now, outside);
         }

@@ -20,6 +20,7 @@ use crate::datagram::DatagramKind;
 use crate::frame::LinkFrame;
 use crate::link::{Path, STALL};
 use crate::table::Slot;
+use crate::timers::STANDING_QUEUE;
 
 /// How long a first lease lasts, which may be a mistake, and one that is renewed.
 const LEASE: [Duration; 2] = [ms(1_200), ms(4_500)];
@@ -165,7 +166,9 @@ impl Links {
 
     fn repeat(&mut self, now: Time, mut bytes: Vec<u8>) {
         bytes[0] = DatagramKind::Repeat as u8;
-        if let Some(to) = self.group_address().filter(|_| !self.is_behind(now)) {
+        // Repeats double the air, and one that has passed a radio's queue twice comes too late.
+        let is_full = self.common.uplink.device().shared_queue(now) >= STANDING_QUEUE;
+        if let Some(to) = self.group_address().filter(|_| !self.is_behind(now) && !is_full) {
             self.enqueue(now, Item::Sealed(Transmit { to, bytes }));
         }
     }

@@ -41,6 +41,12 @@ impl Membership {
         (elders.len() == ELDERS && tries <= ELDERS).then(|| elders[tries % ELDERS].voice)
     }
 
+    /// The leader, if its views come to us across a backhaul.
+    pub(super) fn leader_abroad(&self, now: Time, net: &dyn Net) -> Option<Incarnation> {
+        let leader = self.view().and_then(|view| view.seat(&view.leader))?.incarnation;
+        net.way(now, &leader).abroad.then_some(leader)
+    }
+
     /// Sends each of `to` a short message, on which all will act at once. A camp's copies and their acks
     /// would stand in the way of that, so it gets two multicasts.
     pub(super) fn tell_camp(

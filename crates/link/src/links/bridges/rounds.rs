@@ -263,7 +263,7 @@ impl Links {
         self.common.has_sites && self.pressure(now).past == Past::Short && members > FEW
     }
 
-    fn site_mates(&self) -> usize {
+    pub(in crate::links) fn site_mates(&self) -> usize {
         self.site().map_or(0, |site| self.table.members_at(Some(site)).0)
     }
 }

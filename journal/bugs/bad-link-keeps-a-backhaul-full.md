@@ -1,0 +1,15 @@
+# Talkers sent everything twice through a full backhaul
+
+**Found by** a developer (a model), on seed 21 of `left_call_gains_a_companion`. The backhaul stayed full for 14 s with no fault.
+
+**Cause.** Over a slow link that loses 15%, each bundle repeats the one before. A full backhaul is slow and loses that much, so the repeats kept it so.
+
+**Fix.** No such repeats cross a backhaul.
+
+**Test.** `backhaul_stays_full` in `found`. At 0.5.0 two seeds of eight have a gap of 6 s.
+
+**Cost.** One or two listeners beyond a backhaul, on a link that is really bad, lose more words.
+
+**What failed.** Sparing the repeats only once a queue had been seen, even with a minute's memory of each link's quickest round trip. A talker measures few round trips to a listener.
+
+**Still open.** That scenario has gaps of up to a second as its sites merge, on about two seeds of five. No one kind of datagram fills the link, so its test now bears a mark.
