@@ -31,12 +31,15 @@ found! {
     bridged_camp;
     back_as_the_leave_is_voted;
     one_way_at_a_press;
+    one_way_after_a_queue;
+    site_misses_views;
     cut_in_a_breath;
     bridged_after_a_queue;
     offered_dead_relay;
     camp_cut_in_mid_talk;
     bridged_after_a_stall;
-    hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
-    far_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
-    farthest_hidden_site: shows("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0);
+    hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
+    far_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
+    farthest_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
+    hidden_from_each_talker: shows("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
 }

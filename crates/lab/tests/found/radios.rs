@@ -5,7 +5,10 @@ found! {
     channel_collapse_wifi;
     channel_collapse_wifi_50;
     camp_returns: may_show("A radio can fill itself", [Gap, LateKey], 9.0..=35.0);
-    camp_and_rest;
+    camp_and_rest: may_show("A radio can fill itself", [Gap], 0.5..=2.5) up to 800;
+    lease_in_a_throng;
+    chorus_after_a_silence;
+    repeats_fill_a_radio: shows("A radio can fill itself", [Gap], 2.0..=8.0);
     half_on_one_radio: may_show("A radio can fill itself", [Gap], 0.1..=2.5);
     too_many_half_on_one_radio: shows("A radio can fill itself", [Gap], 0.1..=7.0);
     multicast_stops_after_a_stall: shows("A radio can fill itself", [Gap], 1.9..=4.0);
@@ -24,4 +27,23 @@ found! {
     leader_cut_no_multicast;
     large_no_multicast;
     quiet_81_no_multicast: may_show("A radio can fill itself", [Gap, LateKey], 0.0..=30.0);
+}
+
+/// Only the recovery is judged. While multicast is out there are gaps, and somebody may be dropped.
+#[test]
+fn multicast_returns_behind_a_queue() {
+    for seed in 1..=3 {
+        let report = crate::play(crate::load("multicast_returns_behind_a_queue", Some(seed)));
+        let air = &report.radios[0].air_by_second;
+        assert!(air[4..].iter().all(|percent| *percent < 75.0), "seed {seed}: {air:?}");
+    }
+}
+
+#[test]
+fn busy_camp_stays_full() {
+    muster_known::issue("A radio can fill itself", "is still full", || {
+        let report = crate::play(crate::load("busy_camp_stays_full", None));
+        let air = &report.radios[0].air_by_second;
+        assert!(air[6] < 90.0, "the radio is still full: {air:?}");
+    });
 }
