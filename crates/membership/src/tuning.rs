@@ -63,6 +63,8 @@ pub const WRITE_RETRY: Duration = ms(200);
 pub const UNREACHABLE_AFTER: Duration = ms(1_500);
 /// How long a peer looks for a chain that it can verify before it tells its person.
 pub const UNPROVEN_AFTER: Duration = ms(2_000);
+/// The same for a newcomer with a ticket, whose issuer may only have stalled.
+pub const ISSUER_STALLS_FOR: Duration = ms(8_000);
 /// The same for a newcomer, while a source that it has asked is alive and has yet to offer one.
 pub const SLOWEST_SOURCE: Duration = ms(30_000);
 /// How long a leaver that asks to join again waits to be shown the view that records its leave.

@@ -86,6 +86,10 @@ const NEWCOMER: usize = 8;
 /// A newcomer has the founder's first ticket. The founder, who alone can prove it, is too busy to:
 /// it answers only every other fetch, by sending the newcomer on to the newest member.
 fn sent_on_by_its_issuer() -> Room {
+    sent_on_with_ticket().0
+}
+
+fn sent_on_with_ticket() -> (Room, crate::Ticket) {
     let mut room = Room::of(1);
     let (ticket, issuer, mut is_late) = (room.ticket(0), room.incarnation(0), true);
     room.meddler = Some(Box::new(move |to, letter| match wire::decode(&letter.1) {
@@ -107,7 +111,7 @@ fn sent_on_by_its_issuer() -> Room {
     room.at(members.remove(1)).leave(now);
     room.settle(&members);
     room.join_with(NEWCOMER, &ticket);
-    room
+    (room, ticket)
 }
 
 fn is_told_unproven(room: &mut Room, peer: usize) -> bool {
@@ -128,6 +132,28 @@ fn a_newcomer_waits_for_a_busy_issuer_though_the_others_have_no_chain() {
     }
     room.meddler = None;
     room.settle(&[0, 2, 3, 4, 5, 6, 7, NEWCOMER]);
+}
+
+#[test]
+fn it_waits_for_one_that_has_stalled_but_not_for_one_that_has_gone() {
+    for comes_back in [true, false] {
+        let (mut room, ticket) = sent_on_with_ticket();
+        let now = room.now;
+        room.at(NEWCOMER).take_word_of(now, &ticket);
+        room.advance(1_000);
+        let issuer = room.peers.remove(&0).unwrap();
+        for _ in 0..500 {
+            room.advance(10);
+            assert!(!gives_up(&mut room));
+        }
+        if comes_back {
+            room.meddler = None;
+            room.peers.insert(0, issuer);
+            room.within(5_000, |room| room.at(NEWCOMER).has_voice());
+        } else {
+            room.within(5_000, gives_up);
+        }
+    }
 }
 
 #[test]
