@@ -60,6 +60,7 @@ so they counted as part of the crowd, and a crowd that is already half of the li
 
 Now it is too late only once those who were seated *after the request* are half of the list. `a_crowd_that_dies_does_not_freeze_a_call_that_has_just_formed` was marked for it.
 The first try made every wave wait. The list then grew by twos, and 58 took 2.9 s to join a call of two, not 0.6.
+The second held up a single joiner of a young call by 60 ms. So the old count stands until somebody has been seated since the request, and a crowd that asks only after its first seats is not covered.
 
 ## What it does not cover
 
