@@ -165,31 +165,6 @@ fn nobody_is_told_of_a_member_who_has_died_or_of_newcomers() {
 }
 
 #[test]
-fn nor_is_a_member_told_of_its_own_last_life() {
-    for seed in 0..8 {
-        let mut lan = sites(seed, 0, &["MED"]);
-        lan.nats.clear();
-        lan.within(10_000, |lan| together(lan, &TEAM));
-        let both_ways = |other: usize| [(BEN, other), (other, BEN)];
-        lan.cuts.extend(TEAM.into_iter().flat_map(both_ways));
-        lan.advance(4_000);
-        lan.restart(BEN);
-        // One base has it as it is now, and later as it was then.
-        BASES.into_iter().for_each(|base| via(&mut lan, BEN, base));
-        lan.advance(6_000);
-        lan.cuts.extend(both_ways(BASES[0]));
-        lan.advance(12_000);
-        lan.cuts.retain(|(a, b)| [*a, *b].contains(&BASES[0]));
-        lan.within(10_000, |lan| together(lan, &TEAM));
-        lan.cuts.clear();
-        for _ in 0..60 {
-            lan.advance(500);
-            assert!(!is_apart(&lan, BEN), "seed {seed}");
-        }
-    }
-}
-
-#[test]
 fn nor_of_a_frozen_call_and_its_successor_that_reach_each_other() {
     for seed in 0..3 {
         let mut lan = sites(seed, 0, &["MED"]);

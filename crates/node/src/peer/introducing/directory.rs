@@ -155,13 +155,11 @@ impl Directory {
         asker: SessionId,
         notices: &Notices,
     ) -> Vec<Sighting> {
-        // A device that has restarted or moved is still listed as it was.
-        let (mut sightings, own) = (Vec::new(), self.clients[&asker].alias);
+        let mut sightings = Vec::new();
         for (channel, ours) in question.channels.iter().take(MAX_TAGS) {
             for is_seated in [true, false] {
                 let mut all = self
                     .under(now, *channel, Some(asker), notices)
-                    .filter(|it| it.alias != own)
                     .map(|it| (it, it.tags[channel]));
                 let other = all
                     .find(|(_, call)| call.is_some() == is_seated && (!is_seated || call != ours));
