@@ -23,7 +23,6 @@ These two showed at `fd6b2eea`, and were not played again: `init --replace` leav
 - An acknowledgement was not shown, once. Promise 5 alarmed in 10 of 82 recorded rounds, on cores that stalled for up to 1.6 s. Not all were read.
 - Removing a handset left its roll call standing, once.
 - A refused Urgent stays in the page's `unraised`. An alert's copy bears its position after `position off`.
-- Two tied lists of channels may together pass the limit of 100,000.
 - `expel` forgets absent members' callsigns at a restart. A revoked leader draws the next ticket's secret.
 - Untraced in the search, on builds between those two: `progress` on seeds 9100000000125 and 9100000000313, `time` on 9100000001537 and 9100000002238, and seed 7730000003710.
 

@@ -11,3 +11,5 @@
 **Test.** `two_offices_that_declared_channels_equally_often_end_with_both_lists`.
 
 **Cost.** A channel that one office has struck off comes back in a tie.
+
+Two tied lists may together pass 100,000, which limits only one declaration. With 60,000 each, all 120,000 were listed, backed up and restored, and `enrol` took channels of both.
