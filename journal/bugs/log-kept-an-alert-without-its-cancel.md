@@ -16,5 +16,5 @@ They now stand after their author's earlier rows.
 **Tests.** `an_alert_is_recovered_with_its_acknowledgement_and_its_cancel`, `rows_that_waited_for_the_disk_are_called_lost_if_they_died_with_the_peer`, `a_recovered_text_tells_namesakes_apart`,
 `what_is_recovered_of_an_alert_stands_after_its_raising`.
 
-**Cost.** The time of an acknowledgement is not saved, so the form puts a recovered one at its alert's time. A `lost` row stands even if all that waited was recovered, so it now says that rows *may be* lost.
+**Cost.** The time of an acknowledgement is not saved, so the form puts a recovered one just after its alert, and says so. A `lost` row stands even if all that waited was recovered, so it now says that rows *may be* lost.
 A disk that refuses even an empty file cannot be told of the loss.

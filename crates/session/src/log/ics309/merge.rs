@@ -100,18 +100,22 @@ pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String
     (entries, remarks)
 }
 
-/// What to say of those that may stand twice.
+/// What to say of those that may stand twice, or at a time that is not theirs.
 pub fn doubts(entries: &[Entry]) -> Option<String> {
     let doubtful = Vec::from_iter(entries.iter().filter(|it| it.is_in_doubt));
     let times = doubtful.iter().take(NAMED).map(|it| print::time(it.time, &TimeZone::system()));
     let more = doubtful.get(NAMED).map(|_| format!("and {} more", doubtful.len() - NAMED));
-    (!doubtful.is_empty()).then(|| {
+    let copies = (!doubtful.is_empty()).then(|| {
         format!(
             "The logs do not tell whether some rows are copies of each other, so all are kept, and a \
              message may stand twice: {}.",
             Vec::from_iter(times.chain(more)).join(", ")
         )
-    })
+    });
+    copies
+        .into_iter()
+        .chain(entries.iter().filter_map(order::undated))
+        .reduce(|all, next| all + " " + &next)
 }
 
 /// Gives each press the id of the alert that came to the same device with it.

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use jiff::SignedDuration;
+use jiff::tz::TimeZone;
 
 use super::{AT_ONCE, Entry, Timing, shifted};
+use crate::log::print;
 use crate::report::AlertChange;
 
 /// Puts each after the earlier rows of its own alert, and after its author's of about that time.
 pub fn keep(entries: &mut [Entry]) {
-    let is_guessed = |it: &Entry| it.row.note.recovered && it.timing > Timing::Late;
     // These bear the date of their alert, and not their own.
     let is_sequel =
         |it: &Entry| !is_guessed(it) && it.row.state.is_some_and(|it| it != AlertChange::Raised);
@@ -25,4 +26,23 @@ pub fn keep(entries: &mut [Entry]) {
         by_author.extend((!is_sequel(entry)).then_some((author, entry.time)));
         by_note.insert(id, entry.time);
     }
+}
+
+/// What to say of a recovered row that no note dates.
+pub fn undated(entry: &Entry) -> Option<String> {
+    let (what, truth) = match (entry.row.state?, entry.row.note.sent) {
+        (AlertChange::Acknowledged, _) if is_guessed(entry) => ("acknowledgement", "later"),
+        (AlertChange::Cancelled, None)
+            if entry.row.note.recovered && entry.timing != Timing::Known =>
+        {
+            ("cancel", "earlier")
+        }
+        _ => return None,
+    };
+    let time = print::time(entry.time, &TimeZone::system());
+    Some(format!("The {what} of {time} may have come {truth}: its own time was lost."))
+}
+
+fn is_guessed(entry: &Entry) -> bool {
+    entry.row.note.recovered && entry.timing > Timing::Late
 }

@@ -92,6 +92,7 @@ fn what_is_recovered_of_an_alert_stands_after_its_raising() {
             alert(900.2, "a", "cancelled", 5.0),
         ];
         let entries = merge(vec![Log { rows, ..Log::default() }], None).0;
+        assert!(doubts(&entries).unwrap().contains("may have come later"));
         Vec::from_iter(entries.iter().flat_map(|it| it.row.state))
     };
     let states = [AlertChange::Raised, AlertChange::Acknowledged, AlertChange::Cancelled];
