@@ -388,3 +388,18 @@ fn a_left_call_gains_no_companion() {
     (0..20).for_each(|_| assert!(!call.advance(100).hears(5, 4)));
     assert!(call.operate(4, |peer, _| peer.newest_views().any(|it| it.number.0 >= dropped_in)));
 }
+
+/// The same, where peer 5 had already been dropped once when peer 4 last saw the list.
+#[test]
+fn nor_one_who_was_dropped_before_and_after() {
+    const KNOCK: u8 = 0x52;
+    let mut call = call_by_hand(6);
+    call.split(&["0-4", "5"]).becomes_call_of("0-4", 4_000);
+    call.split(&["0-3,5", "4"]).within(1_000, |call| call.hears(5, 0));
+    call.split(&["0-3", "4", "5"]).becomes_call_of("0-3", 3_000);
+    call.command(4, |peer, now, id| peer.regroup(now, id)).unwrap();
+    let dropped_in = call.view_number(0);
+    call.drop_datagrams(|_, _, bytes| bytes[0] == KNOCK).heal();
+    (0..20).for_each(|_| assert!(!call.advance(100).hears(5, 4)));
+    assert!(call.operate(4, |peer, _| peer.newest_views().any(|it| it.number.0 >= dropped_in)));
+}

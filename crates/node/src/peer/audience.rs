@@ -213,7 +213,7 @@ impl Audience {
         let mut seats = self.view.iter().flat_map(|view| &view.seats);
         // One who has been dropped again could still hear us, as a companion.
         let absent = self.view.iter().flat_map(|view| &view.absent);
-        let mut dropped = absent.filter(|it| it.dropped && !left.dropped(&it.device));
+        let mut dropped = absent.filter(|it| it.dropped && it.since > left.number);
         let is_new = |device| left.seat(device).is_none();
         (seats.any(|it| is_new(&it.device)) || dropped.any(|it| is_new(&it.device)))
             .then_some(left.number)
