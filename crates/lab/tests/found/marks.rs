@@ -59,11 +59,16 @@ impl Mark {
     }
 
     pub fn excuses(&self, violation: &Violation) -> bool {
-        let missed =
-            || violation.detail.split_once(" missed ")?.1.split_once(" ms")?.0.parse().ok();
+        let detail = &violation.detail;
+        let missed = || detail.split_once(" missed ")?.1.split_once(" ms")?.0.parse::<u32>().ok();
+        let mut moments = Vec::from_iter(moments(detail));
+        // A gap is said to last until a frame is next due, which a held talker's may never be.
+        if let (Some(ms), [from, until, ..]) = (missed(), &mut moments[..]) {
+            *until = until.min(*from + f64::from(ms) / 1e3);
+        }
         Symptom::of(violation).is_some_and(|it| self.symptoms.contains(&it))
-            && moments(&violation.detail).all(|at| self.during_s.contains(&at))
-            && self.most_ms.is_none_or(|most| missed().is_some_and(|ms: u32| ms <= most))
+            && moments.iter().all(|at| self.during_s.contains(at))
+            && self.most_ms.is_none_or(|most| missed().is_some_and(|ms| ms <= most))
     }
 }
 

@@ -14,7 +14,7 @@ found! {
     narrow_after_a_queue;
     narrow_ten;
     text_tips_a_backhaul;
-    too_many_talkers: shows("Thin links have gaps", [Gap], 0.0..=8.5);
+    too_many_talkers: shows("Thin links have gaps", [Gap], 0.0..=1.5);
     token_bucket;
     token_bucket_deep;
 }
