@@ -24,3 +24,5 @@ its probes instead of proposing a view of nothing. On steady links of 100 ms the
 [A patch](../outgrown-delays.patch) has an idle link forget its delays once all others have become far slower. With it the slowest leaves took 1.26 to 2.17 s, and the marked test passed.
 But it failed `a_network_that_is_poor_everywhere_is_seldom_relayed_but_a_cut_in_it_is` and about four scenarios of `found`, so it was left out. It no longer applies cleanly to `link.rs`.
 Acting only on steady samples, with no loss, cap or shared air, was not tried.
+
+A trace of packets shows a second cause. The heir sends its commit of 3 kB to the 29 others over 600 ms, as if a queue stood. Sending the proposal ahead of its commit might record the leaves in time, but would put the keys further behind. It was not tried.

@@ -5,24 +5,24 @@
 
 ## Open
 
-The first two have marked tests in `stuck/open.rs`.
+None of these has a test. The seeds are those of 0.5.0.
 
-| How it shows | Cause | What would mend it |
+| How it shows | Cause | Seeds |
 | --- | --- | --- |
-| A full disk joins a call of one, and nobody else can | It is seated so that the two can talk, and has no vote | A closing that withholds its seat until a third has one. It was not tried |
-| A crowd that dies freezes a call that is under half a second old | [Its members count as part of the crowd](../crowds-that-vanish.md) | A wait of 100 ms for each doubling |
-| A merge waits 15 s | The winner has itself voted for a move that came to nothing, and [one of those voters is still there](vote-to-move-outlives-its-voters.md) | A shorter wait, which slow moves would pay for. It was not tried |
-| Seeds 1000000000041 and 1000000000266 tell somebody late | It is beside a member of another branch, and says `unreachable` | Not traced further |
-| Seed 7730000020732 leaves somebody out after a Regroup | Tickets of two frozen branches lead people to and fro | Not traced further |
-| Newcomers who had hung up and forgotten the call were seated, and froze it, on one seed with a thin uplink | Their requests outlived the time for which a leaver waits | Not traced further |
-| Seed 7710000003528: a call of two needs a Regroup | One hung up on an old disk, caught up as far as a view of itself alone, and forgot the call as its last member | Asking once more for a later view. It was not tried |
+| `apart` stays true for up to 45 s in a whole call | Not traced. An introducer naming a device to itself was a wrong guess: it forgets the old session. By reading, two unrelated sightings of one device count as a lasting one | A tester's runs |
+| A join takes 10.5 s with syncs of 3 s | The trial write and the record's two syncs come one after another | |
+| Waits under one fault after another add up to just over 10 s | People regroup into several calls, which merge two at a time. On a slow radio no one kind of packet fills the air | 1000000500236, 1000000003940, 1000000004641, 1000000101980 |
+| An old ticket takes somebody who had hung up away from the only record of a frozen call | A ticket for a relative is followed even if nobody answers there | 700010976 |
+| A call of two needs a Regroup | One hung up and asked again during a merge, and [lost its vote with its old key](ended-branch-kept-its-key.md) | 7730000003710 |
+| Somebody is told that nobody answers, beside a member | Both have changed address, so the words seem true. The checker still objects | 1000000000041, 1000000000266, 1000000004657 |
+| Others | Not traced | 510006363, 510006709, 1000000101267, 1000000104297, 30000000003191 |
+
+Calling no call stalled until it has had its quorum for 2.5 s did not help `six_regroups_at_once`: 30 seeds of 60 broke `progress`, against 24.
 
 ## A fresh search
 
-Of the 1,400 seeds from 1000000000000, the 1,021 with at most 12 peers were played on 0.4.0 and on a build with these fixes and others' of the same morning. Neither broke a promise of safety.
-Each failed 4 for progress, and they failed 21 and 20 for time. **So the search shows no gain:** what was mended is rarer than it can see at that size.
-
-Seeds ending in 041 and 266 tell somebody late in both. In the new build alone, 1252 waits 10.9 s for a seat, and 451 is said to wait for a drop that its timeline shows after 1.6 s. Neither was traced to a cause.
+Of the 5,000 seeds from 1000000100000, the 3,652 with at most 12 peers were played on 0.5.0, and on a build with most of these fixes and others' of the same day.
+`progress` was the first violation in 12 and in 9, and one more run of the second ended unchecked. **That is no more than luck.** Both broke `secrecy` on [one seed](left-call-regains-a-companion.md), whose cause has since been mended.
 
 ## True limits
 
