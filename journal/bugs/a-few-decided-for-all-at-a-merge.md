@@ -12,6 +12,8 @@
 **Not taken.** Asking the loser's people about each of the winner's bars: a minority would then have to vote before any merge. Moving only after a refusal: the scouts' silent seats keep the noes from being half.
 
 **What failed.** The first rule for old tickets held only while the ticket was open in the regroup, whose scout cancels it there.
+And with real processes one person still expelled: all five others had been shown the bar, so its yes was most of the rest, and their devices followed it. Several now follow only two yeses or more.
+So two who regroup together can still have such devices answer for their people.
 
 **Cost.** Size now counts in those two cases, so two calls could each vote to move into the other, until those votes lapse. A scout that has seen the regroup's bar shuts its subject out until the people say no.
 Somebody who used an old ticket just before its cancel needs a new one too.

@@ -18,3 +18,6 @@ There the call must go on unasked, with Xan. So a device that acts on its disk a
 If one member who knows is in reach, it shuts Xan out and asks the others. A notice from the office works whatever the disks hold.
 
 **Test.** `a_bar_outlasts_the_rollback_of_every_disk_that_held_it`, in `crates/lab/tests/channels/bars.rs`, which is expected to fail.
+
+The search shows it too, as an alarm of secrecy on seed 30000000003241. Both who had voted peer 3 out came back on old disks, and a closing's successor admitted it.
+The checker excuses that only for a signer with a first seat, and the speaker, whose disk was full, got its seat later. The checker was left as it is.

@@ -7,3 +7,7 @@
 **Cause,** from reading. A seeker believes only an answer that bears a pass, and a guest has none. Nor has it a ticket for the other call.
 
 **Test.** `a_card_holder_finds_the_guests_whom_it_has_left_on_a_channel` is marked.
+
+**Other alarms of that search.** Seeds 100000000000000 to 100000000001199 were played, up to 12 peers, before the last fixes of merging.
+On 100000000000419 a card holder opened a call unasked beside a frozen guest, which breaks `minority`. 100000000001124 has the same alarm, and was not read.
+Some twenty more broke `progress` or were left unchecked, and most of those are not traced. One, 100000000000228, warned of a twin that it did not have.

@@ -367,3 +367,14 @@ fn a_restart_keeps_the_callsigns_of_those_who_are_away() {
     call.make("3", "kill").advance(4_000).restart("0", "intact").advance(2_000);
     assert!(call.command(0, |peer, _, id| peer.callsign(id, &away).is_some()));
 }
+
+/// All five have looked into peer 6's call, and so have its bar by hearsay.
+#[test]
+fn one_persons_yes_does_not_answer_for_all_who_have_been_shown_the_bar() {
+    let mut call = call_of(7, 7);
+    call.advance(1_000).restart("0-6", "intact").advance(5_000);
+    call.split(&["0-5", "6"]).advance(6_000).command(6, Peer::regroup).unwrap();
+    move_to_expel(call.advance(1_000), 6, 5);
+    (0..2).for_each(|_| _ = call.restart("0-5", "intact").advance(5_000));
+    assert_eq!(call.heal().advance(30_000).members(0).len(), 7);
+}

@@ -271,6 +271,7 @@ impl Membership {
         let Ok(id) = self.ask_to_expel(now, device, name, true) else { return false };
         self.polls.note_asker(id, self.me.0);
         // A scout's person is not asked, and its seat must not stand in the way of a majority.
-        !self.polls.is_seconded(id, view) || self.answer_poll(id, true).is_ok()
+        !self.polls.is_seconded(id, view, self.tried_from.is_some())
+            || self.answer_poll(id, true).is_ok()
     }
 }
