@@ -20,6 +20,8 @@ Every entrant who waits adds a stream, the dropped talk on by unicast, and views
 Up to 16 talkers repeat each bundle however full the radio, which `repeats_fill_a_radio` shows. With only four doing so behind a queue, its gaps fell from 2.8 s to 40 ms.
 That was taken out when `narrow_ten` and `narrow_after_a_queue` failed. The bound on repairs, which then held in small calls too, may have been the cause instead. There was no time to tell.
 
+`multicast_returns_behind_a_queue` judges only the recovery. On two seeds of eight, somebody in reach was also dropped, which was not traced.
+
 `camp_and_rest` now bears a mark. With these fixes' dice, its seed 5 has a gap of 640 ms: a search for one late receipt meets a handover of the lead, on the slow radio.
 
 ## What failed
