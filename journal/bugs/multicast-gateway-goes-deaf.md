@@ -14,4 +14,8 @@
 `talk_waits_for_a_gateway_s_lost_network`, `a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back` and `senders_of_nothing_or_of_silence_keep_no_talker_out`.
 
 **Cost.** The interfaces are listed twice a second, a fault ends up to 0.5 s later, and up to 64 streams are decoded.
-A host with no live link at all looks like a sandbox that lists none, so its pulled cable is not reported. No member on another host reaches such a gateway. Nor is the link of a link-local address looked at.
+The link of a link-local address is not looked at.
+
+**What failed.** The first fix took an empty list of interfaces for a sandbox's, and so missed a host's only cable. Its test had two links. The tester's own probe showed it.
+
+**Left as it is.** Sound that has waited for 1 s is dropped, so a stall of 1.5 s on RTP's network loses 0.5 s. Packets that repeat their numbers and timestamps within 0.5 s cannot be told from copies, nor a renumbered transmission of one packet from a late packet.

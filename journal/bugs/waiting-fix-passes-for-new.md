@@ -11,4 +11,6 @@ A first fix, or one with no date or an earlier one, is dated at most 2 s after t
 
 **Tests.** `a_fix_that_came_while_the_peer_was_stopped_is_not_new`, `a_fix_that_has_waited_is_as_old_as_it_is` and `a_new_fix_is_new_whatever_the_receiver_s_clock_did_before`.
 
+**Not traced.** Against 0.5.0 the first test failed 49 times on the age, and once because no peer answered at its home. That was not seen in 51 runs with the fix.
+
 **Cost.** Fixes from a longer outage are lost, so an alert may bear an earlier one, with its true age. A source that repeats one date for ever now gives one fix, which ages. A first or undated fix can still look newer by an outage that the connection survives.

@@ -173,13 +173,17 @@ fn a_gateway_hears_its_group_after_more_replugs_than_a_socket_has_memberships() 
 #[test]
 fn a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back() {
     apart(|| {
-        (1..=2).for_each(plug);
-        for options in ["--rtp 239.1.2.3:5004 --rtp-interface 10.9.1.1", "--rtp 10.9.1.2:5004"] {
+        plug(1);
+        for (other, options) in
+            [(2, "--rtp 239.1.2.3:5004 --rtp-interface 10.9.1.1"), (3, "--rtp 10.9.1.2:5004")]
+        {
             let mut bridge = Bridge::start(options);
             system("ip link set port1 down");
             bridge.until_sound_says("the link of 10.9.1.1 is down");
             system("ip link set port1 up");
             bridge.until_sound_says("RTP is sent");
+            // The next gateway's link is not the host's only one.
+            plug(other);
         }
     });
 }

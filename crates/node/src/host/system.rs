@@ -21,6 +21,11 @@ pub fn interfaces(bound: IpAddr) -> Vec<Interface> {
     System.interfaces(bound).unwrap_or_default()
 }
 
+/// Whether this address of ours is on a link that runs. It counts so where a sandbox lists none.
+pub fn has_link(own: IpAddr) -> bool {
+    !System.interfaces(own).is_ok_and(|found| found.is_empty())
+}
+
 /// Where others can reach a socket bound to `bound`, best first.
 pub fn addresses(bound: SocketAddr) -> Vec<SocketAddr> {
     addresses_among(bound, &interfaces(bound.ip()))

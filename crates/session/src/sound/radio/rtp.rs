@@ -5,7 +5,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Mutex;
 
-use muster_node::{interfaces, now};
+use muster_node::{has_link, now};
 use muster_voice::BLOCK_TIME;
 use muster_voice::rtp::{Payload, Receiver, Sender};
 use socket2::{Domain, Socket, Type};
@@ -195,9 +195,8 @@ impl Ends {
         if is_link_local || own.is_loopback() || own.is_unspecified() || own == self.to.ip() {
             return Ok(());
         }
-        // Linux keeps the routes of a cable that is pulled. A sandbox may list no interface at all.
-        let live = interfaces(Ipv6Addr::UNSPECIFIED.into());
-        let has_link = live.is_empty() || live.iter().any(|it| it.ip == own.to_canonical());
-        has_link.then_some(()).ok_or_else(|| io::Error::other(format!("the link of {own} is down")))
+        // Linux keeps the routes of a cable that is pulled.
+        let down = || io::Error::other(format!("the link of {own} is down"));
+        has_link(own.to_canonical()).then_some(()).ok_or_else(down)
     }
 }
