@@ -24,6 +24,8 @@ That was taken out when `narrow_ten` and `narrow_after_a_queue` failed. The boun
 
 `camp_and_rest` now bears a mark. With these fixes' dice, its seed 5 has a gap of 640 ms: a search for one late receipt meets a handover of the lead, on the slow radio.
 
+On 1,837 fresh seeds of up to 12 peers, from 520000000, `time` broke 11 times at 0.5.0 and 10 times now, and `progress` once and twice. So the rate has not changed.
+
 ## What failed
 
 These were tried on the 17 seeds of the search that had a full radio or backhaul, with four sets of dice each.
