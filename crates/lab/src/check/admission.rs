@@ -106,10 +106,7 @@ pub fn was_voted_out(case: &Case, before: &Commit, subject: CastIndex, by: Micro
     let yes = Note::Agreed(cast[subject].device);
     let agreed = |&&who: &&CastIndex| {
         let notes = cast[who].notes_until(by + STEP_SLACK);
-        // A card holder says yes to a notice unasked, even as a scout, whose person is shown nothing.
-        let has_card = !case.script.log.calls[cast.call].guests.contains(&cast[who].peer);
-        let notice = has_card.then_some(Note::Warned(cast[subject].device));
-        who != subject && notes.iter().any(|noted| noted.note == yes || Some(noted.note) == notice)
+        who != subject && notes.iter().any(|noted| noted.note == yes)
     };
     asked && 2 * before.seats.keys().filter(agreed).count() > before.view.seats.len()
 }
