@@ -147,13 +147,10 @@ impl<'a> Treatment<'a> {
 
     /// When it can be neither relied on nor given up.
     pub fn doubtful(&self) -> Spans {
-        let poor = self.when(|link, sync_ms| {
+        self.when(|link, sync_ms| {
             let poor = loss_percent(link) > USABLE_LOSS_PERCENT || is_narrow(link);
             poor && !is_dead(link) || sync_ms >= STALLED_SYNC_MS
-        });
-        // A revoked device invites nobody, and quits when it is shown the door.
-        let revoked = self.deeds.iter().filter(|(_, deed)| matches!(deed, Deed::Revoke(_)));
-        poor.into_iter().chain(revoked.map(|(at, _)| *at..NEVER)).collect()
+        })
     }
 
     /// A packet or a write that began under some conditions also ends under them, so they linger.
