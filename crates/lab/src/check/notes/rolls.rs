@@ -7,6 +7,7 @@ use muster_node::DeviceId;
 use super::Post;
 use crate::check::findings::Findings;
 use crate::check::witness::Memoed;
+use crate::record::entry::Note;
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
@@ -37,7 +38,18 @@ pub fn check(post: &Post, findings: &mut Findings) {
                     let is_kept = restarts.iter().all(|(_, disk)| disk.is_whole())
                         && post.memos(who, it.id).any(is_synced);
                     let owed = [first, latest].into_iter().filter_map(|it| due.get(&it));
-                    let mut owed = owed.chain(unnamed.get(&it.id).filter(|_| is_kept)).flatten();
+                    let notes = witness.notes[..it.notes_before].iter().rev();
+                    let mut installed =
+                        notes.filter(|noted| matches!(noted.note, Note::Installed(..)));
+                    let view = installed.next().and_then(|noted| post.newest(who, it, noted.call));
+                    let is_known = |device: &&DeviceId| {
+                        is_kept
+                            || view.is_some_and(|it| {
+                                it.view.dropped(device) || it.view.seat(device).is_some()
+                            })
+                    };
+                    let unnamed = unnamed.get(&it.id).into_iter().flatten().filter(is_known);
+                    let mut owed = owed.flatten().chain(unnamed);
                     if let Some(lost) = owed.find(|it| !names.contains(it)) {
                         let flaw = format!("without the device {lost:.8}");
                         findings.violate(

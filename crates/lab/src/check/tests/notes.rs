@@ -217,9 +217,8 @@ fn a_roll_call_lists_the_dropped_and_loses_no_name() {
 }
 
 #[test]
-fn a_restart_excuses_a_name_only_if_the_disk_has_lost_it_and_it_was_no_readers() {
-    for (disk, lost, is_excused) in [("intact", 4, false), ("empty", 4, true), ("empty", 3, false)]
-    {
+fn no_restart_excuses_the_name_of_a_reader_or_of_somebody_who_is_listed() {
+    for (disk, lost) in [("intact", 4), ("empty", 4), ("empty", 3)] {
         let run = run(&format!(
             "
             duration_s = 18
@@ -241,7 +240,7 @@ fn a_restart_excuses_a_name_only_if_the_disk_has_lost_it_and_it_was_no_readers()
             }
             vec![memo]
         });
-        assert_eq!(!report.broke(Promise::Integrity), is_excused, "{disk}: {report}");
+        shows(report, Promise::Integrity, "listed the roll of");
     }
 }
 
