@@ -45,3 +45,14 @@ fn a_call_closes_though_a_thief_speaks_for_a_signer() {
         "{report}"
     );
 }
+
+/// A whole scenario too. A peer once never came back from one of its turns.
+#[test]
+fn somebody_who_takes_back_a_hang_up_can_void_a_heading() {
+    let (done, end) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        crate::play(crate::load("rejoiner_voids_a_heading", None));
+        done.send(())
+    });
+    end.recv_timeout(std::time::Duration::from_secs(600)).expect("the run ends");
+}

@@ -192,7 +192,8 @@ impl Membership {
                     || self.is_indispensable(&self.me.0)
                     || net.pressure(now).past == Past::Short =>
             {
-                self.acts.withdraw(|_| true);
+                // The end of a heading would be signed again at once, and for ever.
+                self.acts.withdraw(|act| !matches!(act, Act::Head(_, None)));
                 self.agenda.withdraw_leave(self.me.0);
                 self.leave_dropped_at.get_or_insert(now);
                 if self.has_leave_lapsed(now) {
