@@ -108,3 +108,13 @@ fn a_recorder_stays_one_through_a_blackout_unless_a_person_has_had_its_device() 
         assert_eq!([0, 1].map(|it| missed(&mut call, it, [4])), [[has_person]; 2]);
     }
 }
+
+#[test]
+fn a_roll_call_that_is_given_back_names_somebody_who_was_missing_and_is_since_expelled() {
+    muster_known::issue("A lost disk can take a name off a roll call", "a name is gone", || {
+        let mut call = Incident::with_members(5);
+        call.make("4", "kill").advance(4_000).make("0", "roll_call").advance(1_000);
+        call.make("4", "expel").advance(3_000).restart("0", "empty").advance(8_000);
+        assert_eq!(super::held(&mut call, 0, |it| Some(it.roll().len()))[0], 4, "a name is gone");
+    });
+}
