@@ -11,18 +11,13 @@ No fix was tried for these, for want of time.
 | How it shows | Cause |
 | --- | --- |
 | After a revocation in a call of mostly guests, a card holder who joins later cancels the new ticket too. So is one that is made straight after `notice`. New with `6b13781e`, which stays since it shuts a revoked device's tickets | Each device cancels whatever is open when it first learns of the revocation |
-| After a restart, `leave` and `status` say nothing of a roll call's answer that has not left | `owes_answer` is not saved. It has a marked test |
 | After a lost vote, the asker and a voter restart, and the asker asks again. The voter sees the old question too, and a yes by that number exits with 0 and does not count | Only somebody who sends `Open` is told `Lost` |
-
-These two showed at `fd6b2eea`, and were not played again: `init --replace` leaves the last holder's roll call standing, and `position on` or a restart discards a cancel that waits for a map. The first has a marked test.
 
 ## Leads
 
 - A notice that is given to a device which is itself revoked exits with 0, and does not spread.
 - `regroup` says "the call still has its majority" to somebody who was seated just then.
 - An acknowledgement was not shown, once. Promise 5 alarmed in 10 of 82 recorded rounds, on cores that stalled for up to 1.6 s. Not all were read.
-- Removing a handset left its roll call standing, once.
-- A refused Urgent stays in the page's `unraised`. An alert's copy bears its position after `position off`.
 - `expel` forgets absent members' callsigns at a restart. A revoked leader draws the next ticket's secret.
 - Untraced in the search, on builds between those two: `progress` on seeds 9100000000125 and 9100000000313, `time` on 9100000001537 and 9100000002238, and seed 7730000003710.
 
