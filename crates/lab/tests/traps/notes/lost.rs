@@ -394,3 +394,14 @@ fn the_next_shift_knows_of_the_cancel_of_an_alert_that_was_raised_twenty_times()
     assert_eq!(standing(&mut call, &[3, 4, 5]), [0; 3]);
     call.finish();
 }
+
+#[test]
+fn a_cancel_ends_an_earlier_alert_that_its_senders_disk_has_lost() {
+    muster_known::issue("A cancel misses an alert that a disk has lost", "it stands", || {
+        let mut call = Incident::with_members(5);
+        call.split(&["0-2", "3-4"]).make("3", "alert").advance(1_000).restart("3", "empty");
+        call.split(&["0-3", "4"]).becomes_call_of("0-3", 9_000).make("3", "alert").advance(1_000);
+        call.make("3", "cancel").advance(1_000).heal().advance(12_000);
+        assert!(standing(&mut call, &[0, 1, 2, 3, 4]) == [0; 5], "it stands");
+    });
+}
