@@ -411,9 +411,7 @@ fn no_latecomer_is_given_a_callsign_that_is_a_name_on_an_earlier_roster() {
     let file = office.file("late.csv", "name,callsign,channels\nSue,MIKE,\n");
     office.device.run(&["org", "enrol", "--roster", &file, "--out", &office.path("cards")]).exit();
     let is_issued = Path::new(&office.card("MIKE")).exists();
-    muster_known::issue("A callsign can ring its namesake", "Sue is MIKE", || {
-        assert!(!is_issued, "Sue is MIKE");
-    });
+    assert!(!is_issued, "Sue is MIKE");
 }
 
 #[test]
