@@ -248,8 +248,16 @@ fn a_pipe_is_refused_as_a_file_to_write_and_nobody_is_revoked() {
 
 #[test]
 fn a_word_that_is_one_person_s_name_and_another_s_callsign_revokes_neither() {
-    let office = Office::new("name,callsign,channels\nDan Hill,MAX,");
-    office.enrol("name,callsign,channels\nMax,M7,\nDan Hill,MAX,\nKim,KIM,");
+    // One office would refuse the pair.
+    let (office, other) = (Office::new("name,callsign,channels\nKim,KIM,"), Office::empty());
+    let hand_over = |from: &Office, to: &Office| {
+        from.device.ask(&["org", "backup", &from.path("backup")]);
+        to.device.ask(&["org", "restore", &from.path("backup")]);
+    };
+    hand_over(&office, &other);
+    office.enrol("name,callsign,channels\nDan Hill,MAX,\nKim,KIM,");
+    other.enrol("name,callsign,channels\nMax,M7,");
+    hand_over(&other, &office);
     let message = office.device.run(&["org", "revoke", "Max"]).fails(3, "not_possible");
     assert!(message.contains("M7") && message.contains("Dan Hill"), "{message}");
     assert_eq!(office.device.ask(&["org", "revoke", "kim"])["name"], "Kim");
