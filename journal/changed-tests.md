@@ -964,3 +964,50 @@ and had only tried the other branch. It moved 0.4 s later. The old disk showed t
 `83e14c63` keeps one connection to the tests' rig. Another model read it: **as strict.**
 
 The browser tests' lane went from four cores to twelve, in a turn of its own. On four, beside two other files, "one laptop carries twelve" ran for 362 s and failed with "the sentence is heard". On twelve it passed in 25 s. That its browsers starved is inferred from those two runs. No limit or assertion changed, but the tests meet less contention. **Nobody else has judged this.**
+
+## The changes for 0.6.0
+
+The judge was a model that wrote none of the product. It read each change to an existing test, mark, scenario or checker from `d6bf9292` to `UPTO`.
+It built nothing, so "has a sabotage" means that it read one. Figures are from its own runs of the simulator.
+
+### Refused
+
+| Commit | Change | What passes that should not | Now |
+| --- | --- | --- | --- |
+| `6e57055e` | A card holder's notice counts as its yes | It eases a check of safety, with no sabotage. Guests are listed for each call, so in a side call a guest's warning counts too | STATE1 |
+| `919d6368` | `progress` is not owed to whoever needs a revoked device's vote | Any such wait, for the rest of the run. Two of its six seeds were a real closing of 15 s. There is no sabotage | STATE2 |
+| `4e8c485c` | A roll call that its caller's disk has lost need not list those who had dropped out | Even a name that the present view lists. The rest is a limit of this design, and the manual says that no restart takes a name off | STATE3 |
+| `db26b6ca` | The mark of `too_many_talkers` lasts 8.5 s, for 1.5 | A gap at any time of the run. The hidden gaps were real, and 0.4.0 has them, but they begin at 0.02 s and only end late | **Settled** by `448dae9a` |
+| `1f2858ca` | A revoked device's `invite` may fail with any status, where it had to be 40 | A wrong reason. The test is of the same hour, and no ground was given | STATE4 |
+
+### Looser, with a reason that holds
+
+| Commit | Change | Why | Does it still catch the fault? |
+| --- | --- | --- | --- |
+| `db26b6ca` | `quiet_81_no_multicast` may show a late key | Ten gaps hid it. 0.5.0 has the same 2,833 ms on seed 7, though 0.4.0 holds on all nine | It guards nothing of time now. Lifting the cap is stricter, and has a test |
+| `5b9d594a` | `left_call_gains_a_companion`, which had failed, may have gaps of 1.5 s | 0.5.0 breaks time on three of the eight other seeds | Safety is now judged on nine. The gaps are an open bug, and the mark was widened once to fit |
+| `f6b10f5a` | `camp_and_rest`, which had failed, may have a gap of 800 ms | 0.5.0 has one of 760 ms on CAMP other seeds | Outside those 2 s. The two builds' rates were not compared |
+| `f6b10f5a` | `farthest_hidden_site` need not show its bug | One seed passes by luck | `hidden_from_each_talker` must |
+| `633b62c2` | An earlier life's word does not show that a peer is on the air | That is true | Its story passes without the change too, as its author found, so it is only a control |
+| `067ddec5` | A call of the barred alone owes no seat, by ticket too | The exception was stated, and held on channels | It has a sabotage |
+| `4e8c485c` | A text's count need not include a leaver | The text is not owed to one | It has a sabotage |
+| `782fa40a` | The browser tests have twelve cores, for four | Twelve browsers stand for twelve phones, whose processors are not the laptop's | Limits and assertions are the same. That the browsers starved, and not the peer, is inferred. Nothing shows that four cores carry twelve handsets |
+
+### No looser
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `65172ced`, `b441cce8`, `20232262`, `f1e37ebd` | The checker demands more of notes and revocations, and takes only whole notes for synced | **Stricter.** Each has a sabotage. The first settles the objection to `9822016a` |
+| `baa7a8ab`, `47eb8f5d`, `5ba5612c`, `d000afba`, `cecd3135` | Tests lose their marks | **Stricter.** Their steps are the same |
+| `8567d510` | A mark can bound its gap | **Stricter** |
+| `53b07319`, `3fbdd4b2` | A closing leaves a revoked device out, and two noes of seven lift no bar | **As strict: the tests were wrong.** Both demand more secrecy |
+| `fce413aa` | Two Regroups beside a full disk are in a call that asks | **As strict.** Their set-up was the mended bug. The waits are the same |
+| `05938146` | Tests follow datagrams of version 5 and homes of format 7 | **As strict.** No test or check still looks for an old first byte, and format 6 keeps its files |
+| `9e58cd2f`, `77cc4b3f`, `3467de69` | CI gains slices of the search, two crowds and twelve stories from outside | **Stricter,** as the old slices only moved. A new slice excuses eight seeds for `time` or `progress` of any kind, and the ranges with roll calls and guests have none |
+| `1826be7e` | A test of the same hour gets a mark | Its fix was taken back, and it is a known issue |
+| `a9f72758`, `69b17b5f` | A test of the same hour lost its thin links, and got them back with 100 s for 40 | No promise sets that time. Its talker now begins after the heal |
+| `08ad8818`, `996ce35c`, `3f0d2b1a`, `f61f9490` | Tests of the same hour are mended, moved, or taken back with their fix | **No older test is touched** |
+| `93f84675`, `07d169cd`, `80dd9dd2`, `87d6cf1d`, `087b808f` | Tests gain steps or assertions | **Stricter** |
+
+**The trace of [the synthetic frames](bugs/synthetic-frames-from-before-a-seat.md) holds as far as it claims.** The record has its figures: 63 frames, 1.089 s after the speaker's row and 1.344 s after the first member's.
+A second speaker had 58 in time for 52, which fits five overdue frames and one on the boundary. The first speaker's last two are not explained, and counts cannot show that all 63 followed the commit.
