@@ -967,18 +967,18 @@ The browser tests' lane went from four cores to twelve, in a turn of its own. On
 
 ## The changes for 0.6.0
 
-The judge was a model that wrote none of the product. It read each change to an existing test, mark, scenario or checker from `d6bf9292` to `UPTO`.
+The judge was a model that wrote none of the product. It read each change to an existing test, mark, scenario or checker from `d6bf9292` to `ea827267`.
 It built nothing, so "has a sabotage" means that it read one. Figures are from its own runs of the simulator.
 
 ### Refused
 
 | Commit | Change | What passes that should not | Now |
 | --- | --- | --- | --- |
-| `6e57055e` | A card holder's notice counts as its yes | It eases a check of safety, with no sabotage. Guests are listed for each call, so in a side call a guest's warning counts too | STATE1 |
-| `919d6368` | `progress` is not owed to whoever needs a revoked device's vote | Any such wait, for the rest of the run. Two of its six seeds were a real closing of 15 s. There is no sabotage | STATE2 |
-| `4e8c485c` | A roll call that its caller's disk has lost need not list those who had dropped out | Even a name that the present view lists. The rest is a limit of this design, and the manual says that no restart takes a name off | STATE3 |
+| `6e57055e` | A card holder's notice counts as its yes | It eases a check of safety, with no sabotage. Guests are listed for each call, so in a side call a guest's warning counts too | **Taken back** |
+| `919d6368` | `progress` is not owed to whoever needs a revoked device's vote | Any such wait, for the rest of the run. Two of its six seeds were a real closing of 15 s. There is no sabotage | **Taken back** |
+| `4e8c485c` | A roll call that its caller's disk has lost need not list those who had dropped out | Even a name that the present view lists. The rest is a limit of this design, and the manual says that no restart takes a name off | **Settled** by `248ce1f1`. What is left is a known issue |
 | `db26b6ca` | The mark of `too_many_talkers` lasts 8.5 s, for 1.5 | A gap at any time of the run. The hidden gaps were real, and 0.4.0 has them, but they begin at 0.02 s and only end late | **Settled** by `448dae9a` |
-| `1f2858ca` | A revoked device's `invite` may fail with any status, where it had to be 40 | A wrong reason. The test is of the same hour, and no ground was given | STATE4 |
+| `1f2858ca` | A revoked device's `invite` may fail with any status, where it had to be 40 | A wrong reason. The test is of the same hour, and no ground was given | **Withdrawn.** The line is set-up, and its author says that the status has always been 3 |
 
 ### Looser, with a reason that holds
 
@@ -986,7 +986,7 @@ It built nothing, so "has a sabotage" means that it read one. Figures are from i
 | --- | --- | --- | --- |
 | `db26b6ca` | `quiet_81_no_multicast` may show a late key | Ten gaps hid it. 0.5.0 has the same 2,833 ms on seed 7, though 0.4.0 holds on all nine | It guards nothing of time now. Lifting the cap is stricter, and has a test |
 | `5b9d594a` | `left_call_gains_a_companion`, which had failed, may have gaps of 1.5 s | 0.5.0 breaks time on three of the eight other seeds | Safety is now judged on nine. The gaps are an open bug, and the mark was widened once to fit |
-| `f6b10f5a` | `camp_and_rest`, which had failed, may have a gap of 800 ms | 0.5.0 has one of 760 ms on CAMP other seeds | Outside those 2 s. The two builds' rates were not compared |
+| `f6b10f5a` | `camp_and_rest`, which had failed, may have a gap of 800 ms | 0.5.0 has one of 760 ms on seed 23, and breaks time on 3 of 40 other seeds | Outside those 2 s. The two builds' rates were not compared |
 | `f6b10f5a` | `farthest_hidden_site` need not show its bug | One seed passes by luck | `hidden_from_each_talker` must |
 | `633b62c2` | An earlier life's word does not show that a peer is on the air | That is true | Its story passes without the change too, as its author found, so it is only a control |
 | `067ddec5` | A call of the barred alone owes no seat, by ticket too | The exception was stated, and held on channels | It has a sabotage |

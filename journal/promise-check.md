@@ -6,6 +6,35 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The check of 0.6.0
+
+**One view, secrecy, the disk and the minority held, and so did texts and alerts. Time broke once, by a known issue. Four stories fail by rules of the check that are out of date.**
+
+The judge was a model that wrote none of the product. The build was a release build of `493f92ef`, a trial merge that is not in the history. It has the code of `cf785ce7` but for two late mends: `48173fba`, of an RTP gateway, and a few lines of votes on bars.
+The seed was 660001. Each story was played once, two groups at a time, on five cores of a shared 32-core virtual machine with a load of 55 to 95.
+
+It played `small` (66 stories), `browsers` (6), the three turmoils, and `upgrade` from 0.5.0. It did not play `large`, `checks/networks`, `checks/faults` or `checks/devices`. Nothing ran on several machines, on a radio or on Windows.
+
+| Promise | Checks | Broken |
+| --- | --- | --- |
+| One view | 20,810 | 0 |
+| Secrecy | 71,999 | 0 |
+| Disk | 10,515 | 0 |
+| Minority | 862 | 0 |
+| Time | 53,050 | 40 |
+| The log | 22,088 | 0 |
+| Texts and alerts | 10,621 | 0 |
+| The page | 43 | 1 |
+| Forged records that must be caught | 88 | 0 |
+
+| Alarm | Trace | Verdict |
+| --- | --- | --- |
+| Time, in `three_sites` | One pair had a gap of 593 ms, within 2.1 s of a site being hidden behind two bridges. The next longest then was 121 ms | **Real.** It fits *A bridge between sites is found late*. Its packets were not traced |
+| Time, 39 times, in `messages`, `record_of_the_day` and `replay_and_the_absent` | Since `a9f72758`, `say` ends about 2 s after its last frame. The check takes it to talk until it ends. Every alarm is in those 2 s, and the three messages that were counted came whole | **False** |
+| The page, in `urgent_and_end_of_shift` | Urgent was tapped 3.2 s into a dead spot, and its alert went to both channels. The story demands one, and the manual every call if no person is in touch | **False.** The story fails only when it draws a late tap |
+
+The rules are unchanged, so **those three stories of `say` will fail in every run** until the check dates a message's end by its sound. CI plays none of the four.
+
 ## The checks of 0.5.0
 
 **No build of 0.5.0 has had a whole run here. Time broke in both runs of 33/27, and one report of hearing too much was a bug.** One bug of the gateway was found, and is open.
