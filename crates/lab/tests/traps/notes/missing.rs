@@ -67,20 +67,26 @@ fn a_dropped_recorder_is_on_no_newcomers_roll_until_its_device_has_had_a_person(
 fn a_scouts_alert_does_not_wait_for_the_vote_on_its_bar() {
     // It may still hold the call that it has left.
     for (is_lost, apart) in [(false, 0), (true, 0), (true, 20_000)] {
-        let mut call = Incident::by_hand(5);
+        let mut call = Incident::by_hand(7);
         let (ticket, barred) = (call.start(0, false), call.device(4));
-        call.join("1-4", &ticket).becomes_call_of("0-4", 3_000);
-        call.drop_datagrams(move |from, to, _| is_lost && from.max(to) == 4);
-        call.split(&["0-2,4", "3"]).advance(4_000);
+        call.join("1-6", &ticket).becomes_call_of("0-6", 3_000);
+        call.drop_datagrams(move |from, to, _| is_lost && (from == 4 || to == 4));
+        call.split(&["0-2,4,6", "3,5"]).advance(4_000);
+        // One person's bar would hold up no move.
         call.command(3, Peer::regroup).unwrap();
-        call.advance(2_000).command(3, |peer, now, id| peer.expel(now, id, barred)).unwrap();
-        call.advance(1_000 + apart).heal().within(40_000, |call| call.members(0).contains(&3));
+        call.advance(1_000).command(5, Peer::regroup).unwrap();
+        call.advance(1_000).command(3, |peer, now, id| peer.expel(now, id, barred)).unwrap();
+        call.advance(200).vote("5", true).advance(800 + apart).heal();
+        let seated =
+            |call: &mut Incident| call.members(0).into_iter().find(|it| [3, 5].contains(it));
+        call.within(40_000, |call| seated(call).is_some());
+        let scout = seated(&mut call).unwrap();
         let raise = |peer: &mut Peer, now, id| peer.write_note(now, id, (Body::ALERT, 0), None);
-        call.advance(3_000).command(3, raise).unwrap();
+        call.advance(3_000).command(scout, raise).unwrap();
         call.advance(9_000);
-        assert_eq!(call.members(3), [3], "the scene needs it still apart");
+        assert_eq!(call.members(scout), [3, 5], "the scene needs it still apart");
         assert_eq!([0, 1, 2, 4].map(|it| super::alerts(&mut call, it)), [1, 1, 1, 0]);
-        call.command(3, |peer, now, id| peer.withdraw_note(now, id, (Body::ALERT, 0))).unwrap();
+        call.command(scout, |peer, now, id| peer.withdraw_note(now, id, (Body::ALERT, 0))).unwrap();
         call.within(1_000, |call| (0..3).all(|it| super::alerts(call, it) == 0));
     }
 }
