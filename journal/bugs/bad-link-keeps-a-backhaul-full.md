@@ -12,4 +12,6 @@
 
 **What failed.** Sparing the repeats only once a queue had been seen, even with a minute's memory of each link's quickest round trip. A talker measures few round trips to a listener.
 
+The first fix asked whether an envoy could serve the listener, which is never so for a lone one. Its own test still failed, as the whole suite showed.
+
 **Still open.** That scenario has gaps of up to a second as its sites merge, on about two seeds of five. No one kind of datagram fills the link, so its test now bears a mark.

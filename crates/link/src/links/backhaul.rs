@@ -54,6 +54,11 @@ impl Links {
         self.site_of(peer).is_some_and(|site| Some(site) == self.site())
     }
 
+    /// Whether the way to `peer` takes a backhaul that others share, even if it alone is beyond ours.
+    pub fn is_past_a_backhaul(&self, peer: &Incarnation) -> bool {
+        self.is_abroad(peer) || self.has_site_mates() && !self.is_near(peer)
+    }
+
     /// See [`muster_net::Way::abroad`].
     pub fn is_abroad(&self, peer: &Incarnation) -> bool {
         self.table.find(peer).is_some_and(|slot| self.crosses(slot))
