@@ -15,3 +15,5 @@
 The first fix asked whether an envoy could serve the listener, which is never so for a lone one. Its own test still failed, as the whole suite showed.
 
 **Still open.** That scenario has gaps of up to a second as its sites merge, on about two seeds of five. No one kind of datagram fills the link, so its test now bears a mark.
+Two seeds of 24 also have a gap of up to 640 ms in their first second, where 0.5.0 has none. That is **untraced, and may be a regression**. It has a second mark. With the lone listener spared too, seed 5 has 780 ms there.
+In all, eight of those seeds break a promise, against nine at 0.5.0.
