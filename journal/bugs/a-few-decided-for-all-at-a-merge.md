@@ -17,3 +17,9 @@ So two who regroup together can still have such devices answer for their people.
 
 **Cost.** Size now counts in those two cases, so two calls could each vote to move into the other, until those votes lapse. A scout that has seen the regroup's bar shuts its subject out until the people say no.
 Somebody who used an old ticket just before its cancel needs a new one too.
+
+**The fix made a bug.** The next tester (a model) showed that a change of shift looks like one person's bar, so a majority's bar was left behind at a merge, and the expelled got a seat and heard.
+The rule now holds only if the expulsion was the call's first step, and either its last voter is alone or the relative seats the barred already. The tester's script then passed twice.
+Taking the rule out failed three other tests of one person's bar. Asking only for the first step was not enough, since a closing's first view has many voters.
+Only the tester's script shows this: the repository has no test of it yet. By reading, a majority's bar from a first step is still left behind if all its other voters have hung up.
+One person [can still expel at a merge](../testers-of-the-sixth-release.md).

@@ -34,20 +34,20 @@ impl Membership {
             && !(theirs.charter.ancestors.is_empty() || self.descends_from(relative.call))
     }
 
-    /// Whether all here but one have come since the last expulsion. Such bars hold up no move into
-    /// `relative`, but for that of the person who voted them, if one of the barred has a seat there.
+    /// Whether the last expulsion was this call's first step, and all here but one have come since.
+    /// Such a bar keeps no newcomer from a `relative` that seats the barred already, and no lone voter from one that does not.
     /// Nor do those of the revoked, of whom its members are warned.
     pub fn may_leave_its_bars_for(&self, relative: &View) -> bool {
         self.view().is_some_and(|view| {
             let (since, hearsay) = (view.course.since, self.remembered(|it| &it.hearsay));
             let is_shut_out = |it| relative.barred.contains(it) || self.warning_of(it).is_some();
             view.barred.iter().all(is_shut_out)
-                || since > ViewNumber(1)
+                || since == ViewNumber(2)
                     && view.seats.iter().filter(|seat| seat.since <= since).count() <= 1
-                    && view
-                        .barred
-                        .iter()
-                        .all(|it| hearsay.contains(it) || relative.seat(it).is_none())
+                    && view.barred.iter().all(|it| match relative.seat(it) {
+                        Some(_) => hearsay.contains(it),
+                        None => view.seats.len() == 1,
+                    })
         })
     }
 }
