@@ -1011,3 +1011,5 @@ It built nothing, so "has a sabotage" means that it read one. Figures are from i
 
 **The trace of [the synthetic frames](bugs/synthetic-frames-from-before-a-seat.md) holds as far as it claims.** The record has its figures: 63 frames, 1.089 s after the speaker's row and 1.344 s after the first member's.
 A second speaker had 58 in time for 52, which fits five overdue frames and one on the boundary. The first speaker's last two are not explained, and counts cannot show that all 63 followed the commit.
+
+Three later changes were accepted: `cf785ce7`, `210cd96a` and `9dd7ae99`. **`c4a6e1af` was not,** and stands all the same. It marks a gap in the first second of `left_call_gains_a_companion`, which 0.5.0 does not have on seeds 1 to 8, so it [may be a regression](bugs/bad-link-keeps-a-backhaul-full.md).

@@ -123,3 +123,19 @@ Release builds of `dfecfb3c` and `91d2ca5e` took turns, three times each, on an 
 | CPU of a whole turn, s | 76, 82, 80 | 80, 84, 90 |
 
 Packets are the same within 0.5%. The slower tail of real joins is not traced.
+
+## The fixes of 0.6.0
+
+Release builds of `dfecfb3c` and `c4a6e1af`, without LTO, took turns three times on **six cores** of an idle machine. Each turn played two scenarios with real processes, on their default seeds, under its own checker.
+
+| | `dfecfb3c` | `c4a6e1af` |
+| --- | --- | --- |
+| `rekey_storm`: slowest to be on the air, ms | 228, 238, 236 | 240, 238, 249 |
+| Its longest gap, ms | 100, 120, 120 | 120, 120, 120 |
+| Its CPU for each frame, µs | 14.2, 16.3, 15.9 | 15.2, 16.1, 17.1 |
+| `split_33_27`: slowest rekey, ms | 648, 519, 567 | 688, 674, 836 |
+| Its longest gap, ms | 740, 260, 560 | 780, 660, 920 |
+| Its CPU for each frame, µs | 15.0, 15.9, 16.0 | 17.0, 16.8, 17.4 |
+| Its violations | 0, 0, 0 | **6, 9, 2** |
+
+On six cores the split now fails in every run. Only the counts were kept, and the gaps make `time` the likely promise. The older checker excused its own gaps of over 500 ms, so the counts do not compare, but the gaps are longer too. That is **not traced**, and CI still gives the split sixteen cores.

@@ -6,7 +6,7 @@ Nobody has tried what came after that. Causes here are from reading.
 
 ## Shown, and not mended
 
-No fix was tried for these, for want of time.
+No fix was tried for these at the time. 0.6.0 mends both, but for [one case](testers-of-the-sixth-release.md).
 
 | How it shows | Cause |
 | --- | --- |
