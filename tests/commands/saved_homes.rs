@@ -23,8 +23,10 @@ const FOURTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4");
 const FIFTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/5");
 /// The same, of format 6.
 const SIXTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/6");
+/// The same, of format 7.
+const SEVENTH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/7");
 /// The same, of today's format.
-const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/7");
+const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/8");
 
 /// Of format 2: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
@@ -143,6 +145,11 @@ fn the_homes_of_format_6_open_whole() {
 }
 
 #[test]
+fn the_homes_of_format_7_open_whole() {
+    open_whole(SEVENTH);
+}
+
+#[test]
 fn the_homes_of_todays_format_open_whole() {
     open_whole(TODAYS);
 }
@@ -160,7 +167,7 @@ fn open_whole(format: &str) {
     let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
     bobs.args(["--via", &address]);
     let mut bobs = Process::spawn(bobs);
-    if [FIFTH, SIXTH, TODAYS].contains(&format) {
+    if [FIFTH, SIXTH, SEVENTH, TODAYS].contains(&format) {
         // These are copies of the homes that held the seats, so they cannot close the call.
         anns.until("refused", |event| event["reason"] == "cut_off");
         ann.ask(&["regroup", "Saved"]);
@@ -176,7 +183,7 @@ fn open_whole(format: &str) {
     assert_eq!(status["channels"][0]["place"], "out");
     assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
     assert_eq!(bob.ask(&["status"])["name"], "Bob");
-    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 7\n");
+    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 8\n");
 
     // The old links and the new verify side by side, at home and in an export.
     eventually(|| ann.words(&["log", "--json"]).contains("returned").then_some(()));
