@@ -58,6 +58,11 @@ impl Membership {
         }
     }
 
+    /// Whether `device` is kept from hearing us only until we are told who has invited it.
+    pub fn awaits_host(&self, device: &DeviceId) -> bool {
+        self.may_be_their_guest(device) && self.is_in_good_standing(device)
+    }
+
     pub(super) fn may_be_their_guest(&self, device: &DeviceId) -> bool {
         let Hosts { outcasts, told, .. } = &self.barring.hosts;
         let mut line = [*device].into_iter().chain(hosts(device, |it| told.get(it)?.0));
