@@ -224,6 +224,18 @@ impl Membership {
         Bars::Asking
     }
 
+    /// A scout's person is not asked, and its seat must not stand in the way of a majority. So it says yes
+    /// to a bar that it has, once the people have decided without it.
+    pub fn follow_the_people(&mut self) {
+        let Some(view) = self.view().filter(|_| self.tried_from.is_some()) else { return };
+        for question in self.polls.held_up_by_scouts(view) {
+            if self.remembered(|it| &it.barred).contains(&question.subject) {
+                // An error only says that we have answered before.
+                _ = self.answer_poll(question.id, true);
+            }
+        }
+    }
+
     /// Whether `winner` has room for all who are with us.
     pub fn fits_into(&self, winner: &Self) -> bool {
         let Some(winner) = winner.view() else { return false };

@@ -30,6 +30,8 @@ pub(crate) enum PollWord {
     Refused(Duration, Signature),
     /// The sender has the expulsion open, and has not answered.
     Undecided,
+    /// As `Open` with no answer, from a scout: its person cannot be asked.
+    Scouted(Duration),
 }
 
 impl Membership {
@@ -49,7 +51,9 @@ impl Membership {
                     self.polls.renew(now, id);
                 }
             }
-            PollWord::Open(..) if self.polls.long_lost_at(now, id).is_some() => {
+            PollWord::Open(..) | PollWord::Scouted(_)
+                if self.polls.long_lost_at(now, id).is_some() =>
+            {
                 if self.holds_the_tally(view) {
                     self.tell_of_loss(now, net, question, sender.1);
                 }
@@ -61,6 +65,12 @@ impl Membership {
                 let is_echo = admits || answer.is_some_and(|(yes, _)| !yes);
                 if (!is_echo || self.polls.knows(id)) && self.open_poll(now, question, left) {
                     self.hear_member(question, sender, answer);
+                }
+            }
+            PollWord::Scouted(left) => {
+                if !admits && self.open_poll(now, question, left) {
+                    self.hear_member(question, sender, None);
+                    self.polls.note_asker(id, sender.0, true);
                 }
             }
             PollWord::Yours(left, answer) => {
@@ -155,7 +165,7 @@ impl Membership {
                 self.count_answer(question, member.0, answer);
                 self.polls.note_memory(question.id, member, answer.0);
             }
-            None => self.polls.note_asker(question.id, member.0),
+            None => self.polls.note_asker(question.id, member.0, false),
         }
     }
 
@@ -260,9 +270,11 @@ impl Membership {
             if !first {
                 self.show_mandate(now, net, view, &question);
             }
+            let left = self.polls.time_left(now, question.id, view);
             let word = match self.polls.lost_at(question.id).zip(answer) {
                 Some((at, (_, no))) => PollWord::Refused(now - at, no),
-                None => PollWord::Open(self.polls.time_left(now, question.id, view), answer),
+                None if answer.is_none() && self.tried_from.is_some() => PollWord::Scouted(left),
+                None => PollWord::Open(left, answer),
             };
             let (message, seats) = (Message::Poll(question, word), view.seats.len());
             if seats <= FEW {

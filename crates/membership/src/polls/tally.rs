@@ -21,8 +21,9 @@ pub(super) struct PollTally {
     pub unrepeated: BTreeSet<DeviceId>,
     /// Nobody is left who could say how it has ended. It is opened anew if it has not.
     pub is_given_up: bool,
-    /// The members whose devices put the question, and leave the answer to the people.
-    pub askers: BTreeSet<DeviceId>,
+    /// The members whose devices put the question, and leave the answer to the people. With each,
+    /// whether it is a scout, whose person is not asked.
+    pub askers: BTreeMap<DeviceId, bool>,
     pub opened_at: Time,
     /// The earliest that any member has given, so that no restart prolongs it.
     pub lapses_at: Time,
@@ -68,7 +69,7 @@ impl PollTally {
             known_to: BTreeMap::new(),
             unrepeated: BTreeSet::new(),
             is_given_up: false,
-            askers: BTreeSet::new(),
+            askers: BTreeMap::new(),
             opened_at: now,
             lapses_at: now + POLL_LIFE,
             asked_at: now,
