@@ -188,7 +188,8 @@ fn newcomers_with_one_persons_bar() -> Incident {
 fn devices_that_were_only_shown_a_bar_expel_nobody_until_the_people_have_said_yes() {
     let mut site = newcomers_with_one_persons_bar();
     assert!(!bars(&mut site, 1, 0) && site.all_hear("0-2"));
-    site.vote("1,2", true).becomes_call_of("1-7", 10_000);
+    assert!(!bars(site.vote("1,2,4", true).advance(10_000), 1, 0), "four of eight have expelled");
+    site.vote("5", true).becomes_call_of("1-7", 10_000);
 }
 
 #[test]
