@@ -41,6 +41,8 @@ pub(super) struct Branch {
     pub is_forsaken: bool,
     /// They have been told that it has ended. It is held only for its vote.
     pub is_let_go: bool,
+    /// Its newest key, if it has had one.
+    key: Option<KeyAge>,
     /// The revoked who have been shown their notices, since we left them behind here.
     told: Vec<DeviceId>,
     /// Notices from its members, for the peer to collect.
@@ -79,6 +81,13 @@ pub(super) enum Role {
     },
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum KeyAge {
+    Present,
+    /// The person has moved on, and it is from before the peer tried to go back.
+    LeftBehind,
+}
+
 /// What the branches of one call have in common.
 #[derive(Default)]
 pub(super) struct Shared {
@@ -101,6 +110,7 @@ impl Branch {
             outlived: None,
             is_forsaken: false,
             is_let_go: false,
+            key: None,
             told: Vec::new(),
             learnt: Vec::new(),
             new_bars: None,
@@ -333,9 +343,14 @@ impl Branch {
     ) {
         match output {
             Output::Key(event) => {
-                // Even a view that we were only shown, or that ends the call.
-                if let KeyEvent::Certified(view) = &event {
-                    self.new_bars = Some(view.barred.clone());
+                match &event {
+                    // Even a view that we were only shown, or that ends the call.
+                    KeyEvent::Certified(view) => self.new_bars = Some(view.barred.clone()),
+                    KeyEvent::Keyed(..) if !self.membership.is_retired() => {
+                        self.key = Some(KeyAge::Present)
+                    }
+                    KeyEvent::Keyed(..) => self.key = Some(KeyAge::LeftBehind),
+                    _ => {}
                 }
                 self.audience.handle_key(now, &event);
                 self.give_key_to_courier(now, &event);
@@ -377,6 +392,17 @@ impl Branch {
         }
         actions.push_back(Action::Event(self.id(), Event::Ended(Ending::Moved)));
         (self.role, self.is_let_go) = (Role::Tried(None), true);
+    }
+
+    /// Stops taking part, since the person has moved on.
+    pub fn retire(&mut self, now: Time) {
+        self.membership.retire(now, &mut self.links);
+        self.key = self.key.and(Some(KeyAge::LeftBehind));
+    }
+
+    /// Whether the person has been told that it has ended, and its key was left behind.
+    pub fn is_outdated(&self) -> bool {
+        self.is_let_go && self.key == Some(KeyAge::LeftBehind)
     }
 
     pub fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {

@@ -60,7 +60,7 @@ impl Call {
         let [left, next] = self.pair(old, successor).expect("both are held");
         let view = next.membership.view().map(|view| view.number).unwrap_or_default();
         let is_voted = is_voted(&left.membership, [aim, successor]);
-        left.lend(|it, net| it.retire(cx.now, net));
+        left.retire(cx.now);
         left.role = Role::Left { successor, since: (cx.now, view), leads: is_voted };
         let is_closed = next.membership.closes(&left.membership);
         for earlier in &mut self.branches {
