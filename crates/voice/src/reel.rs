@@ -59,11 +59,16 @@ impl Reel {
         }
     }
 
-    /// Winds on the frames that have waited for long enough, and gives the file so far.
+    /// Winds on the frames that have waited for long enough or have none to wait for, and gives the file so far.
     pub fn wind(&mut self, now: Time) -> &[u8] {
         let due = self.waiting.iter().rfind(|(_, (arrived, _))| *arrived + REORDER <= now);
         if let Some((&number, _)) = due {
             self.wind_through(number);
+        }
+        while let Some(next) = self.last.and_then(|last| last.checked_add(1))
+            && self.waiting.contains_key(&next)
+        {
+            self.wind_through(next);
         }
         self.ogg.get_ref().expect("it is not finished")
     }

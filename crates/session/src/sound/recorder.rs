@@ -2,21 +2,23 @@
 //! has not taken stays in memory and is tried again, so a disk that was full for a while loses nothing.
 
 mod label;
+mod opening;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, mpsc};
-use std::thread::{self, JoinHandle};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 use std::{io, mem};
 
-use muster_node::files::{create_new, has_left, open_or_create, open_to_sync, write_at};
+use muster_node::files::{has_left, open_or_create, open_to_sync, write_at};
 use muster_node::{Frame, Time, now};
 use muster_voice::{REORDER, Reel};
 
 pub use self::label::Label;
+use self::opening::Opening;
 use super::lock;
 
 /// With the wait for late frames and a page that is not full, a crash loses under a second.
@@ -50,6 +52,7 @@ struct Shared {
     is_closing: AtomicBool,
     /// When the disk had last done all that it was asked, and how the last round failed.
     round: Mutex<(Time, Option<String>)>,
+    writer: OnceLock<Thread>,
 }
 
 /// A transmission that is being recorded. It ends when this is dropped.
@@ -60,7 +63,7 @@ pub struct Take {
 
 struct Queue {
     label: Label,
-    /// Whether the file has been begun, after which the label stays as it is.
+    /// Whether the label stays as it is.
     is_fixed: bool,
     began: Time,
     frames: Vec<(Time, Frame)>,
@@ -74,7 +77,8 @@ struct Job {
     /// None once the transmission has ended, and `whole` is its file.
     reel: Option<Reel>,
     whole: Vec<u8>,
-    is_created: bool,
+    /// Until the file proper is begun.
+    opening: Option<Opening>,
     open: Option<OpenFile>,
     /// Why the last try failed, until one has been synced.
     trouble: Option<io::Error>,
@@ -98,9 +102,10 @@ impl Recorder {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
             made => made?,
         }
-        let (begun, held, has_refused, is_closing) = Default::default();
+        let (begun, held, has_refused, is_closing, writer) = Default::default();
         let round = Mutex::new((now(), None));
-        let shared = Arc::new(Shared { folder, begun, held, has_refused, is_closing, round });
+        let shared =
+            Arc::new(Shared { folder, begun, held, has_refused, is_closing, round, writer });
         let theirs = shared.clone();
         let writer = thread::Builder::new().name("muster-takes".into()).spawn(move || theirs.run());
         Ok(Self { shared, writer: Mutex::new(Some(writer?)) })
@@ -147,6 +152,9 @@ impl Take {
         queue.frames.push((now, frame.clone()));
         queue.count += 1;
         self.shared.held.fetch_add(1, Ordering::Relaxed);
+        if queue.count == 1 {
+            self.shared.writer.get().into_iter().for_each(Thread::unpark);
+        }
         if !queue.is_fixed && queue.count.is_multiple_of(RELABEL) && now < queue.began + REORDER {
             let before = queue.label.path(&self.shared.folder);
             queue.label = Label { nonce: queue.label.nonce, ..label() };
@@ -162,13 +170,13 @@ impl Take {
 
 impl Shared {
     fn run(&self) -> io::Result<()> {
+        self.writer.get_or_init(thread::current);
         let mut jobs = VecDeque::<Job>::new();
         loop {
             let (now, is_closing) = (now(), self.is_closing.load(Ordering::Relaxed));
-            let is_due = |it: &mut Arc<Mutex<Queue>>| is_closing || lock(it).began + REORDER <= now;
-            let due = Vec::from_iter(lock(&self.begun).extract_if(.., is_due));
-            jobs.extend(due.into_iter().map(|queue| Job::new(queue, &self.folder)));
-            jobs.iter_mut().for_each(|job| job.take_frames(now, is_closing));
+            let begun = mem::take(&mut *lock(&self.begun));
+            jobs.extend(begun.into_iter().map(Job::new));
+            jobs.iter_mut().for_each(|job| job.take_frames(now, &self.folder, is_closing));
             // The first failure ends the round, and goes to the back, so that no one file holds up the rest.
             let failed = jobs.iter_mut().take(MAX_OPEN).position(|job| !job.write(now));
             let failed = failed.and_then(|at| jobs.remove(at));
@@ -200,6 +208,18 @@ impl OpenFile {
         Self { file: file.into(), written: 0, synced: 0, synced_at: now, syncing: None }
     }
 
+    /// Gives `path` to a new file that plays. One that is there is replaced only if it `is_ours`.
+    fn put(path: &Path, is_ours: bool, bytes: &[u8], now: Time) -> io::Result<Self> {
+        if !is_ours && path.exists() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        fs::create_dir_all(path.parent().expect("it is in a day's folder"))?;
+        let draft = path.with_extension(DRAFT);
+        Self::begin(&draft, bytes, now)
+            .and_then(|open| fs::rename(&draft, path).map(|()| open))
+            .inspect_err(|_| _ = fs::remove_file(&draft))
+    }
+
     /// Writes the first sound, and waits for its sync until the round that began `now` is over.
     fn begin(path: &Path, bytes: &[u8], now: Time) -> io::Result<Self> {
         let open = Self::new(open_or_create(path)?, now);
@@ -213,22 +233,27 @@ impl OpenFile {
 }
 
 impl Job {
-    fn new(queue: Arc<Mutex<Queue>>, folder: &Path) -> Self {
-        let (path, reel) = {
-            let queue = &mut *lock(&queue);
-            queue.is_fixed = true;
-            (queue.label.path(folder), Some(queue.label.reel()))
-        };
-        Self { queue, path, reel, whole: Vec::new(), is_created: false, open: None, trouble: None }
+    fn new(queue: Arc<Mutex<Queue>>) -> Self {
+        let (path, reel, whole, open, trouble) = Default::default();
+        Self { queue, path, reel, whole, opening: Some(Opening::default()), open, trouble }
     }
 
-    fn take_frames(&mut self, now: Time, is_closing: bool) {
-        let Some(reel) = &mut self.reel else { return };
+    fn take_frames(&mut self, now: Time, folder: &Path, is_closing: bool) {
         // Asked first, so that no frame can come after the last have been taken.
         let has_ended = is_closing || Arc::strong_count(&self.queue) == 1;
-        let frames = mem::take(&mut lock(&self.queue).frames);
-        frames.into_iter().for_each(|(arrived, frame)| reel.add(arrived, frame));
-        reel.wind(now);
+        let queue = &mut *lock(&self.queue);
+        if !queue.is_fixed {
+            queue.is_fixed = has_ended || queue.began + REORDER <= now;
+            (self.path, self.reel) = (queue.label.path(folder), Some(queue.label.reel()));
+        }
+        let Some(reel) = &mut self.reel else { return };
+        if let Some(opening) = self.opening.as_mut().filter(|_| !reel.has_sound()) {
+            opening.follow(queue);
+        }
+        if queue.is_fixed {
+            queue.frames.drain(..).for_each(|(arrived, frame)| reel.add(arrived, frame));
+            reel.wind(now);
+        }
         if let Some(reel) = self.reel.take_if(|_| has_ended) {
             self.whole = reel.finish();
         }
@@ -244,8 +269,9 @@ impl Job {
 
     fn try_to_write(&mut self, now: Time) -> io::Result<()> {
         if self.reel.as_ref().is_some_and(|reel| !reel.has_sound()) {
-            return Ok(());
+            return self.opening.iter_mut().try_for_each(|it| it.write(&self.path, now));
         }
+        let is_ours = self.opening.as_mut().map_or(Ok(true), |it| it.move_to(&self.path))?;
         let folder = self.path.parent().expect("it is in a day's folder");
         // All of it is still in memory, so a file that has been taken away is written anew.
         self.open.take_if(|open| has_left(&open.file, &self.path));
@@ -253,19 +279,12 @@ impl Job {
         let bytes = self.reel.as_mut().map_or(&self.whole[..], |reel| reel.wind(now));
         let open = match &mut self.open {
             Some(open) => open,
-            none if self.path.exists() => {
-                let file = if self.is_created { open_or_create } else { create_new }(&self.path)?;
-                none.insert(OpenFile::new(file, now))
+            none if self.opening.is_none() && self.path.exists() => {
+                none.insert(OpenFile::new(open_or_create(&self.path)?, now))
             }
-            none => {
-                fs::create_dir_all(folder)?;
-                let draft = self.path.with_extension(DRAFT);
-                let begun = OpenFile::begin(&draft, bytes, now)
-                    .and_then(|open| fs::rename(&draft, &self.path).map(|()| open));
-                none.insert(begun.inspect_err(|_| _ = fs::remove_file(&draft))?)
-            }
+            none => none.insert(OpenFile::put(&self.path, is_ours, bytes, now)?),
         };
-        self.is_created = true;
+        self.opening = None;
         if open.written < bytes.len() {
             write_at(&open.file, open.written as u64, &bytes[open.written..])?;
             open.written = bytes.len();
@@ -295,3 +314,6 @@ impl Job {
         self.reel.is_none() && self.open.as_ref().is_some_and(|it| it.synced == self.whole.len())
     }
 }
+
+#[cfg(test)]
+mod tests;
