@@ -15,8 +15,11 @@ use crate::{BLOCK, BLOCK_TIME, Block, FRAME, RATE, Resampler, earlier, from_pcm,
 const NARROW: u32 = 8_000;
 /// How long a talker's first packet waits, so that later ones may be that late.
 const JITTER: Duration = ms(80);
-/// A packet that has waited so long comes from a sender whose clock is fast.
+/// Packets wait so long after a stall of the network, or if their sender's clock is fast. Silent ones
+/// are then left out.
 const SURPLUS: Duration = ms(1_000);
+/// So is sound that has waited this long.
+const STALE: Duration = ms(10_000);
 /// A talker who has sent nothing for so long is forgotten.
 const GONE: Duration = ms(2_000);
 /// A packet that comes twice within this time was copied by the network.
@@ -213,7 +216,7 @@ impl Receiver {
                 talker.captured = talker.captured + BLOCK_TIME;
                 blocks.push(array::from_fn(|_| talker.ready.pop_front().unwrap_or(0.0)));
             }
-            now - talker.newest.2 < GONE
+            now - talker.newest.2 < GONE || talker.has_sound()
         });
         let power = |block: &Block| block.iter().map(|it| it * it).sum::<f32>();
         blocks.sort_by(|a, b| power(b).total_cmp(&power(a)));
@@ -279,7 +282,7 @@ impl Talker {
     /// Adds one packet's sound to `ready`, if one is due.
     fn decode(&mut self, now: Time) -> Option<()> {
         while let Some(first) =
-            self.waiting.first_entry().filter(|it| now - it.get().arrived > SURPLUS)
+            self.waiting.first_entry().filter(|it| now - it.get().arrived > STALE)
         {
             self.played = self.played.map(|last| Played { number: *first.key(), ..last });
             first.remove();
@@ -327,7 +330,9 @@ impl Talker {
         let end = start.wrapping_add(payload.ticks(length));
         self.played = Some(Played { number, length, end });
         self.is_flowing = true;
-        self.ready.extend(samples);
+        if now - arrived <= SURPLUS || crate::power(&samples) > crate::AUDIBLE {
+            self.ready.extend(samples);
+        }
         self.captured = earlier(arrived, BLOCK_TIME * (self.ready.len() / BLOCK + 2) as u32);
         Some(())
     }

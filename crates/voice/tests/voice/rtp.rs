@@ -121,3 +121,28 @@ fn senders_of_nothing_or_of_silence_keep_no_talker_out() {
         assert!(heard == receive(&talk, 1, |number| 2 * number), "{idle}");
     }
 }
+
+#[test]
+fn a_stall_of_the_network_loses_no_sound_and_its_delay_goes_in_the_next_silence() {
+    let blocks = |seconds: usize| seconds * 100;
+    let said = [vowel(6), vec![0.0; 6 * RATE as usize], vowel(1)].concat();
+    for payload in PAYLOADS {
+        let sounding = |stall: usize| {
+            let (mut sender, mut receiver) = (Sender::new(payload, 7), Receiver::new(96, 1));
+            let (mut said, mut held) = (said.as_chunks::<BLOCK>().0.iter(), Vec::new());
+            Vec::from_iter((0..blocks(20)).filter(|block| {
+                let now = at(1_000 + block * 10);
+                held.extend(sender.pack(said.next()));
+                if !(blocks(1)..blocks(1) + stall).contains(block) {
+                    held.drain(..).for_each(|packet| receiver.handle(now, &packet).unwrap());
+                }
+                level(&receiver.play(now).1) > 0.02
+            }))
+        };
+        let steady = sounding(0);
+        for stalled in [150, 450].map(sounding) {
+            assert!(stalled.len() + 1 >= steady.len(), "{} of {}", stalled.len(), steady.len());
+            assert!(stalled.last().unwrap() - steady.last().unwrap() <= blocks(1));
+        }
+    }
+}
