@@ -778,3 +778,37 @@ fn what_is_heard_during_a_merge_is_logged_in_the_call_that_seats_the_speaker() {
     assert!(told(&heard).contains(&"Bob urgent".into()), "{heard:#?}");
     assert!(heard.len() > 3 && heard.iter().all(|row| row["call"] == call), "{heard:#?}");
 }
+
+/// A stopped device that has logged a text.
+fn with_a_text() -> Device {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let _bobs = bob.join(&ticket);
+    ann.ask(&["text", "Gave 10 mg"]);
+    anns.signal(Signal::SIGINT);
+    anns.exit();
+    ann
+}
+
+#[test]
+fn a_text_that_damage_has_taken_is_still_missed_after_its_file_has_gone() {
+    let ann = with_a_text();
+    let whole = fs::read_to_string(log_file(&ann, 1)).unwrap();
+    fs::write(log_file(&ann, 1), whole.replace("10 mg", "90 mg")).unwrap();
+    for _ in 0..2 {
+        turn_over(&ann);
+        assert_eq!(told(&rows(&ann, &[])).iter().filter(|it| *it == "- lost").count(), 1);
+        assert!(ann.words(&["ics309", "--html"]).contains("lacks some rows"));
+    }
+}
+
+#[test]
+fn a_form_from_printed_rows_remarks_on_the_files_that_have_gone() {
+    let ann = with_a_text();
+    turn_over(&ann);
+    assert!(!told(&rows(&ann, &[])).contains(&"- lost".into()));
+    let file = ann.home.with_file_name("rows.json");
+    fs::write(&file, ann.words(&["log", "--json"])).unwrap();
+    let form = ann.words(&["ics309", "--html", file.to_str().unwrap()]);
+    assert!(form.contains("no longer has its files") && !form.contains("is no row"), "{form}");
+}

@@ -5,7 +5,9 @@ use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
 use clap::Args;
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::files::{self, Reading};
@@ -36,6 +38,20 @@ pub struct LogCommand {
     /// Print the chain of certificates, for somebody else to verify
     #[arg(long, conflicts_with_all = ["csv", "json", "verify"])]
     export: bool,
+}
+
+/// Ends the rows in JSON if the log's first files are gone. It has a row's fields, for scripts that take it for one.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Turnover {
+    TurnedOver { time: Timestamp, call: String, call_name: String },
+}
+
+impl Turnover {
+    fn at(time: Timestamp) -> Self {
+        let (call, call_name) = (super::NOWHERE.to_string(), super::call_name("").to_string());
+        Self::TurnedOver { time, call, call_name }
+    }
 }
 
 impl LogCommand {
@@ -86,6 +102,9 @@ impl LogCommand {
             true => files::export(&lines, damaged.len(), out),
             false => self.print(&lines, &stories, flaw.is_none(), json, out),
         };
+        let turnover = begins.filter(|_| json && !self.verify).map(Turnover::at);
+        let printed = printed
+            .and_then(|()| turnover.iter().try_for_each(|it| write!(out, "{}", files::text(it))));
         match printed.and_then(|()| out.flush()) {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),
             _ => {}

@@ -1,16 +1,43 @@
 //! How far each file of the log has been synced. Without that, a lost end would pass for a power cut's.
 //!
 //! A note is written after the sync that it tells of, and is not synced itself. So it may be old or
-//! missing, but never claims too much.
+//! missing, but never claims too much. It lags, since a copy of the folder takes the file first.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use muster_node::files::{open_or_create, write_at};
 
 /// The extension of a note, which stands beside its file.
 pub const KIND: &str = "end";
+
+/// With the wait for a sync, this makes the 5 s that a power cut may take unnoticed.
+const LAG: Duration = Duration::from_secs(2);
+
+/// The lengths at which an open file has lately been synced, each with when it is to be noted.
+#[derive(Default)]
+pub struct Unnoted(VecDeque<(Instant, u64)>);
+
+impl Unnoted {
+    pub fn push(&mut self, length: u64) {
+        self.0.push_back((Instant::now() + LAG, length));
+    }
+
+    pub fn take_due(&mut self) -> Option<u64> {
+        Some(std::iter::from_fn(|| self.0.pop_front_if(|it| it.0 <= Instant::now())).last()?.1)
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        Some(self.0.front()?.0)
+    }
+
+    pub fn last(&self) -> Option<u64> {
+        Some(self.0.back()?.1)
+    }
+}
 
 pub fn note(file: &Path, length: u64) -> io::Result<()> {
     write_at(&open_or_create(&file.with_extension(KIND))?, 0, text(length).as_bytes())

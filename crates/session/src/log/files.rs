@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use jiff::Timestamp;
 use muster_node::files::{create_new, has_left, write_at};
@@ -13,7 +14,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::noted::Noted;
-use super::{LogEntry, LogLine, arrears, ends, kept};
+use super::{LogEntry, LogLine, Moment, NOWHERE, arrears, ends, kept};
 use crate::failure::{Failure, Reason};
 
 pub const FOLDER: &str = muster_node::Bequest::FOLDER;
@@ -53,6 +54,7 @@ pub struct OpenLog {
     unsynced: String,
     /// A sync has failed. The system may then count those lines as written, though they are not.
     is_in_doubt: bool,
+    ends: ends::Unnoted,
 }
 
 impl OpenLog {
@@ -77,7 +79,14 @@ impl OpenLog {
     }
 
     fn new(file: File, path: PathBuf, length: u64) -> Self {
-        Self { file, path, length, unsynced: String::new(), is_in_doubt: false }
+        Self {
+            file,
+            path,
+            length,
+            unsynced: String::new(),
+            is_in_doubt: false,
+            ends: Default::default(),
+        }
     }
 
     /// None if the file is full, has lost its end, or is not known to be of this version.
@@ -134,12 +143,29 @@ impl OpenLog {
         }
         self.file.sync_data()?;
         (self.unsynced, self.is_in_doubt) = (String::new(), false);
-        // A note that stood alone would tell of a lost file.
-        if !self.is_deleted() {
-            // With no note of its end, the file is only checked less.
-            let _ = ends::note(&self.path, self.length);
-        }
+        self.ends.push(self.length);
         Ok(())
+    }
+
+    /// Notes how far it was synced a while ago. Gives when that is next due.
+    pub fn note_end(&mut self) -> Option<Instant> {
+        let due = self.ends.take_due();
+        self.note(due);
+        self.ends.next_due()
+    }
+
+    fn note(&self, length: Option<u64>) {
+        // A note that stood alone would tell of a lost file.
+        if let Some(length) = length.filter(|_| !self.is_deleted()) {
+            // With no note of its end, the file is only checked less.
+            let _ = ends::note(&self.path, length);
+        }
+    }
+}
+
+impl Drop for OpenLog {
+    fn drop(&mut self) {
+        self.note(self.ends.last());
     }
 }
 
@@ -180,12 +206,16 @@ fn distilled(
 ) -> io::Result<Vec<u8>> {
     let (mut reading, mut doomed) = (Reading::default(), 0);
     for (number, file) in parts {
+        let damaged = reading.damaged.len();
         if let Err(error) = reading.read(file, Source::Home) {
             let may_pass = error.raw_os_error().is_some() && file.is_file();
             if may_pass && *number <= through && can_wait {
                 return Err(error);
             }
             reading.damaged.push(unreadable(file, &error));
+        }
+        if *number <= through && reading.damaged.len() > damaged {
+            reading.lines.push(loss_in(file, reading.lines.last()));
         }
         doomed = if *number <= through { reading.lines.len() } else { doomed };
         // Spares are three quarters of a log, and those that stay need not be copied.
@@ -198,6 +228,15 @@ fn distilled(
     let mut text = Vec::new();
     let kept = kept::distil(&reading.lines, doomed, held);
     write_versions(&kept, stored, None, &mut text).map(|()| text)
+}
+
+/// The row that stands for the damage in a `file` that is to go. It follows the `last` sound line.
+fn loss_in(file: &Path, last: Option<&LogLine>) -> LogLine {
+    let (at, gaps) = last.map(|it| (it.at, it.gaps)).unwrap_or_default();
+    let written = file.metadata().and_then(|it| it.modified()).ok();
+    let time = written.and_then(|it| it.try_into().ok()).unwrap_or_else(Timestamp::now);
+    let (at, call) = (Moment { time: time.max(at.time), steady: None }, NOWHERE.to_string());
+    LogLine { at, call, entry: LogEntry::Lost, version: VERSION, gaps }
 }
 
 /// The files that make up the log, by number, with those that are known to be lost.

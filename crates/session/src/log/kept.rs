@@ -10,7 +10,7 @@ use muster_node::CallId;
 
 use super::chain::Auditor;
 use super::story::{Happening, Row, Stories, tell};
-use super::{LogEntry, LogLine, Speaker, files};
+use super::{LogEntry, LogLine, NOWHERE, Speaker, files};
 use crate::names::tag;
 
 /// The bytes that each kind may take.
@@ -49,6 +49,10 @@ pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine>
     let texts = of(Happening::Text).filter(|row| row.line < doomed);
     kept.fill(TEXTS, texts.map(|row| log.press(row)));
     kept.fill(ABSENTEES, absentees);
+    // What was lost may have been any of those. The last loss stands for all before it.
+    let (loss, nowhere) = (of(Happening::Lost).find(|row| row.line < doomed), NOWHERE.to_string());
+    let loss = loss.map(|row| Excerpt::from([((row.line, true, &*nowhere), LogEntry::Lost)]));
+    kept.fill(0, loss.into_iter());
     kept.chosen.into_values().collect()
 }
 

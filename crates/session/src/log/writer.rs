@@ -17,7 +17,7 @@ use crate::sound::lock;
 
 /// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
 const SYNC_WITHIN: Duration = Duration::from_secs(3);
-/// The same for a text, an alert, and the row of a recording, whose file is begun after twice this.
+/// The same for a text, an alert, and the row of a recording.
 const SYNC_SOON: Duration = Duration::from_millis(200);
 /// The bytes that may wait for a disk that fails. More is lost.
 const MAX_UNWRITTEN: usize = 4 << 20;
@@ -137,7 +137,9 @@ impl LogWriter {
         }
         let mut due = (self.talking.is_some() || !self.arrears.is_empty()).then(Instant::now);
         loop {
-            let left = due.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+            let wake = self.tail.as_mut().and_then(OpenLog::note_end).into_iter().chain(due).min();
+            let left =
+                wake.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match queue.recv_timeout(left) {
                 Ok(message) => {
                     let is_pressing = message.is_pressing() && lock(&self.trouble).is_none();
@@ -272,7 +274,7 @@ impl LogWriter {
         if matches!(news, LogNews::Paper(..)) {
             return None;
         }
-        let view = self.saved.remove(&call).filter(|_| matches!(news, LogNews::Entry(_)))?;
+        let view = self.saved.remove(&call).filter(|_| !matches!(news, LogNews::View { .. }))?;
         self.context.views.insert(call, view.clone());
         Some(link(&ChainLink::base(view), None, true))
     }
@@ -286,14 +288,12 @@ impl LogWriter {
                 self.links(&passage, last.as_deref(), late)
             }
             LogNews::Earlier(passages) => {
-                let Some(newest) = self.context.views.get(&call).cloned() else {
-                    return Vec::new();
-                };
                 let (mut entries, mut last) = (Vec::new(), None);
                 for passage in passages.iter().filter(|it| it.is_signed()) {
                     entries.extend(self.links(passage, last.replace(&*passage.view), true));
                 }
-                entries.push(link(&ChainLink::base(newest), None, true));
+                let own = self.context.views.get(&call).cloned();
+                entries.extend(own.map(|it| link(&ChainLink::base(it), None, true)));
                 entries
             }
             LogNews::Paper(device, kind, paper) => {

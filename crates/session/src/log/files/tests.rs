@@ -229,3 +229,17 @@ fn an_export_that_is_cut_anywhere_is_noticed() {
         assert_eq!(passes, length >= whole.trim_ascii_end().len(), "{length}");
     }
 }
+
+#[test]
+fn a_copy_is_whole_though_a_line_was_synced_between_two_of_its_files() {
+    let [home, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut tail = OpenLog::open(home.path(), &[]).unwrap();
+    for (number, kind) in [KIND, ends::KIND].into_iter().enumerate() {
+        tail.add(&stored(&line(number))).and_then(|()| tail.sync()).unwrap();
+        for (_, file) in numbered(&home.path().join(FOLDER), kind).unwrap() {
+            fs::copy(&file, copy.path().join(file.file_name().unwrap())).unwrap();
+        }
+    }
+    let Reading { lines, damaged, .. } = Reading::of_folder(copy.path()).unwrap();
+    assert_eq!((lines.len(), damaged), (1, vec![]));
+}

@@ -9,7 +9,7 @@ use muster_node::Position;
 use serde::Deserialize;
 
 use crate::failure::{Failure, Reason};
-use crate::log::command::order;
+use crate::log::command::{Turnover, order};
 use crate::log::files::Reading;
 use crate::log::story::{self, Happening, tell};
 use crate::log::{Frames, Provenance};
@@ -90,11 +90,14 @@ fn of_file(path: &Path) -> Result<Log, Failure> {
     }
     // PowerShell saves what a command prints as UTF-16.
     let text = BufReader::new(encoding_rs_io::DecodeReaderBytes::new(file.take(MAX_READ)));
-    let (mut rows, mut flaw) = (Vec::new(), None);
+    let (mut rows, mut flaw, mut begins) = (Vec::new(), None, None);
     for (line, number) in text.split(b'\n').zip(1..) {
         let line = line.map_err(|error| refuse(&error))?;
         match serde_json::from_slice(&line) {
             Ok(row) => rows.push(row),
+            Err(_) if let Ok(Turnover::TurnedOver { time, .. }) = serde_json::from_slice(&line) => {
+                begins = Some(time)
+            }
             Err(_) if line.trim_ascii().is_empty() => {}
             Err(_) if line.starts_with(b"{\"muster_log\"") => {
                 return Err(refuse(&format_args!("it is an export, or only part of a log: {HOW}")));
@@ -106,6 +109,6 @@ fn of_file(path: &Path) -> Result<Log, Failure> {
     }
     match flaw {
         Some(_) if rows.is_empty() => Err(refuse(&format_args!("it is no log: {HOW}"))),
-        flaw => Ok(Log { rows, flaw, ..Log::default() }),
+        flaw => Ok(Log { rows, flaw, begins, ..Log::default() }),
     }
 }
