@@ -165,12 +165,14 @@ impl TerminalView {
         }
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {
-            Sheet::None => {
+            // Words follow these keys, whatever covers the screen, and must not be taken for commands.
+            _ if matches!(key, KeyCode::Char('t' | 'c')) => {
                 self.handle_desk_key(key);
-                if matches!(key, KeyCode::Char('t' | 'c')) && !self.takes_text() {
+                if !self.takes_text() {
                     self.guard.note_stray(now);
                 }
             }
+            Sheet::None => self.handle_desk_key(key),
             Sheet::Answer(mut answer) => match key.as_char().filter(char::is_ascii_digit) {
                 Some(digit) => match answer.push(digit) {
                     Some(act) => self.act(act),

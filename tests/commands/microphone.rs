@@ -214,3 +214,20 @@ fn talk_on_a_saved_call_that_was_not_asked_for_reaches_that_call_alone() {
     let speakers = bob.ask(&["status"])["calls"][0]["speakers"].clone();
     assert!(speakers.as_array().unwrap().iter().all(|it| it["frames"] == 0), "{speakers}");
 }
+
+#[test]
+fn a_cancel_that_crosses_the_answer_closes_the_microphone() {
+    let [ann, bob] = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
+    let (mut bobs, address) = bob.up(&[]);
+    let _anns = up(&ann, &address);
+    let page = Page::of(&ann);
+    let mut socket = page.watch();
+    let mut dial = |dial: Value| socket.send(json!({"dial": dial}).to_string().into()).unwrap();
+    dial(json!({"ring": "B1"}));
+    bobs.until("ring", |ring| ring["state"] == "ringing");
+    let ring = shown(&page, |scene| !scene["ring"].is_null())["ring"]["id"].clone();
+    bob.ask(&["answer"]);
+    shown(&page, |scene| scene["button"]["state"] == "open");
+    dial(json!({"decline": ring}));
+    shown(&page, |scene| scene["button"]["state"] == "muted");
+}

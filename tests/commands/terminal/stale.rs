@@ -59,3 +59,15 @@ fn no_stray_key_keeps_the_microphone_from_being_muted() {
     window.types("co");
     window.anns.hears(&[]);
 }
+
+#[test]
+fn a_text_that_is_begun_behind_a_sheet_is_sent_and_not_taken_as_keys() {
+    let mut window = Window::open("");
+    window.types("s");
+    window.shows("Safety code");
+    for key in ["t", "o", "k", "\r"] {
+        sleep(Duration::from_millis(200));
+        window.types(key);
+    }
+    assert_eq!(window.anns.next("text")["text"], "ok");
+}

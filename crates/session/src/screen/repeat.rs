@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crate::report::{MessageState, Report};
 use crate::sound::lock;
 
-/// How long it may wait for a listener, or for room.
+/// How long it may wait for a listener, for room, or for its turn.
 const PATIENCE: Duration = Duration::from_secs(3);
 const SHOWN_FOR: Duration = Duration::from_secs(15);
 const UNSAID: &str = "That was not said again, since it could not be heard. Replay still has it.";
@@ -40,9 +40,25 @@ fn is_said(reports: &Receiver<Arc<Report>>) -> bool {
         match reports.recv_timeout(PATIENCE).as_deref() {
             Ok(Report::Message { state, .. }) => last = *state,
             Ok(_) => {}
-            Err(RecvTimeoutError::Timeout) if last != MessageState::Waiting => {}
+            Err(RecvTimeoutError::Timeout) if last == MessageState::Playing => {}
             Err(_) => return false,
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[test]
+    fn one_that_is_queued_behind_another_message_is_given_up() {
+        let ((session, reports), (verdict, is_over)) = (channel(), channel());
+        let (state, seconds, call) = (MessageState::Queued, 1.0, String::new());
+        session.send(Arc::new(Report::Message { state, seconds, call })).unwrap();
+        std::thread::spawn(move || verdict.send(is_said(&reports)));
+        assert_eq!(is_over.recv_timeout(10 * PATIENCE), Ok(false));
+    }
 }

@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Context, Direction, Miss, Name, Peer, Ring, RingError, RingId, RingState, Time,
+    CallId, Context, Direction, Miss, Name, Origin, Peer, Ring, RingError, RingId, RingState, Time,
 };
 use muster_voice::{Microphone, Tone};
 use serde::{Deserialize, Serialize};
 
 use super::call::{CallStage, ShownCall};
 use super::{Session, Subscriber};
-use crate::failure::Failure;
+use crate::failure::{Failure, Reason};
 use crate::report::{HowEnded, Report};
 use crate::ring_news::{self, RingNews};
 
 const TONE_EVERY: Duration = Duration::from_secs(2);
+const CROSSED: &str = "the ring had been answered already, so you are in the call, and muted";
 
 /// What a person does about ringing. A screen names the ring that it showed.
 #[derive(Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub struct Rings {
     waiters: Vec<(RingId, bool, Subscriber)>,
     /// The call of a ring that is answered, until both are in it.
     connecting: Option<(RingId, CallId)>,
+    /// The last ring that was answered, and its call.
+    answered: Option<(RingId, Origin)>,
     tone_at: Time,
     /// A ring whose page has been closed.
     deserted: Option<RingId>,
@@ -85,6 +88,14 @@ impl Session {
         sink: Subscriber,
     ) -> Result<(), Failure> {
         let current = cx.peer.current_ring().map(|ring| (ring.id, ring.direction));
+        // A cancel can cross the answer, which has opened the microphone.
+        if let Some((answered, origin)) = self.rings.answered
+            && matches!(dial, Dial::Decline(Some(shown)) if shown == answered)
+        {
+            let calls = self.calls.keys().copied().filter(|id| id.origin() == origin);
+            Vec::from_iter(calls).into_iter().for_each(|id| self.mute(id));
+            return Err(Reason::NotPossible.because(CROSSED));
+        }
         let (ring, wants_call) = match dial {
             Dial::Answer(Some(shown)) | Dial::Decline(Some(shown))
                 if current.is_none_or(|(id, _)| id != shown) =>
@@ -127,6 +138,9 @@ impl Session {
         // The other person's answer must not end a call for help.
         let keeps_microphone = self.is_urgent() && ring.direction == Direction::Outgoing;
         let connecting = self.rings.connecting.take_if(|(id, _)| *id == ring.id);
+        if let RingState::Answered(call) = ring.state {
+            self.rings.answered = Some((ring.id, call.origin()));
+        }
         match ring.state {
             RingState::Looking => {}
             // Nobody can answer here. If this fails, the ring is over already.
