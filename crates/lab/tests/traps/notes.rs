@@ -2,6 +2,7 @@
 
 mod lost;
 mod missing;
+mod withheld;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -31,6 +32,10 @@ fn texts(call: &mut Incident, peer: usize) -> Vec<String> {
 
 fn count(call: &mut Incident, author: usize) -> (usize, usize) {
     held(call, author, |it| Some(it.count()))[0]
+}
+
+fn write(call: &mut Incident, author: usize, body: Body) {
+    call.command(author, |peer, now, id| peer.write_note(now, id, (body, 0), None)).unwrap();
 }
 
 fn camp_of_30() -> Incident {

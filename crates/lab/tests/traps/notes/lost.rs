@@ -405,3 +405,14 @@ fn a_cancel_ends_an_earlier_alert_that_its_senders_disk_has_lost() {
         assert!(standing(&mut call, &[0, 1, 2, 3, 4]) == [0; 5], "it stands");
     });
 }
+
+#[test]
+fn a_text_that_is_sent_again_to_a_leaver_is_not_overtaken_by_the_next() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000);
+    call.make("3", "text").advance(100).make("3", "text").advance(500).make("4", "join");
+    call.advance(2_000).heal().becomes_call_of("0-4", 8_000).advance(3_000);
+    call.restart("3", "intact").make("3", "resend").make("3", "text").advance(5_000);
+    assert_eq!(texts(&mut call, 4), texts(&mut call, 3)[1..]);
+    call.finish();
+}
