@@ -1,5 +1,6 @@
 //! What the log, the form and the doctor say of a day that did not go smoothly.
 
+mod absences;
 mod arrears;
 
 use std::fs;

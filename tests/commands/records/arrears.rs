@@ -120,3 +120,35 @@ fn a_recovered_text_tells_namesakes_apart() {
     });
     assert!(row.contains("Bob#"), "{row}");
 }
+
+#[test]
+fn a_home_changes_hands_though_its_log_is_gone_and_that_gets_its_texts_later() {
+    let ([ann, bob], [anns, _bobs], _disk) = with_a_full_log();
+    bob.ask(&["text", "Gave 10 mg"]);
+    drop(anns);
+    let [pulled, mounted] = ["pulled", "mounted"].map(|it| ann.home.with_file_name(it));
+    fs::rename(ann.home.join("log"), &pulled).unwrap();
+    std::os::unix::fs::symlink(&mounted, ann.home.join("log")).unwrap();
+    Home::open(&ann.home).unwrap().disown().unwrap();
+    drop(ann.call(&[]));
+    fs::rename(pulled, mounted).unwrap();
+    assert_eq!(form(&ann), ["Text: Logged", "Text: Gave 10 mg"]);
+}
+
+#[test]
+fn rows_are_called_lost_though_the_log_s_folder_took_no_new_file() {
+    let ann = Device::new("Ann");
+    let (mut anns, ticket) = ann.call(&[]);
+    let (log, stick) = (ann.home.join("log"), ann.home.with_file_name("stick"));
+    eventually(|| log.join("00000001.end").exists().then_some(()));
+    anns.signal(nix::sys::signal::Signal::SIGSTOP);
+    fs::rename(&log, &stick).unwrap();
+    std::os::unix::fs::symlink("pulled", &log).unwrap();
+    anns.signal(nix::sys::signal::Signal::SIGCONT);
+    let bob = Device::new("Bob");
+    let _bobs = bob.join(&ticket);
+    anns.next("log");
+    drop(anns);
+    fs::remove_file(&log).and_then(|()| fs::rename(stick, log)).unwrap();
+    assert_eq!(ann.words(&["log"]).matches("lost").count(), 1);
+}

@@ -28,6 +28,16 @@ impl Membership {
         self.keeper.skipped = Some((self.keeper.skipped.map_or(from, |it| it.0), to));
     }
 
+    /// Notes the views up to `last`, the one before our seat, if we come back to a call of which we have
+    /// no record: after a hang-up, or from the call that it succeeds.
+    pub(super) fn note_absence(&mut self, last: &View) {
+        if let Some(gone) = last.absentee(&self.me.0).filter(|_| !self.disk.has_record())
+            && gone.since.max(ViewNumber(1)) < last.number
+        {
+            self.note_skipped(gone.since.max(ViewNumber(1)), last.number);
+        }
+    }
+
     pub(super) fn tell_skipped(&mut self, now: Time) {
         let Some((from, to)) = self.keeper.skipped.filter(|_| !self.lacks_skipped()) else {
             return;

@@ -206,7 +206,7 @@ impl LogWriter {
     /// So that the log tells of their loss, if the lines that wait die with the process.
     fn mark_behind(&mut self) {
         if self.opening.is_some() || self.talking.as_ref().is_some_and(|it| !it.is_empty()) {
-            self.arrears.insert(arrears::mark_behind(&self.home.join(FOLDER)));
+            self.arrears.extend(arrears::mark_behind(&self.home.join(FOLDER)));
         }
     }
 
@@ -366,6 +366,7 @@ impl LogWriter {
         self.precious.clear();
         self.noted.handle_lines_synced();
         self.arrears.retain(|file| std::fs::remove_file(file).is_err() && file.exists());
+        arrears::keep_spare(&self.home.join(FOLDER));
         self.noted.save(&self.home)?;
         // Only now, since talk that has ended must be in one file or the other.
         if let Some(talking) = &self.talking {

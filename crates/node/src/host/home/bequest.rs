@@ -21,7 +21,7 @@ pub struct Bequest {
 }
 
 impl Bequest {
-    /// The folder of a home in which they are left: that of its log.
+    /// The folder of a home in which they are left: that of its log. If that takes nothing, they stay beside it.
     pub const FOLDER: &str = "log";
 
     /// None if `file` is no such thing, or cannot be read at present.
@@ -43,11 +43,14 @@ pub(super) fn leave(home: &Folder, holder: Option<DeviceId>) -> io::Result<()> {
     if read_notes(holder, &bytes).all().next().is_none() {
         return Ok(());
     }
-    let mut log = Folder::open(home.location().join(Bequest::FOLDER))?;
     let name = format!("{holder}.{:08x}{KIND}", crc32fast::hash(&bytes));
     // A copy leaves the next holder what tells that old alerts are over. A move takes no room.
-    log.refresh(&name, &bytes).or_else(|_| {
-        notes.files().rename(notes.path(), &log.path().join(name))?;
-        log.sync_folder()
-    })
+    let leave_in = |place| {
+        let mut folder = Folder::open(place)?;
+        folder.refresh(&name, &bytes).or_else(|_| {
+            notes.files().rename(notes.path(), &folder.path().join(&name))?;
+            folder.sync_folder()
+        })
+    };
+    leave_in(home.location().join(Bequest::FOLDER)).or_else(|_| leave_in(home.location().clone()))
 }

@@ -1,0 +1,72 @@
+//! What a log has of the time for which its device was away.
+
+use nix::sys::signal::Signal;
+
+use crate::support::{Device, Process, call_of, eventually};
+
+const GAP: &str = "lacks some joins and leaves";
+
+fn hang_up(mut peer: Process) {
+    peer.signal(Signal::SIGINT);
+    peer.exit();
+}
+
+fn visits(name: &'static str, host: &Device, count: usize) {
+    let (guest, ticket) = (Device::new(name), host.invite(&[]));
+    (0..count).for_each(|_| hang_up(guest.join(&ticket)));
+}
+
+fn comes_to_have(device: &Device, row: &str, count: usize) {
+    eventually(|| (device.words(&["log"]).matches(row).count() == count).then_some(()));
+}
+
+#[test]
+fn one_who_hung_up_and_returns_gets_the_rows_between() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let ([_anns, _bobs, cats], [ann, _, cat]) = (call_of(&devices), &devices);
+    hang_up(cats);
+    visits("Dan", ann, 3);
+    let _cats = cat.join(&ann.invite(&[]));
+    comes_to_have(cat, "Dan left", 3);
+    comes_to_have(cat, GAP, 0);
+    assert_eq!(cat.ask(&["log", "--verify"])["stretches"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn one_who_missed_two_blackouts_gets_the_rows_before_between_and_after() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let ([mut anns, mut bobs, cats], [ann, bob, cat]) = (call_of(&devices), &devices);
+    drop(cats);
+    anns.view_of(&["Ann", "Bob"]);
+    for name in ["Dan", "Eve"] {
+        visits(name, ann, 2);
+        drop((anns, bobs));
+        [anns, bobs] = [ann, bob].map(|it| it.start(&["join"]));
+        [&mut anns, &mut bobs].into_iter().for_each(|it| it.phase("live"));
+    }
+    visits("Fay", ann, 2);
+    let _cats = cat.start(&["join"]);
+    ["Dan left", "Eve left", "Fay left"].iter().for_each(|row| comes_to_have(cat, row, 2));
+    comes_to_have(cat, GAP, 0);
+    cat.ask(&["log", "--verify"]);
+}
+
+#[test]
+fn a_log_that_lacks_views_says_so_where_it_goes_on() {
+    let ann = Device::new("Ann");
+    let (anns, _) = ann.call(&[]);
+    visits("Dan", &ann, 2);
+    hang_up(anns);
+    assert!(!ann.words(&["log"]).contains(GAP));
+    // As after a jump: view 1, and then view 4 whole, which is the last step's spare.
+    let text = std::fs::read_to_string(ann.home.join("log/00000001.jsonl")).unwrap();
+    let lines = text.lines().map(|it| it.parse::<serde_json::Value>().unwrap());
+    let links = Vec::from_iter(lines.filter(|it| it["entry"] == "link"));
+    let (mut jump, file) = (links.last().unwrap().clone(), ann.home.with_file_name("export"));
+    jump["link"] = jump["spare"].take();
+    std::fs::write(&file, format!("{{\"muster_log\":4}}\n{}\n{jump}\n", links[0])).unwrap();
+    for (form, mark) in [("--verify", GAP), ("--json", "\"gap\":true"), ("--csv", ",gap")] {
+        let log = ann.words(&["log", file.to_str().unwrap(), form]);
+        assert!(log.lines().skip(1).any(|it| it.contains(mark)), "{log}");
+    }
+}
