@@ -135,9 +135,10 @@ impl EnrolmentCommand {
     }
 
     fn carry_out(self, home: PathBuf) -> Result<OrgReport, Failure> {
+        let told = |report| Office::tell_own_device(&home).map(|()| report);
         match self {
             Self::Init { card, replace, discard_notes, .. } => {
-                device::init(&home, &card, replace, discard_notes)
+                device::init(&home, &card, replace, discard_notes).and_then(told)
             }
             Self::Notice { notices, .. } if notices.is_empty() => device::list_notices(&home),
             Self::Notice { notices, .. } => device::take_notices(&home, &notices),
@@ -157,13 +158,19 @@ impl EnrolmentCommand {
                 })?)
             }
             Self::Org(OrgCommand::Enrol { roster, out, .. }) => {
-                enrol::enrol(&mut Office::open(&home)?, &roster, &out)
+                let report = enrol::enrol(&mut Office::open(&home)?, &roster, &out)?;
+                told(report)
             }
             Self::Org(OrgCommand::Revoke { who, out, .. }) => {
                 Office::open(&home)?.revoke(&who.join(" "), out.as_deref())
             }
-            Self::Org(OrgCommand::Backup { file, .. }) => Office::open(&home)?.back_up(&file),
-            Self::Org(OrgCommand::Restore { file, .. }) => Office::restore(&home, &file),
+            Self::Org(OrgCommand::Backup { file, .. }) => {
+                let report = Office::open(&home)?.back_up(&file)?;
+                told(report)
+            }
+            Self::Org(OrgCommand::Restore { file, .. }) => {
+                Office::restore(&home, &file).and_then(told)
+            }
         }
     }
 }

@@ -438,3 +438,17 @@ fn nor_does_a_later_roster_make_namesakes_of_those_who_have_cards() {
     let (file, out) = (office.path("late.csv"), office.path("late"));
     office.device.ask(&["org", "enrol", "--roster", &file, "--out", &out]);
 }
+
+#[test]
+fn an_office_s_own_device_heeds_the_revocations_of_a_backup() {
+    let office = Office::new(ROSTER);
+    let (backup, card) = (office.path("backup"), office.card("A1"));
+    office.revoke("Z1");
+    office.device.ask(&["org", "backup", &backup]);
+    let (init, restore) = (&["init", &card][..], &["org", "restore", &backup][..]);
+    for commands in [[init, restore], [restore, init]] {
+        let post = Device::new("post");
+        commands.iter().for_each(|command| drop(post.ask(command)));
+        assert!(post.words(&["notice"]).contains("Z1"), "{commands:?}");
+    }
+}
