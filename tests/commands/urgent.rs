@@ -84,3 +84,45 @@ fn a_talk_that_was_stopped_does_not_end_the_next() {
         eventually(|| frames().filter(|frames| *frames > before + 25));
     }
 }
+
+#[test]
+fn a_press_whose_alert_is_cancelled_at_once_is_told_and_logged_once() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (mut bobs, ticket) = bob.call(&[]);
+    let mut anns = crate::support::Process::spawn(crate::sound::peer(&ann, &["join", &ticket]));
+    anns.phase("live");
+    let press = ann.run(&["talk", "--urgent"]);
+    bobs.next("urgent");
+    drop(press);
+    // Only a speaker who has fallen silent loses the mark.
+    std::thread::sleep(Duration::from_millis(1_000));
+    ann.ask(&["alert", "--cancel"]);
+    std::thread::sleep(Duration::from_secs(2));
+    bobs.signal(Signal::SIGTERM);
+    bobs.exit();
+    assert!(!bobs.has_seen(|it| it["event"] == "urgent" && it["late"] == true));
+    assert_eq!(bob.words(&["log"]).matches("URGENT").count(), 1);
+}
+
+#[test]
+fn the_next_holder_of_a_device_logs_no_second_press_for_a_standing_alert() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let ([_anns, mut bobs, _cys], [ann, bob, _]) = (call_of(&devices), &devices);
+    let press = ann.run(&["talk", "--urgent"]);
+    eventually(|| {
+        Some(bob.words(&["log"])).filter(|it| it.contains("URGENT") && it.contains("ALERT"))
+    });
+    drop(press);
+    (0..3).for_each(|_| bobs.hears(&["Cy"]));
+    bobs.signal(Signal::SIGTERM);
+    bobs.exit();
+    muster_node::Home::open(&bob.home).unwrap().disown().unwrap();
+    let mut next = bob.start(&["join", &ann.invite(&[])]);
+    next.next("urgent");
+    next.signal(Signal::SIGTERM);
+    next.exit();
+    let homes = [ann, bob].map(|it| it.home.to_str().unwrap());
+    for command in [&["log"][..], &["ics309", "--csv", homes[0], homes[1]]] {
+        assert_eq!(bob.words(command).matches("URGENT").count(), 1, "{command:?}");
+    }
+}

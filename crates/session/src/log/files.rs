@@ -338,11 +338,19 @@ impl Reading {
         reading.damaged.extend(talk.damaged);
         // Talk that is there twice is at its longest the first time.
         let (mut seen, mut notes) = (BTreeSet::new(), BTreeSet::new());
+        // A home's next holder is told of a standing alert again, and so of its press.
+        let (mut repeated, mut pressers) = (BTreeSet::new(), BTreeSet::new());
         reading.lines.retain(|line| match &line.entry {
+            LogEntry::Urgent { device, alert, .. } => {
+                pressers.insert(device.clone()) || alert.iter().all(|id| !repeated.contains(id))
+            }
             LogEntry::Spoke { device, .. } => {
                 seen.insert((line.at.time, line.call.clone(), device.clone()))
             }
-            other => other.note_key().is_none_or(|key| notes.insert(key)),
+            other => {
+                let again = other.note_key().and_then(|key| notes.replace(key));
+                again.map(|key| repeated.insert(key)).is_none()
+            }
         });
         Ok(reading)
     }

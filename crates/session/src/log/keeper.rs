@@ -259,6 +259,7 @@ impl LogKeeper {
     pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId, late: bool) {
         let urgent = LogEntry::Urgent {
             late,
+            alert: None,
             device: speaker.to_string(),
             speaker: self.introduced.get(&(call, speaker)).cloned(),
         };
@@ -272,7 +273,8 @@ impl LogKeeper {
     }
 
     /// Writes the `report` of a text or an alert.
-    pub fn handle_note(&mut self, call: CallId, author: DeviceId, report: &Report) {
+    pub fn handle_note(&mut self, call: CallId, note: &Note, report: &Report) {
+        let author = note.author;
         let (device, speaker) = (author.to_string(), self.introduced.get(&(call, author)).cloned());
         let named = |id: &String, sent| Provenance {
             id: Some(id.clone()),
@@ -298,7 +300,9 @@ impl LogKeeper {
                 note: named(&it.id, it.time),
                 speaker,
             },
-            Report::Urgent { late, .. } => return self.handle_urgent(call, author, *late),
+            &Report::Urgent { late, .. } => {
+                LogEntry::Urgent { device, late, alert: Some(note.id().to_string()), speaker }
+            }
             _ => return,
         };
         self.recount_in = self.recount_in.saturating_sub(1);

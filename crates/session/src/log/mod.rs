@@ -99,6 +99,9 @@ enum LogEntry {
         /// The device did not hear it, and has learnt of it by its alert.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         late: bool,
+        /// The id of that alert.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        alert: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
     },

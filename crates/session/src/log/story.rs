@@ -243,8 +243,9 @@ impl Story {
                 seconds: Some(*ms as f64 / 1e3),
                 ..self.about(line, Happening::Spoke, device.clone())
             },
-            LogEntry::Urgent { device, .. } => {
-                Row { view: None, ..self.about(line, Happening::Urgent, device.clone()) }
+            LogEntry::Urgent { device, alert, .. } => {
+                let note = Provenance { id: alert.clone(), ..Provenance::default() };
+                Row { note, view: None, ..self.about(line, Happening::Urgent, device.clone()) }
             }
             LogEntry::Alert { device, state, note, by, position, .. } => Row {
                 note: note.clone(),

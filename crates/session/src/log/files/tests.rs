@@ -148,8 +148,12 @@ fn what_was_synced_is_missed_when_it_is_lost_and_still_after_more_is_logged() {
 
 /// A file's worth of presses, each by a device of its own, from `first` on.
 fn presses(first: usize) -> String {
-    let entry =
-        |number| LogEntry::Urgent { device: format!("{number:01000}"), late: false, speaker: None };
+    let entry = |number| LogEntry::Urgent {
+        device: format!("{number:01000}"),
+        late: false,
+        alert: None,
+        speaker: None,
+    };
     (first..first + 1_000).map(|it| stored(&LogLine { entry: entry(it), ..line(1) })).collect()
 }
 

@@ -68,6 +68,11 @@ impl Session {
         if let (Body::Alert(_), Change::Over, Some(call)) =
             (&note.body, change, self.calls.get_mut(&call))
         {
+            if call.hearing.urgent(cx.now).any(|(speaker, _)| speaker == note.author) {
+                self.notes
+                    .presses
+                    .retain(|(_, it)| (it.origin, it.author) != (origin, note.author));
+            }
             call.hearing.unmark_urgent(cx.now, &note.author);
         }
         if !was_read && self.calls.get(&call).is_some_and(|it| it.is_played()) {
@@ -90,7 +95,7 @@ impl Session {
             let label = self.somebody(note.origin, &note.author, Some(&note.name)).name;
             self.log.introduce_author(seated_in, title, note, label != note.name.as_str());
         }
-        self.log.handle_note(seated_in, note.author, report);
+        self.log.handle_note(seated_in, note, report);
     }
 
     /// Tells of each urgent press of which only the alert has come. Gives when the next is due.
