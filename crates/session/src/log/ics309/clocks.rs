@@ -76,7 +76,10 @@ pub fn set(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Sighting>, Dial, Vec
             for (landmark, after) in landmarks(&row) {
                 known.0.entry(landmark).or_insert((shifted(time, after), is_timed));
             }
-            dial.0.extend((run.log == 0).then(|| (time, row.time.duration_since(time))));
+            dial.0.extend(
+                (run.log == 0 && !row.is_dated_by_a_file())
+                    .then(|| (time, row.time.duration_since(time))),
+            );
             done.entry(number).or_default().push(Sighting { log: run.log, time, is_timed, row });
         }
     }
@@ -133,6 +136,13 @@ impl Landmarks {
             shifted(reading(row), near[near.len() / 2].1)
         };
         run.rows.iter().enumerate().map(time).collect()
+    }
+}
+
+impl Row {
+    /// As [arrears](crate::log::arrears) are. A copy has the date of another clock.
+    pub fn is_dated_by_a_file(&self) -> bool {
+        matches!(self.steady, Some((0, _)))
     }
 }
 
@@ -278,9 +288,8 @@ fn landmarks(row: &Row) -> impl Iterator<Item = (Landmark, SignedDuration)> {
         })
     });
     let since_boot = Timestamp::UNIX_EPOCH.duration_since(reading(row));
-    view.into_iter()
-        .chain(frames)
-        .chain(row.steady.map(|(run, _)| (Landmark::Run(run), since_boot)))
+    let steady = row.steady.filter(|_| !row.is_dated_by_a_file());
+    view.into_iter().chain(frames).chain(steady.map(|(run, _)| (Landmark::Run(run), since_boot)))
 }
 
 /// The length of so many frames.

@@ -3,6 +3,7 @@
 //! Logs from before 0.5.0 name neither. Their rows are the same only if they are alike and of one
 //! moment. Any others both stand, and the form says which may be one.
 
+mod copies;
 mod order;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,14 +15,11 @@ use super::clocks::{self, Authors, Sighting, periods, shifted};
 use super::sources::{Log, Row};
 use crate::log::story::Happening;
 use crate::log::{Frames, print};
-use crate::report::AlertChange;
 
 /// Talk with less between is one transmission. One device's own rows are over a second apart.
 const JOINED: SignedDuration = SignedDuration::from_millis(700);
 /// Devices that are in touch get a note or a press within this time of each other.
 const AT_ONCE: SignedDuration = SignedDuration::from_secs(2);
-/// An urgent press that was not heard is logged this long after its alert.
-const UNHEARD_AFTER: SignedDuration = SignedDuration::from_secs(2);
 /// Rows that are alike and this close may be copies, of which one came late or by a clock that drifts.
 const NOTE_IN_DOUBT: SignedDuration = SignedDuration::from_hours(24);
 const TALK_IN_DOUBT: SignedDuration = SignedDuration::from_secs(30);
@@ -40,6 +38,8 @@ pub struct Entry {
     /// Which logs have it.
     pub logs: BTreeSet<usize>,
     timing: Timing,
+    /// When its first copy was logged, if that is on the time line.
+    logged_at: Option<Timestamp>,
     /// The note that it tells of. For a press, that is the alert which it raised.
     id: Option<String>,
     frames: Option<Frames>,
@@ -68,6 +68,7 @@ type Kind = (String, String, Happening);
 pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String>) {
     let (sightings, dial, mut remarks) = clocks::set(logs, from);
     let authors = Authors::of(&sightings);
+    let returns = copies::Returns::of(&sightings);
     let mut kinds = BTreeMap::<Kind, Vec<Entry>>::new();
     for sighting in sightings {
         if let Some(kind) = kind_of(&sighting.row) {
@@ -80,8 +81,10 @@ pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String
         if let (Happening::Urgent, Some(alerts)) =
             (event, kinds.get(&(origin, device, Happening::Alert)))
         {
-            name_presses(&mut copies, alerts);
+            copies::name_presses(&mut copies, alerts);
         }
+        copies::name_cancels(&mut copies);
+        returns.doubt_the_late(&mut copies);
         entries.extend(if event == Happening::Spoke { talk(copies) } else { notes(copies) });
     }
     order::keep(&mut entries);
@@ -116,25 +119,6 @@ pub fn doubts(entries: &[Entry]) -> Option<String> {
         .into_iter()
         .chain(entries.iter().filter_map(order::undated))
         .reduce(|all, next| all + " " + &next)
-}
-
-/// Gives each press the id of the alert that came to the same device with it.
-fn name_presses(presses: &mut [Entry], alerts: &[Entry]) {
-    let mut pairs = Vec::new();
-    for (at, press) in presses.iter().enumerate() {
-        let time = if press.row.late { shifted(press.time, -UNHEARD_AFTER) } else { press.time };
-        let raised = within(alerts, time, AT_ONCE).filter(|it| {
-            alerts[*it].logs == press.logs && alerts[*it].row.state == Some(AlertChange::Raised)
-        });
-        pairs.extend(raised.map(|it| (alerts[it].time.duration_since(time).abs(), at, it)));
-    }
-    pairs.sort();
-    let mut taken = BTreeSet::new();
-    for (_, press, alert) in pairs {
-        if presses[press].id.is_none() && taken.insert(alert) {
-            presses[press].id.clone_from(&alerts[alert].id);
-        }
-    }
 }
 
 /// One sender's texts, alerts or presses.
@@ -206,11 +190,12 @@ fn with_doubts(mut entries: Vec<Entry>, span: SignedDuration) -> Vec<Entry> {
 
 impl Entry {
     fn of(Sighting { log, time, is_timed, row }: Sighting, authors: &Authors) -> Self {
+        let logged_at = (is_timed && !row.is_dated_by_a_file()).then_some(time);
         let (time, timing) = match row.note.sent.filter(|_| row.note.recovered) {
             Some(sent) => {
                 let own = (row.note.own && is_timed).then(|| time.duration_since(row.time));
                 match authors.lag(&row).or(own).map(|lag| shifted(sent, lag)) {
-                    reckoned if is_timed && reckoned.unwrap_or(sent) > time => {
+                    reckoned if logged_at.is_some() && reckoned.unwrap_or(sent) > time => {
                         (time, Timing::Reckoned)
                     }
                     Some(reckoned) => (reckoned, Timing::Reckoned),
@@ -228,6 +213,7 @@ impl Entry {
             recordings: row.recording.iter().map(|it| (log, (length, vec![it.clone()]))).collect(),
             logs: [log].into(),
             timing,
+            logged_at,
             id: row.note.key(row.state),
             frames: row.frames.filter(|it| it.first <= it.last),
             is_in_doubt: false,
@@ -251,9 +237,16 @@ impl Entry {
         ))
     }
 
-    /// The files of the recorder that has most. Another's would only repeat them.
+    /// The files of the recorder that has most: on the disk, as far as that can be seen from here.
+    /// Another's would only repeat them.
     pub fn recordings(&self) -> &[String] {
-        self.recordings.values().min_by_key(|(length, _)| -*length).map_or(&[], |it| &it.1)
+        let kilobytes = |file| std::fs::metadata(file).map_or(0, |it| it.len().div_ceil(1_000));
+        let most = self
+            .recordings
+            .values()
+            .rev()
+            .max_by_key(|(length, files)| (files.iter().map(kilobytes).sum::<u64>(), *length));
+        most.map_or(&[], |it| &it.1)
     }
 
     pub fn end(&self) -> Timestamp {

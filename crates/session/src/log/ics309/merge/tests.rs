@@ -1,6 +1,7 @@
 use serde_json::json;
 
 use super::*;
+use crate::report::AlertChange;
 
 fn row(at: f64, fields: serde_json::Value) -> Row {
     let time = Timestamp::from_millisecond(1_800_000_000_000 + (at * 1e3) as i64).unwrap();
@@ -217,4 +218,61 @@ fn what_a_slow_clock_s_log_lacks_of_the_period_is_remarked_on() {
     let logs = vec![Log { rows: vec![view(0.0, 2)], ..Log::default() }, slow];
     let remarks = merge(logs, Some(view(-60.0, 2).time)).1.concat();
     assert!(remarks.contains("may be missing") && remarks.contains("lacks some rows"), "{remarks}");
+}
+
+fn alert(at: f64, id: &str, state: &str) -> Row {
+    row(at, json!({"event": "alert", "device": "01", "id": id, "state": state}))
+}
+
+#[test]
+fn a_cancel_stands_once_though_one_log_missed_that_the_alert_was_raised_again() {
+    let first = || [view(0.0, 2), alert(10.0, "a", "raised")];
+    let away = [&first()[..], &[alert(60.0, "a", "cancelled")]].concat();
+    let again = [alert(20.0, "b", "raised"), alert(30.0, "b", "cancelled")];
+    let post = [&first()[..], &again].concat();
+    assert_eq!(merged([post.clone(), away.clone()]).0, [(10, 0, 2), (20, 0, 1), (30, 0, 2)]);
+    // Here the first was cancelled too, and the post has missed that.
+    let sender = [&first()[..], &[alert(15.0, "a", "cancelled")], &again].concat();
+    assert_eq!(merged([post, away, sender]).0, [(10, 0, 3), (15, 0, 2), (20, 0, 2), (30, 0, 2)]);
+}
+
+#[test]
+fn a_copy_that_waited_for_a_returner_does_not_date_a_recovered_text() {
+    let note = |at, id, sent: f64, recovered| {
+        let sent = view(sent, 2).time;
+        row(
+            at,
+            json!({"event": "text", "device": "01", "text": id, "id": id, "sent": sent, "recovered": recovered, "late": recovered}),
+        )
+    };
+    let start = [view(0.0, 2), note(5.0, "a", 5.0, false)];
+    let post = |restart| [&start[..], &[note(restart, "b", 10.0, true)]].concat();
+    let (copy, back) = (note(40.0, "b", 10.0, false), row(39.5, json!({"event": "in_touch"})));
+    let time = |restart, rest: &[Row]| merged([post(restart), [&start, rest].concat()]).0[1].0;
+    assert_eq!(time(20.0, std::slice::from_ref(&copy)), 10);
+    assert_eq!(time(90.0, &[back, copy.clone()]), 10);
+    // Nothing says that it waited, so its author's clock may have been set.
+    assert_eq!(time(90.0, &[copy]), 40);
+}
+
+#[test]
+fn the_date_of_a_copied_file_is_no_reading_of_the_log_s_clock() {
+    let lost = row(-3_600.0, json!({"event": "lost", "steady": [0, 1]}));
+    let (entries, remarks) =
+        merged([vec![view(0.0, 2), lost], vec![view(0.0, 2), text(20.0, "Go")]]);
+    assert_eq!(entries, [(20, 0, 1)]);
+    assert!(remarks.iter().all(|it| !it.contains("was put")), "{remarks:?}");
+}
+
+#[test]
+fn the_form_links_to_the_recorder_whose_file_is_there() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, [0; 4_000]).unwrap();
+    let paths = [file.path().with_extension("never"), file.path().into()];
+    let paths = paths.map(|it| it.display().to_string());
+    let logs = paths.clone().map(|path| Log {
+        rows: vec![Row { recording: Some(path), ..numbered(10.0, 100) }],
+        ..Log::default()
+    });
+    assert_eq!(merge(logs.into(), None).0[0].recordings(), &paths[1..]);
 }
