@@ -7,7 +7,7 @@ use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time};
 use muster_consensus::MAX_TICKETS;
 
 use crate::View;
-use crate::ticket::{IssuerMark, TicketSecret};
+use crate::ticket::{Giver, TicketSecret};
 use crate::tuning::PROBE_EVERY;
 
 /// The most cancelled tickets that are remembered.
@@ -21,7 +21,7 @@ pub(crate) struct TicketBook {
     /// In the order in which they were learned.
     held: Vec<(TicketSecret, Identity)>,
     /// Who gave the person their last ticket, in this call or a relative.
-    pub inviter: Option<IssuerMark>,
+    pub inviter: Option<Giver>,
     /// Those of our proposals for the next view.
     proposed: Vec<TicketSecret>,
     /// The public halves of those that the newest view has open.

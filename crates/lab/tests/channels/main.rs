@@ -6,6 +6,7 @@ mod bars;
 mod doors;
 mod drills;
 mod former;
+mod guests;
 mod left_out;
 mod meetings;
 mod opening;

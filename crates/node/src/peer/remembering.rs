@@ -138,6 +138,8 @@ impl Peer {
             Memento::LedTo(call) => held.led_to.contains(call),
             Memento::HungUp(call, since) => held.leavers.contains(&(*device, *call, *since)),
             Memento::GuestOf(host) => held.host_of(device) == *host,
+            Memento::Invited(how) => held.guests.iter().any(|it| (&it.0, &it.1) == (device, how)),
+            Memento::ExpelledFrom(call) => held.expulsions.contains(&(*device, *call)),
             Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
             Memento::Lacks(ticket) => held.withheld.contains(&(*ticket, *device)),
         };
@@ -148,6 +150,7 @@ impl Peer {
         match memento {
             Memento::Barred | Memento::Lifted | Memento::Hearsay => {
                 set(&mut held.barred, *device, !matches!(memento, Memento::Lifted));
+                held.expulsions.retain(|it| it.0 != *device || held.barred.contains(device));
                 set(&mut held.hearsay, *device, matches!(memento, Memento::Hearsay));
             }
             Memento::Cancelled => add(&mut held.cancelled, *device),
@@ -161,6 +164,11 @@ impl Peer {
                 held.hosts.retain(|(guest, _)| guest != device);
                 host.iter().for_each(|host| add(&mut held.hosts, (*device, *host)));
             }
+            Memento::Invited(how) => {
+                held.guests.retain(|(guest, _)| guest != device);
+                add(&mut held.guests, (*device, how.clone()));
+            }
+            Memento::ExpelledFrom(call) => add(&mut held.expulsions, (*device, *call)),
             Memento::Holds(ticket) => add(&mut held.holders, (*ticket, *device)),
             Memento::Lacks(ticket) => add(&mut held.withheld, (*ticket, *device)),
         }
