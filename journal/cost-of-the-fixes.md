@@ -138,4 +138,4 @@ Release builds of `dfecfb3c` and `c4a6e1af`, without LTO, took turns three times
 | Its CPU for each frame, µs | 15.0, 15.9, 16.0 | 17.0, 16.8, 17.4 |
 | Its violations | 0, 0, 0 | **6, 9, 2** |
 
-On six cores the split now fails in every run. Only the counts were kept, and the gaps make `time` the likely promise. The older checker excused its own gaps of over 500 ms, so the counts do not compare, but the gaps are longer too. That is **not traced**, and CI still gives the split sixteen cores.
+On six cores the split now fails in every run. Only the counts were kept, and the gaps make `time` the likely promise. The older checker excused its own gaps of over 500 ms, so the counts do not compare, but the gaps are longer too. CI still gives the split sixteen cores. [A later trace](bugs/heal-starves-sixty-on-six-cores.md) found no regression.

@@ -16,6 +16,8 @@ const unraised = new Set(JSON.parse(sessionStorage.getItem(KEY) ?? "[]"));
 let isLost = true;
 /** Whether the peer has shown it, though unsaved. */
 let isShown = false;
+/** How many acts have gone by this line, how many the peer has taken, and which was the last alert. */
+let [sent, taken, awaited] = [0, 0, 0];
 let timer = 0;
 warning.hidden = unraised.size === 0;
 
@@ -30,20 +32,26 @@ export function wireAlert(parent, send, call) {
     });
 }
 
-/** Takes each act, as it is sent. @param {Act} act */
-export function followAlert(act) {
+/** Takes each act, and whether there was a line for it. @param {Act} act @param {boolean} hasGone */
+export function followAlert(act, hasGone) {
+  if (hasGone) sent++;
   if (typeof act === "string") return;
   const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
   if (request === "cancel_alert") settle(true);
   if (request !== "alert" && request !== "urgent") return;
   sessionStorage.setItem(KEY, JSON.stringify([...unraised.add(call)]));
-  isShown = false;
+  [isShown, awaited] = [false, sent];
   clearTimeout(timer);
   timer = window.setTimeout(() => warning.toggleAttribute("hidden", false), PATIENCE_MS);
 }
 
 export function loseAlerts() {
-  [isLost, isShown] = [true, false];
+  [isLost, isShown, sent, taken, awaited] = [true, false, 0, 0, 0];
+}
+
+/** @param {number} done How many of the line's acts the peer has carried out. */
+export function noteReceipt(done) {
+  taken = done;
 }
 
 /** Raises again what a broken line may have lost. @param {Scene} scene @param {Send} send */
@@ -52,6 +60,8 @@ export function pursueAlerts({ calls, notes, ending }, send) {
     send({ note: [calls.some(({ id }) => id === call) ? call : null, "alert"] });
   }
   isLost = false;
+  // Until then, an alert in the scene is an earlier one.
+  if (taken < awaited) return;
   // One that goes while the line is up has been cancelled somewhere else.
   if (notes.raised !== null || isShown) settle(notes.raised ?? !ending);
   isShown = notes.raised === false;

@@ -46,6 +46,12 @@ export function takeBack() {
   return lost.length > 0;
 }
 
+/** The texts that are back, and have no box to be in. @param {Notes} notes */
+export function stranded({ boards }) {
+  const hasBox = (/** @type {Sent} */ sent) => boards.some(({ origin }) => origin === sent.origin);
+  return kept.sent.filter((sent) => sent.isBack && !hasBox(sent)).map(({ text }) => text);
+}
+
 /** Lets go of what the peer has taken. Says if the device has become somebody else's. @param {Notes} notes */
 export function settle({ device, boards }) {
   if (device && device !== kept.device) {

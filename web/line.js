@@ -4,6 +4,17 @@ const RETRY_MS = 500;
 /** How long the peer may take to say its first word. */
 const PATIENCE_MS = 5000;
 
+/** What names this window, if it must be the only one. @type {string | undefined} */
+let own;
+
+/** The peer heeds a handset's newest socket. So only its newest window may open one. */
+export function replaceOtherWindows() {
+  own = crypto.randomUUID();
+  localStorage.setItem("window", own);
+}
+
+export const isReplaced = () => own !== undefined && localStorage.getItem("window") !== own;
+
 /** @param {string} path @param {string} key */
 function dial(path, key) {
   const socket = new WebSocket(`${location.origin.replace("http", "ws")}${path}`, key);
@@ -43,6 +54,7 @@ export function connect(path, secret, onMessage, onClose, onOpen) {
   async function open() {
     const [key = "", proof] = (await secret()).split(".");
     if (!wanted) return;
+    if (isReplaced()) return onClose();
     socket = dial(path, key);
     timer = setTimeout(drop, PATIENCE_MS);
     socket.onclose = drop;

@@ -1,6 +1,6 @@
 // Draws each scene that the peer sends, and sends back what the person does.
 
-import { followAlert, loseAlerts, pursueAlerts } from "./alert.js";
+import { followAlert, loseAlerts, noteReceipt, pursueAlerts } from "./alert.js";
 import { focusTalk, wireButton } from "./button.js";
 import { drawDesk, drawRing, wireTickets } from "./desk.js";
 import {
@@ -10,10 +10,11 @@ import {
   showSafetyCodes,
   updateDialogs,
 } from "./dialogs.js";
+import { stranded } from "./drafts.js";
 import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
 import { askToRegroup, drawFrozen } from "./frozen.js";
 import { HandsetSound } from "./handset.js";
-import { connect } from "./line.js";
+import { connect, isReplaced, replaceOtherWindows } from "./line.js";
 import { NO_NOTES, wireNotes } from "./notes.js";
 import { drawPeople } from "./people.js";
 import { isHandset, isOutdated, renewedSecret, secret, takeSecret } from "./secret.js";
@@ -30,6 +31,7 @@ const PROBLEM_MS = 8000;
 const STALE_MS = 4000;
 /** A handset's sound tells of a loss in 3 s. After a shorter one, TCP may need this long. */
 const HANDSET_STALE_MS = 5000;
+const UNSENT = "This text was NOT sent, since its call has ended:";
 const NEW_PAGE = isHandset
   ? "If that lasts, have the laptop pair this handset again."
   : "For a new page, open Muster from this device's list of applications.";
@@ -58,9 +60,16 @@ const NOT_PAIRED = {
   detail: "A code pairs one browser, within ten minutes.",
 };
 /** @type {Banner} */
+const REPLACED = {
+  mood: "bad",
+  headline: "This handset is open in a newer window",
+  detail: "Use that, or load this one again.",
+};
+/** @type {Banner} */
 const RESTARTING = { mood: "calm", headline: "One moment", detail: "Muster is starting again." };
 
 await takeSecret();
+if (isHandset) replaceOtherWindows();
 
 const trouble = find(document, "#trouble");
 const showTrouble = (/** @type {string} */ text) => {
@@ -74,9 +83,10 @@ findButton(trouble, "button").onclick = () => sound.start();
 const line = secret() ? connect("/scene", renewedSecret, handle, handleClose) : null;
 /** @type {Send} */
 const send = (act) => {
-  followAlert(act);
   handset?.follow(act);
-  if (line?.send(JSON.stringify(act))) handset?.hurry(act);
+  const hasGone = line?.send(JSON.stringify(act)) ?? false;
+  followAlert(act, hasGone);
+  if (hasGone) handset?.hurry(act);
 };
 const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
@@ -88,6 +98,8 @@ const settings = line && wireSettings(send, showProblem);
 let scene;
 /** Whether the last peer said why it ended. */
 let hasEnded = false;
+/** What called for help in the last scene. The peer's end takes it off no screen. @type {Banner[]} */
+let alerts = [];
 let problem = "";
 let problemTimer = 0;
 let staleTimer = 0;
@@ -101,7 +113,10 @@ document.addEventListener("visibilitychange", stayAwake);
 function handle(data) {
   /** @type {Word} */
   const word = JSON.parse(String(data));
-  if ("receipt" in word) return handset?.handleReceipt(word.receipt);
+  if ("receipt" in word) {
+    noteReceipt(word.receipt.done);
+    return handset?.handleReceipt(word.receipt);
+  }
   if ("invitation" in word) {
     const call = scene?.calls.find(({ id }) => id === word.invitation.call);
     return call && showInvitation(word.invitation, call);
@@ -112,6 +127,7 @@ function handle(data) {
   }
   hasEnded = word.scene.ending !== null;
   if (word.scene.ending) return end(word.scene.ending);
+  alerts = word.scene.notes.cards.filter(({ mood }) => mood === "bad");
   clearTimeout(staleTimer);
   staleTimer = handset
     ? window.setTimeout(() => line?.reopen(), HANDSET_STALE_MS)
@@ -135,7 +151,7 @@ function handleClose() {
   loseAlerts();
   notes.handleProblem();
   if (hasEnded) return;
-  end(LOST);
+  end(isReplaced() ? REPLACED : LOST);
   isOutdated().then((outdated) => {
     if (!outdated || scene) return;
     hasEnded = true;
@@ -157,7 +173,7 @@ function end(why) {
     button: { ...why, state: "useless", urgent: false, call: null },
     alarm: null,
     notes: NO_NOTES,
-    notices: [],
+    notices: isPassing ? [] : alerts.map(({ headline }) => `Last shown: ${headline}`),
     ending,
   });
 }
@@ -203,11 +219,12 @@ function draw(scene) {
   drawButton(button);
   drawUrgent(button, own);
   write(find(document, "#alarm"), scene.alarm ?? "");
-  const texts = [...new Set([problem, ...notices])].filter(Boolean);
+  notes.draw(scene.notes);
+  const unsent = ending ? [] : stranded(scene.notes).map((text) => `${UNSENT} ${text}`);
+  const texts = [...new Set([...unsent, problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
   // They may not all fit.
   write(find(document, "#count"), texts.length > 1 ? `${texts.length} notices` : "");
-  notes.draw(scene.notes);
   drawQuestions(calls);
   drawFrozen(calls, send);
   drawList(find(document, "#calls"), "call", calls, idOf, (section, call) => {

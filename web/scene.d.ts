@@ -210,7 +210,7 @@ export type SettingsWord =
 
 export type SettingsAct =
   | { card: string }
-  | { anyway: SettingsAct }
+  | { anyway: [SettingsAct, string] }
   | "end_shift"
   | "stop_picking"
   | { add_handset: string }

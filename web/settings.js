@@ -74,13 +74,13 @@ export function wireSettings(sendGesture, tellProblem) {
 
   /** @param {string} loss */
   function askAgain(loss) {
-    const anyway = last;
-    if (!anyway) return;
+    const act = typeof last === "object" && "anyway" in last ? last.anyway[0] : last;
+    if (!act) return;
     turnTo();
     confirm({
       question: "Delete what has not been sent?",
       detail: `${loss} If you go on, that is lost for good.`,
-      grave: { verb: "Delete it and go on", act: () => send({ anyway }) },
+      grave: { verb: "Delete it and go on", act: () => send({ anyway: [act, loss] }) },
       applies: (it) => !it.ending,
     });
   }

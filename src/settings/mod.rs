@@ -54,8 +54,8 @@ enum Act {
     PickButton(Role),
     StopPicking,
     ForgetButton(Role),
-    /// Do that, though the person has been told what it loses.
-    Anyway(Box<Act>),
+    /// Do that, if it loses just what the person has been told in these words.
+    Anyway(Box<Act>, String),
 }
 
 impl DeviceSettings {
@@ -84,7 +84,7 @@ impl DeviceSettings {
         lock(&self.change).take()
     }
 
-    fn change_shift(&self, change: ShiftChange, anyway: bool) -> Result<Value, Failure> {
+    fn change_shift(&self, change: ShiftChange, told: &str) -> Result<Value, Failure> {
         let loss = Loss::of_running(&self.home)?;
         let problem = match change {
             // Nobody could cancel it afterwards.
@@ -98,7 +98,7 @@ impl DeviceSettings {
                 "the handsets' members know this laptop by its present name: remove them first"
             }
             _ => {
-                if let Some(words) = loss.words().filter(|_| !anyway) {
+                if let Some(words) = loss.words().filter(|it| it != told) {
                     return Ok(json!({"loss": words}));
                 }
                 lock(&self.change).get_or_insert(change);
@@ -124,24 +124,23 @@ impl Settings for DeviceSettings {
         let refused = || Reason::NotPossible.because("this device cannot do that");
         let handsets = || self.handsets.as_ref().ok_or_else(refused);
         let buttons = || self.buttons.as_ref().ok_or_else(refused);
-        let (act, anyway) = match serde_json::from_value(act).map_err(|_| refused())? {
-            Act::Anyway(act) => (*act, true),
-            act => (act, false),
+        let (act, told) = match serde_json::from_value(act).map_err(|_| refused())? {
+            Act::Anyway(act, told) => (*act, told),
+            act => (act, String::new()),
         };
         match act {
-            Act::Anyway(_) => return Err(refused()),
+            Act::Anyway(..) => return Err(refused()),
             Act::Card(text) => {
-                return self.change_shift(ShiftChange::begin(&self.home, &text)?, anyway);
+                return self.change_shift(ShiftChange::begin(&self.home, &text)?, &told);
             }
-            Act::EndShift => return self.change_shift(ShiftChange::End, anyway),
+            Act::EndShift => return self.change_shift(ShiftChange::End, &told),
             Act::AddHandset(name) => {
                 let name: Name =
                     name.trim().parse().map_err(|it| Reason::NotPossible.because(it))?;
                 return handsets()?.pair(&handsets()?.add(&name)?);
             }
             Act::Pair(id) => return handsets()?.pair(&id),
-            Act::RemoveHandset(id) => match (!anyway).then(|| handsets().ok()?.loss(&id)).flatten()
-            {
+            Act::RemoveHandset(id) => match handsets()?.loss(&id).filter(|it| *it != told) {
                 Some(words) => return Ok(json!({"loss": words})),
                 None => handsets()?.remove(&id)?,
             },

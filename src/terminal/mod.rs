@@ -131,29 +131,39 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
             burst => burst.unwrap_or_default(),
         };
         view.backlog.note_look(muster_node::now(), !burst.is_empty());
-        let (is_text, was_typing) = (is_text(&burst), view.takes_text());
-        // A stall bunches all that was typed in it. A call for help at its end still counts.
-        let alert_at = call_for_help(&burst).filter(|_| view.backlog.is_bunched());
-        for (at, event) in burst.into_iter().enumerate() {
-            let is_text = is_text && alert_at.is_none_or(|alert_at| at < alert_at);
-            match event {
-                Event::Key(key) if key == CTRL_C => crate::signals::interrupt()?,
-                Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {}
-                Event::Key(key) if is_text && !(was_typing && view.takes_text()) => {
-                    view.take_bunched(key.code, at == 0)
-                }
-                Event::Key(key) => {
-                    view.handle_key(Instant::now(), key.code);
-                    // The next key of the burst acts on what this one has done.
-                    if key.code != KeyCode::Char(' ') && !view.takes_text() {
-                        view.refresh(Instant::now());
-                    }
-                }
-                Event::Paste(text) => view.paste(&text),
-                Event::Resize(..) => RESIZED.store(true, Ordering::SeqCst),
-                Event::FocusLost => view.let_go(),
-                _ => {}
+        // A call for help that began a stall's keys counts, whatever has followed it.
+        let first = burst.get(..2).filter(|it| view.backlog.is_bunched() && is_for_help(it));
+        let (first, rest) = burst.split_at(first.map_or(0, <[_]>::len));
+        take(view, first)?;
+        take(view, rest)?;
+    }
+    Ok(())
+}
+
+/// Acts on keys that came in one go.
+fn take(view: &mut TerminalView, burst: &[Event]) -> io::Result<()> {
+    let (is_text, was_typing) = (is_text(burst), view.takes_text());
+    // A stall bunches all that was typed in it. A call for help at its end still counts.
+    let alert_at = call_for_help(burst).filter(|_| view.backlog.is_bunched());
+    for (at, event) in burst.iter().cloned().enumerate() {
+        let is_text = is_text && alert_at.is_none_or(|alert_at| at < alert_at);
+        match event {
+            Event::Key(key) if key == CTRL_C => crate::signals::interrupt()?,
+            Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {}
+            Event::Key(key) if is_text && !(was_typing && view.takes_text()) => {
+                view.take_bunched(key.code, at == 0)
             }
+            Event::Key(key) => {
+                view.handle_key(Instant::now(), key.code);
+                // The next key of the burst acts on what this one has done.
+                if key.code != KeyCode::Char(' ') && !view.takes_text() {
+                    view.refresh(Instant::now());
+                }
+            }
+            Event::Paste(text) => view.paste(&text),
+            Event::Resize(..) => RESIZED.store(true, Ordering::SeqCst),
+            Event::FocusLost => view.let_go(),
+            _ => {}
         }
     }
     Ok(())
@@ -182,6 +192,12 @@ fn letters_of<'a>(events: impl IntoIterator<Item = &'a Event>) -> String {
     letters.filter(|letter| *letter != ' ').collect()
 }
 
+/// Whether the keys are alerts and urgent presses, and nothing else.
+fn is_for_help(keys: &[Event]) -> bool {
+    let typed = letters_of(keys).to_lowercase();
+    !typed.is_empty() && typed.as_bytes().chunks(2).all(|it| matches!(it, b"ey" | b"uy"))
+}
+
 /// Where the alert or the urgent press begins, if the keys end with one.
 fn call_for_help(burst: &[Event]) -> Option<usize> {
     let typed = letters_of(burst).to_lowercase();
@@ -197,6 +213,7 @@ fn is_text(burst: &[Event]) -> bool {
     let is_answer = command.to_lowercase().ends_with(['y', 'n', 'a', 'd', 'k', 'j']);
     let letters = BTreeSet::from_iter(if is_answer { command } else { &typed }.chars());
     !matches!(Vec::from_iter(letters)[..], [] | [_] | [_, _] | ['1'..='9', 'u', 'y'])
+        && !is_for_help(burst)
 }
 
 #[cfg(test)]

@@ -182,6 +182,7 @@ impl TerminalView {
             },
             // Somebody in danger does not look at the screen first.
             _ if key == KeyCode::Char('u') => self.handle_command(key),
+            _ if key == KeyCode::Char('e') => self.handle_desk_key(key),
             Sheet::Board(picked) => self.handle_board_key(picked, key),
             Sheet::Channel(name, call) => match key {
                 KeyCode::Char('y') => self.act(Gesture::OpenChannel(name)),

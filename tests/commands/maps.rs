@@ -1,7 +1,7 @@
 //! The links that a position takes, from gpsd to a map, when they fail.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -100,4 +100,24 @@ fn a_move_in_a_dead_spot_is_sent_on_return() {
         bobs.until("position", |it| it["latitude"] == 49.5 && it["age"].as_u64() > Some(25));
         assert!(back_at.elapsed() < Duration::from_secs(25), "it waited for its minute");
     });
+}
+
+#[test]
+fn an_alert_is_renewed_on_the_map_after_its_call_has_ended() {
+    let (ann, bob) = (Device::new("Ann"), Device::new("Bob"));
+    let (_anns, ticket) = ann.call(&[]);
+    let (mut bobs, _) = bob.up(&[]);
+    bob.ask(&["join", &ticket]);
+    let map = UdpSocket::bind("127.0.0.1:0").unwrap();
+    bob.ask(&["position", "--cot", &format!("udp://{}", map.local_addr().unwrap())]);
+    ann.ask(&["alert"]);
+    bobs.next("alert");
+    bob.ask(&["leave"]);
+    bobs.next("ended");
+    map.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    let mut event = [0; 2_000];
+    while map.recv(&mut event).is_ok() {}
+    map.set_read_timeout(Some(Duration::from_secs(10) + PATIENCE)).unwrap();
+    let length = map.recv(&mut event).expect("the marker is not renewed");
+    assert!(String::from_utf8_lossy(&event[..length]).contains("b-a-o-tbl"));
 }

@@ -443,3 +443,24 @@ test("a handset tells that it is taking up its sound only if that is slow", asyn
   assert.equal(isToldAtOnce, false);
   await sees(phone, "Allow the microphone");
 });
+
+test("an older window that loses its line does not take the handset back", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  await lan.install(certificate);
+  const older = await lan.browse(page);
+  const ana = await new Peer(t, "Ana").start("call");
+  await joinWith(older, ana);
+  await older.evaluate(stickTheSocket);
+  await hold(older);
+  await older.mouse.up();
+  const newer = await older.context().newPage();
+  await newer.goto(older.url());
+  await sees(newer, "On the air");
+  await older.evaluate("giveUp()");
+  await sleep(3000);
+  await button(newer, /^Alert$/).tap();
+  await confirm(newer, "Raise the alert");
+  await sees(newer, "Delivered to 1 of 1");
+  await sees(older, "open in a newer window");
+});

@@ -212,3 +212,79 @@ test("an alert's sender can see each of ten who have not acknowledged it", async
   await page.locator(".unaware").waitFor();
   assert.deepEqual((await page.innerText(".unaware")).match(/Team.|Ben/g), names);
 });
+
+/** Runs in the page. Its sockets pass nothing on, until `giveUp` breaks the one that has had an act. */
+function loseActs() {
+  const { send } = WebSocket.prototype;
+  WebSocket.prototype.send = function () {
+    const giveUp = () => {
+      WebSocket.prototype.send = send;
+      this.onclose?.(new CloseEvent("close"));
+    };
+    Object.assign(window, { giveUp });
+  };
+}
+
+test("an earlier alert is no receipt for an urgent press that the line has lost", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const [ben, page] = [await ana.admit("Ben"), await ana.page()];
+  ana.ask("alert");
+  await sees(page, "Delivered to 1 of 1");
+  const standing = () => ben.ask("status").calls[0].alerts.at(-1).id;
+  const first = standing();
+  await page.evaluate(loseActs);
+  await page.locator("#urgent").click({ clickCount: 2, delay: 100 });
+  await page.locator("#unraised").waitFor();
+  await sleep(2000);
+  assert(await page.locator("#unraised").isVisible());
+  await page.evaluate("giveUp()");
+  await eventually("a second alert", () => standing() !== first);
+  await page.locator("#unraised").waitFor({ state: "hidden" });
+});
+
+test("a text that the line has lost is told of, though its call has ended", async (t) => {
+  const [ana, ben] = enrol(t, "Ana,A-1,", "Ben,B-2,");
+  await ben.up(await ana.up());
+  const page = await ben.page();
+  spawn(MUSTER, ["ring", "B-2", `--home=${ana.home}`]);
+  await button(page, "Answer").tap();
+  await sees(page, "On the air");
+  await button(page, "Texts").tap();
+  await page.evaluate(loseActs);
+  await page.getByLabel("Your text").fill("bring a stretcher");
+  await page.keyboard.press("Enter");
+  ana.ask("leave");
+  await sees(page, "The other person hung up.");
+  await page.evaluate("giveUp()");
+  await sees(page, "NOT sent, since its call has ended: bring a stretcher");
+});
+
+test("an alert stays on the page when its peer ends with the call", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const ben = await ana.admit("Ben");
+  const page = await ben.page();
+  ana.ask("alert");
+  await sees(page, "ALERT from Ana");
+  ben.ask("leave");
+  await sees(page, "Hung up");
+  await sees(page, "ALERT from Ana");
+});
+
+test("End shift asks again if more would be lost than it has told of", async (t) => {
+  const [ana, ben] = enrol(t, "Ana,A-1,MED", "Ben,B-2,MED");
+  await ben.up(await ana.up());
+  await seats(ana, 2);
+  await ben.stop("SIGKILL");
+  ana.ask("text", "one");
+  const page = await ana.page();
+  await button(page, "This device").tap();
+  await confirm(page, "End shift");
+  await confirm(page, "End shift");
+  await sees(page, "Delete what has not been sent?");
+  ana.ask("text", "two");
+  await confirm(page, "Delete it and go on");
+  await sees(page, "2 of your texts");
+  assert.equal(ana.ask("status").unsent.texts, 2);
+  await confirm(page, "Delete it and go on");
+  await button(page, "Take a card").waitFor();
+});

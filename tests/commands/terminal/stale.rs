@@ -71,3 +71,34 @@ fn a_text_that_is_begun_behind_a_sheet_is_sent_and_not_taken_as_keys() {
     }
     assert_eq!(window.anns.next("text")["text"], "ok");
 }
+
+#[test]
+fn calls_for_help_that_a_hung_link_has_bunched_are_no_paste() {
+    let mut window = Window::open("");
+    window.shows("e: alert");
+    window.types("uyey");
+    assert_eq!(window.anns.next("alert")["name"], "Bob");
+}
+
+#[test]
+fn an_alert_that_a_text_follows_in_a_stall_is_raised() {
+    let mut window = Window::open("");
+    window.shows("e: alert");
+    window.bobs.signal(Signal::SIGSTOP);
+    sleep(Duration::from_secs(1));
+    window.types("eythelp");
+    window.bobs.signal(Signal::SIGCONT);
+    assert_eq!(window.anns.next("alert")["name"], "Bob");
+    window.types("\r");
+    assert_eq!(window.anns.next("text")["text"], "help");
+}
+
+#[test]
+fn an_alert_is_raised_whatever_covers_the_screen() {
+    let mut window = Window::open("");
+    window.shows("e: alert");
+    window.types("i");
+    sleep(Duration::from_secs(1));
+    window.types("ey");
+    assert_eq!(window.anns.next("alert")["name"], "Bob");
+}

@@ -275,8 +275,11 @@ impl Session {
         for (note, stands) in Vec::from_iter(alerts.map(|it| (it.note.clone(), it.stands()))) {
             let (id, endings) = (note.id(), &mut self.standby.positions.ending_since);
             if stands {
-                let is_cleared = cx.peer.board().get(id).is_some_and(|it| it.is_cleared());
-                if self.shown_call(note.origin).is_some() && !(is_cleared && self.has_gone(&note)) {
+                let is_due = cx.peer.board().get(id).is_some_and(|held| {
+                    (held.is_on_map() || self.shown_call(note.origin).is_some())
+                        && !(held.is_cleared() && self.has_gone(&note))
+                });
+                if is_due {
                     self.mark(cx, &note, Marker::Alert);
                 }
             } else if cx.peer.board().has_standing_like(&note)

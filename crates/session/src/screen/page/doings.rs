@@ -34,17 +34,17 @@ pub struct Turn<'a> {
     socket: u64,
     /// How many acts have come by the socket itself.
     read: u64,
-    is_handsets: bool,
 }
 
 impl<'a> Turn<'a> {
     /// Ends that of any earlier socket.
-    pub fn begin(doings: &'a Mutex<Doings>, screens: &'a Screens, is_handsets: bool) -> Self {
-        Self { socket: lock(doings).start_over(screens), doings, screens, read: 0, is_handsets }
+    pub fn begin(doings: &'a Mutex<Doings>, screens: &'a Screens) -> Self {
+        Self { socket: lock(doings).start_over(screens), doings, screens, read: 0 }
     }
 
-    pub fn receipt(&self) -> Option<ToPage<'static>> {
-        self.is_handsets.then_some(ToPage::Receipt { socket: self.socket, done: self.read })
+    /// Every scene that follows it shows what has come of those acts.
+    pub fn receipt(&self) -> ToPage<'static> {
+        ToPage::Receipt { socket: self.socket, done: self.read }
     }
 
     /// Takes the socket's next act, if one has come, and gives what the page is to be told.
@@ -57,7 +57,7 @@ impl<'a> Turn<'a> {
         if let Some(act) = act {
             self.read += 1;
             doings.take(self.screens, self.socket, [(self.read, act)]);
-            doings.replies.extend(self.receipt());
+            doings.replies.push(self.receipt());
         }
         std::mem::take(&mut doings.replies)
     }

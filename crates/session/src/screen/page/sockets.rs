@@ -37,7 +37,7 @@ impl<T: Read + Write> Wire for T {}
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ToPage<'a> {
-    /// This socket's number, and how many of its acts a handset need not repeat.
+    /// This socket's number, and how many of its acts have been carried out.
     Receipt {
         socket: u64,
         done: u64,
@@ -69,8 +69,10 @@ impl Page {
         self.watchers.fetch_add(1, Ordering::SeqCst);
         self.watched.store(true, Ordering::SeqCst);
         let (own, is_handset) = (Mutex::default(), self.tls.is_some());
-        let turn = Turn::begin(if is_handset { &self.doings } else { &own }, screens, is_handset);
-        let result = converse(&mut socket, screens, is_paired, turn);
+        let turn = Turn::begin(if is_handset { &self.doings } else { &own }, screens);
+        // A handset needs the socket's number for the acts that go beside its sound.
+        let told = if is_handset { tell(&mut socket, &turn.receipt()) } else { Ok(()) };
+        let result = told.and_then(|()| converse(&mut socket, screens, is_paired, turn));
         self.watchers.fetch_sub(1, Ordering::SeqCst);
         result
     }
@@ -82,7 +84,6 @@ fn converse(
     is_paired: &dyn Fn() -> bool,
     mut turn: Turn,
 ) -> Result<()> {
-    turn.receipt().iter().try_for_each(|receipt| tell(socket, receipt))?;
     let (mut shown, mut shown_at) = (None, Instant::now());
     loop {
         shown.take_if(|_| shown_at.elapsed() >= PULSE);
