@@ -10,7 +10,7 @@ use muster_base::{CallId, DeviceId, Incarnation, Random, Time, ms};
 use muster_link::Links;
 use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{
-    Ending, Event, KeyEvent, Lead, Membership, Output, Passage, Trace, View, ViewNumber, Who,
+    Ending, Event, KeyEvent, Lead, Membership, Output, Trace, View, ViewNumber, Who,
 };
 use muster_net::LinkEvent;
 use muster_notes::Courier;
@@ -50,7 +50,7 @@ pub(super) struct Branch {
     /// The bars of its newest view, until the peer has collected them.
     pub new_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
-    untold: Vec<(Time, Passage)>,
+    untold: Vec<(Time, Event)>,
     /// Whether anybody at this device can hear what it plays.
     pub listening: bool,
     /// Whether it is a trial whose people have yet to vote on our bars. We play none of them meanwhile.
@@ -250,9 +250,11 @@ impl Branch {
         let hears = self.heard_as().filter(|_| !self.membership.awaits_press());
         self.audience.follow(now, hears);
         if !self.untold.is_empty() && self.is_shown() {
-            for (at, mut passage) in std::mem::take(&mut self.untold) {
-                passage.age = now - at;
-                actions.push_back(Action::Event(self.id(), Event::Committed(passage)));
+            for (at, mut event) in std::mem::take(&mut self.untold) {
+                if let Event::Committed(passage) = &mut event {
+                    passage.age = now - at;
+                }
+                actions.push_back(Action::Event(self.id(), event));
             }
         }
         self.take_in(now, shared, actions);
@@ -367,9 +369,11 @@ impl Branch {
             Output::Notice(notice) => self.learnt.push(notice),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
-            Output::Event(Event::Committed(passage)) if !self.is_shown() => {
+            Output::Event(event @ (Event::Committed(_) | Event::FilledIn(_)))
+                if !self.is_shown() =>
+            {
                 // Even a retired call can become the person's again.
-                self.untold.push((now, passage));
+                self.untold.push((now, event));
             }
             Output::Event(event) if self.is_shown() => {
                 shared.consent.note(now, &event);
