@@ -408,10 +408,8 @@ fn of_two_who_vote_each_other_out_beside_a_full_disk_the_one_who_stays_hears_aga
 #[test]
 fn a_yes_given_out_of_range_does_not_carry_a_vote_that_was_lost_meanwhile() {
     for away_ms in [3_000, 320_000] {
-        let mut call = call_by_hand(5);
-        move_to_expel(&mut call, 0, 4);
-        call.vote("1", true).advance(1_000).split(&["0,1,3,4", "2"]).advance(4_000);
-        call.vote("3", false).advance(7_000).vote("2", true).advance(away_ms).heal();
+        let mut call = crate::lost_votes::just_too_late();
+        call.advance(away_ms).heal();
         assert!(call.advance(10_000).is_call_of("0-4"), "after {away_ms} ms");
         assert!(call.advance(310_000).is_call_of("0-4"), "it is expelled after {away_ms} ms");
     }
