@@ -131,10 +131,9 @@ impl PollTally {
 
     /// All that we know of it by name.
     pub fn asking(&self, view: &View) -> Asking {
-        let said = |yes| self.answers.iter().filter(move |it| it.1.0 == yes).map(|it| *it.0);
         let mut asking = self.asking.clone();
-        asking.noes.extend(said(false));
-        asking.awaited.extend(said(true).filter(|it| view.seat(it).is_none()));
+        asking.noes.extend(self.answers.iter().filter(|(_, (yes, _))| !yes).map(|it| it.0));
+        asking.awaited.extend(self.were_asked.keys().filter(|it| view.seat(it).is_none()));
         asking.awaited.retain(|it| view.dropped(it) && !asking.noes.contains(it));
         asking
     }
