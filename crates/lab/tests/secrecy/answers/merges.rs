@@ -1,6 +1,8 @@
 //! At a merge, a majority's bar holds for both sides, and that of a few for neither.
 
-use muster_lab::sim::Incident;
+use muster_lab::report::Promise;
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Incident, Options, Sim};
 use muster_node::Peer;
 
 use super::polls;
@@ -106,4 +108,17 @@ fn no_device_that_was_shown_a_bar_answers_for_a_person_who_is_asked() {
     }
     assert!(!bars(call.advance(10_000), 0, 2), "it is expelled");
     call.vote("0,5", true).becomes_call_of("0,3-7", 3_000);
+}
+
+#[test]
+fn a_refusal_that_waits_for_a_card_lifts_no_bar_that_is_certified_meanwhile() {
+    for seed in 0..12 {
+        let scenario = Scenario::parse(include_str!("late_pardon.toml"), Some(seed)).unwrap();
+        let report = Sim::new(scenario, Options::default()).run().check();
+        assert!(report.failures.is_empty(), "{report}");
+        assert!(
+            report.violations.iter().all(|it| it.promise != Promise::Secrecy),
+            "seed {seed}: {report}"
+        );
+    }
 }

@@ -141,9 +141,10 @@ impl Membership {
         self.tickets.cancelled()
     }
 
-    /// Notes that a view of this call's family bars `devices`, so that no void condemnation lifts those bars.
+    /// Notes that a view of this call's family bars `devices`, so that no void condemnation or earlier refusal lifts those bars.
     pub fn confirm_bars(&mut self, devices: &[DeviceId]) {
         self.barring.voted_here.retain(|device| !devices.contains(device));
+        self.polls.void_refusals(devices);
     }
 
     pub(in crate::membership) fn is_voted_out(&self, device: &DeviceId) -> bool {
