@@ -404,9 +404,10 @@ impl Branch {
         self.key = self.key.and(Some(KeyAge::LeftBehind));
     }
 
-    /// Whether the person has been told that it has ended, and its key was left behind.
+    /// Whether the person has been told that it has ended, and its key may no longer be the call's.
     pub fn is_outdated(&self) -> bool {
-        self.is_let_go && self.key == Some(KeyAge::LeftBehind)
+        let is_old = |key| key == KeyAge::LeftBehind || !self.membership.has_quorum();
+        self.is_let_go && self.key.is_some_and(is_old)
     }
 
     pub fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
