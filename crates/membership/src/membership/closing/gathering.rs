@@ -119,11 +119,16 @@ impl Membership {
         let mut seats: Vec<_> = self.presence.seats().iter().collect();
         seats.sort_by_key(|seat| {
             (
-                [Flag::Stranger, Flag::Leaving].map(|it| seat.status.is(it)),
+                [Flag::Stranger, Flag::Renounced, Flag::Leaving].map(|it| seat.status.is(it)),
                 seat.device != view.leader,
             )
         });
         seats.into_iter().map(|seat| seat.device).collect()
+    }
+
+    /// Whether we must found no successor: its quorum would count on a seat that we cannot take.
+    pub(in crate::membership) fn has_renounced(&self) -> bool {
+        self.intent.wants_in() && self.notes.lives.has_renounced(self.number())
     }
 
     pub(super) fn gather(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
@@ -132,9 +137,7 @@ impl Membership {
             || !self.presence.could_have_quorum()
             || self.makes_way_for_third(now);
         let is_owner = view.seat(&self.me.0).is_some() && !self.is_stranger();
-        // A founder's seat counts toward the quorum, and we could not take ours.
-        let has_renounced = self.intent.wants_in() && self.notes.lives.has_renounced(view.number);
-        if !called_for || !is_owner || has_renounced || self.closings.done.is_some() {
+        if !called_for || !is_owner || self.has_renounced() || self.closings.done.is_some() {
             return;
         }
         let mut ours = ours.unwrap_or_else(|| Gathering::new(now, view));
