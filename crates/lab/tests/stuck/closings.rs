@@ -159,3 +159,31 @@ fn a_leader_who_has_signed_as_having_left_and_asks_again_founds_no_call_that_nee
         call.advance(3_000).drop_nothing().becomes_call_of("0,1", 5_000);
     });
 }
+
+/// Peer 3 hung up just before, and is the only one who has kept its address.
+#[test]
+fn a_call_closes_though_its_members_meet_only_somebody_who_waits_for_a_seat() {
+    for_seeds(0..6, |seed| {
+        let (mut call, ticket) = crate::disks::call_of(4, seed);
+        call.command(3, Peer::leave).unwrap();
+        call.within(1_000, |call| call.members(0) == [0, 1, 2]);
+        call.advance(15).make("0-2", "kill").join("3", &ticket).make("0-2", "move");
+        call.restart("0-2", "intact").advance(500);
+        call.within(6_000, |call| call.all_hear("0-2") && call.hears(3, 0));
+    });
+}
+
+#[test]
+fn nor_do_many_such_members_keep_the_one_who_can_found_it_waiting() {
+    for_seeds(0..3, |seed| {
+        let (mut call, ticket) = crate::disks::call_of(11, seed);
+        call.join("11", &ticket).becomes_call_of("0-11", 1_000).advance(1_000);
+        call.make("0-11", "kill").restart("0-10", "intact");
+        (0..11).for_each(|person| call.command(person, Peer::leave).unwrap());
+        let closed = call.make("11", "snapshot").restart("11", "intact").calls(11);
+        call.within(10_000, |call| call.calls(11) != closed);
+        call.drop_datagrams(|_, _, _| true).restart("0-10", "intact").restart("11", "old");
+        call.advance(100).join("0-10", &ticket);
+        call.advance(3_000).drop_nothing().becomes_call_of("0-11", 8_000);
+    });
+}
