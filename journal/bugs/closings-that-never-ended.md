@@ -10,7 +10,9 @@
 
 **The option that lost,** for the third, was to seat the revoked device. It would then have a right to the first key.
 
-**Cost.** If the leader has given its vote up, the next founder waits its turn, of about a second. In the third case one member gets its seat a view later.
+The first fix left such members their turns to found, which took 12 s in a call of eleven. They now say so in their status, and go last: `nor_do_many_such_members_keep_the_one_who_can_found_it_waiting`.
+
+**Cost.** In the third case one member gets its seat a view later.
 
 **Still so.** A closing needs every member's signature. A revoked device that has been shown its notice stops, and signs nothing, just as a lost one that is off.
-Nor can a roll leave out two strangers. The people are then told, and one Regroup ends it.
+Nor can a roll leave out two strangers, and a successor in which half are strangers has no quorum. The people are then told, and one Regroup ends it.

@@ -176,14 +176,15 @@ fn a_call_closes_though_its_members_meet_only_somebody_who_waits_for_a_seat() {
 #[test]
 fn nor_do_many_such_members_keep_the_one_who_can_found_it_waiting() {
     for_seeds(0..3, |seed| {
-        let (mut call, ticket) = crate::disks::call_of(11, seed);
-        call.join("11", &ticket).becomes_call_of("0-11", 1_000).advance(1_000);
-        call.make("0-11", "kill").restart("0-10", "intact");
-        (0..11).for_each(|person| call.command(person, Peer::leave).unwrap());
-        let closed = call.make("11", "snapshot").restart("11", "intact").calls(11);
-        call.within(10_000, |call| call.calls(11) != closed);
-        call.drop_datagrams(|_, _, _| true).restart("0-10", "intact").restart("11", "old");
-        call.advance(100).join("0-10", &ticket);
+        let (mut call, ticket) = crate::disks::call_of(10, seed);
+        let ticket =
+            call.join("10,11", &ticket).becomes_call_of("0-11", 2_000).advance(1_000).invite(11);
+        call.make("0-11", "kill").restart("1-11", "intact");
+        (1..10).for_each(|person| call.command(person, Peer::leave).unwrap());
+        let closed = call.restart("0", "intact").calls(0);
+        call.within(10_000, |call| call.calls(0) != closed);
+        call.drop_datagrams(|_, _, _| true).restart("1-11", "intact").restart("0", "empty");
+        call.advance(100).join("0-9", &ticket);
         call.advance(3_000).drop_nothing().becomes_call_of("0-11", 8_000);
     });
 }
