@@ -353,6 +353,17 @@ fn a_guest_who_has_regrouped_alone_since_merges_back() {
 }
 
 #[test]
+fn no_regroup_cancels_a_ticket_from_after_the_revocation() {
+    for (regrouper, sides) in [(4, ["0,2,3", "4"]), (0, ["2-4", "0"])] {
+        let mut call = with_a_revoked_absentee();
+        let ticket = call.invite(2);
+        call.split(&sides).advance(5_000).command(regrouper, Peer::regroup).unwrap();
+        call.advance(2_000).heal().becomes_call_of("0,2-4", 10_000).advance(20_000);
+        call.join("5", &ticket).within(3_000, |it| it.members(0).contains(&5));
+    }
+}
+
+#[test]
 fn two_quick_blackouts_forget_nobody_who_holds_a_ticket() {
     let mut call = with_guests(4, 5);
     let ticket = call.invite(0);

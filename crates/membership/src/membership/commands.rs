@@ -194,7 +194,12 @@ impl Membership {
             && self.warning_of(&asker.0).is_none()
             && withheld.iter().all(|(_, device)| *device != asker.0);
         if let Some(secret) = self.tickets.open(view).filter(|_| may_invite) {
-            self.send(now, net, asker.1, Message::Ticket(secret.clone(), withheld));
+            self.send(
+                now,
+                net,
+                asker.1,
+                Message::Ticket(secret.clone(), (withheld, self.cancels(now))),
+            );
         }
     }
 

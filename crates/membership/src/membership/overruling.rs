@@ -3,23 +3,9 @@
 use muster_base::DeviceId;
 
 use super::Membership;
-use crate::{Memento, View};
+use crate::View;
 
 impl Membership {
-    /// Notes if a relative's ticket has led our person here. That relative may have cancelled it by then.
-    pub(super) fn note_old_ticket(&mut self) {
-        if self.invitation.given().is_some_and(|it| it.call() != self.call)
-            && !self.disk.has_record()
-        {
-            self.remember(self.me.0, Memento::LedTo(self.call));
-        }
-    }
-
-    /// Whether nobody here has invited our person, so that their own ticket must admit them at a merge.
-    pub(super) fn has_come_uninvited(&self) -> bool {
-        self.remembered(|it| &it.led_to).contains(&self.call)
-    }
-
     /// Whether our bar on `device` is that of a few: a [rump](muster_consensus::Rump) has voted it, which
     /// was no larger than `relative` is. Whoever has a seat in both counts for our person's side.
     fn is_outweighed_by(&self, relative: &View, device: &DeviceId) -> bool {

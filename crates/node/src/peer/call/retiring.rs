@@ -40,6 +40,7 @@ impl Call {
         let [old, next] = self.pair(from, to).expect("the successor is entered first");
         next.membership.take_over(&old.membership);
         next.lend(|it, net| it.take_over_gates(cx.now, net, &old.membership));
+        next.membership.stay_uninvited(&old.membership);
         next.membership.keep_vote_of(&old.membership);
         old.audience.leave(&cx.who.identity.device(), old.membership.view());
         (next.listening, next.role) = (old.listening, Role::Own);
