@@ -7,6 +7,7 @@ mod doors;
 mod drills;
 mod former;
 mod guests;
+mod guests_alone;
 mod left_out;
 mod meetings;
 mod opening;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Name};
+use muster_consensus::Print;
 use serde::{Deserialize, Serialize};
 
 use crate::{Invited, ViewNumber};
@@ -38,6 +39,8 @@ pub struct Remembered {
     pub guests: Vec<(DeviceId, Invited)>,
     /// Those of the barred whom this device has seen a person have expelled, and from which call.
     pub expulsions: Vec<(DeviceId, CallId)>,
+    /// The calls in which this device has left guests, each with the last view that it had there.
+    pub left_guests: Vec<(CallId, ViewNumber, Print)>,
     /// The calls that this device has entered on a relative's ticket.
     pub led_to: Vec<CallId>,
 }
@@ -83,4 +86,6 @@ pub enum Memento {
     Invited(Invited),
     /// See [`Remembered::expulsions`].
     ExpelledFrom(CallId),
+    /// See [`Remembered::left_guests`].
+    LeftGuests(CallId, ViewNumber, Print),
 }

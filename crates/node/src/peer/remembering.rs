@@ -60,7 +60,10 @@ impl Peer {
                 first.clone().into_iter().chain([Memento::Missed(name)]).map(move |it| (device, it))
             });
             let mementos = cancelled.map(|it| (*it, Memento::Cancelled)).chain(missed);
-            (branch.membership.family(), Vec::from_iter(mementos))
+            (
+                branch.membership.family(),
+                Vec::from_iter(mementos.chain(branch.membership.way_back())),
+            )
         });
         for (gate, mementos) in Vec::from_iter(estates) {
             self.remember_mementos(gate, mementos);
@@ -140,6 +143,9 @@ impl Peer {
             Memento::GuestOf(host) => held.host_of(device) == *host,
             Memento::Invited(how) => held.guests.iter().any(|it| (&it.0, &it.1) == (device, how)),
             Memento::ExpelledFrom(call) => held.expulsions.contains(&(*device, *call)),
+            Memento::LeftGuests(call, at, print) => {
+                held.left_guests.contains(&(*call, *at, *print))
+            }
             Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
             Memento::Lacks(ticket) => held.withheld.contains(&(*ticket, *device)),
         };
@@ -169,6 +175,10 @@ impl Peer {
                 add(&mut held.guests, (*device, how.clone()));
             }
             Memento::ExpelledFrom(call) => add(&mut held.expulsions, (*device, *call)),
+            Memento::LeftGuests(call, at, print) => {
+                held.left_guests.retain(|it| it.0 != *call);
+                add(&mut held.left_guests, (*call, *at, *print));
+            }
             Memento::Holds(ticket) => add(&mut held.holders, (*ticket, *device)),
             Memento::Lacks(ticket) => add(&mut held.withheld, (*ticket, *device)),
         }
