@@ -40,6 +40,21 @@ fn guests_are_warned_of_a_revoked_device_that_is_out_of_reach() {
     }
 }
 
+/// What it plays on waking is its backlog.
+#[test]
+fn a_stall_gets_a_revoked_device_nothing_from_after_the_warning() {
+    for (stalled, before) in [("1", 0), ("1", 400), ("1,3", 400), ("1", 880)] {
+        let mut call = with_guests(5, 5);
+        revoke(call.make(stalled, "pause").advance(before), 0, LOST);
+        call.within(1_000, |it| {
+            it.command(2, |peer, _, id| !peer.revoked_listeners(id).is_empty())
+        });
+        let in_flight = call.last_played_if_any(0, 2).unwrap() + 2;
+        call.advance(900 - before).make(stalled, "resume").advance(3_000);
+        assert!(call.last_played_if_any(LOST, 2) <= Some(in_flight) && call.hears(3, 2));
+    }
+}
+
 #[test]
 fn a_later_guest_is_warned_before_its_first_frame() {
     for is_away in [false, true] {
