@@ -6,7 +6,7 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{self, Child, Command, Stdio};
+use std::process::{self, ChildStdin, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use data_encoding::HEXLOWER;
 use muster_handset::{Announcement, Root};
 use muster_node::{Name, addresses, fresh_random, read_setting, save_setting};
-use muster_session::control::{DISK_PATIENCE, converse};
+use muster_session::control::converse;
 use muster_session::failure::{Failure, Reason};
 use muster_session::qr::{Medium, modules};
 use muster_session::report::Report;
@@ -42,8 +42,6 @@ static IS_REMOVED: AtomicBool = AtomicBool::new(false);
 const REST: Duration = Duration::from_millis(500);
 /// How long one may take to start.
 const STARTING: Duration = Duration::from_secs(10);
-/// One that runs has stopped by then, whatever its disk does.
-const STOPPING: Duration = DISK_PATIENCE.saturating_add(Duration::from_secs(2));
 
 /// What a laptop passes on to its handsets.
 pub struct Carrying {
@@ -65,10 +63,10 @@ struct Handset {
     keeper: JoinHandle<()>,
 }
 
-/// A handset's process. A byte on its standard input has it hang up, and the end is the laptop's own crash.
+/// A handset's standard input. A byte has it hang up, and the end is the laptop's own crash.
 #[derive(Default)]
 struct Tether {
-    peer: Option<Child>,
+    input: Option<ChildStdin>,
     is_cut: bool,
 }
 
@@ -176,7 +174,7 @@ impl Handsets {
         let handset = lock(&self.running).remove(id).ok_or_else(unknown)?;
         let _ = converse(&self.folder.join(id), &END_ROLL_CALL, |_| Ok(()));
         handset.hang_up(REMOVED);
-        handset.end_by(Instant::now() + STOPPING);
+        let _ = handset.keeper.join();
         lock(&self.announcement).take_if(|_| self.is_empty());
         fs::remove_dir_all(self.folder.join(id)).map_err(|error| unsaved(&self.folder, error))
     }
@@ -185,8 +183,7 @@ impl Handsets {
     pub fn stop(&self) {
         let running = std::mem::take(&mut *lock(&self.running));
         running.values().for_each(|it| it.hang_up(STOPPED));
-        let deadline = Instant::now() + STOPPING;
-        running.into_values().for_each(|handset| handset.end_by(deadline));
+        running.into_values().for_each(|handset| drop(handset.keeper.join()));
         lock(&self.announcement).take();
     }
 
@@ -207,21 +204,7 @@ impl Handset {
     fn hang_up(&self, why: u8) {
         let mut tether = lock(&self.tether);
         tether.is_cut = true;
-        let _ = tether
-            .peer
-            .as_mut()
-            .and_then(|it| it.stdin.as_mut())
-            .map(|input| input.write_all(&[why]));
-    }
-
-    /// Waits for one that has been told to hang up, and kills it if it hangs.
-    fn end_by(self, deadline: Instant) {
-        while !self.keeper.is_finished() && Instant::now() < deadline {
-            thread::sleep(Duration::from_millis(10));
-        }
-        if let Some(mut peer) = lock(&self.tether).peer.take() {
-            let _ = peer.kill().and_then(|()| peer.wait());
-        }
+        let _ = tether.input.as_mut().map(|input| input.write_all(&[why]));
     }
 }
 
@@ -232,12 +215,9 @@ fn keep_running(home: &Path, laptop: &Carrying, tether: &Mutex<Tether>) {
             return;
         }
         if let Ok(mut peer) = command(home, laptop).and_then(|mut it| it.spawn()) {
-            let errors = peer.stderr.take();
-            held.peer = Some(peer);
+            held.input = peer.stdin.take();
             drop(held);
-            // They end with the process, and can be waited for without it.
-            let _ = errors.map(|mut it| io::copy(&mut it, &mut io::sink()));
-            let _ = lock(tether).peer.take().map(|mut it| it.wait());
+            let _ = peer.wait();
         } else {
             drop(held);
         }
@@ -257,7 +237,7 @@ fn command(home: &Path, laptop: &Carrying) -> io::Result<Command> {
     let own = addresses(laptop.listen).into_iter().take(1).map(|it| it.to_string());
     command.args(own.chain(laptop.via.iter().cloned()).map(|via| format!("--via={via}")));
     command.args((!laptop.discovery).then_some("--no-discovery"));
-    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
     // Ctrl-C is the laptop's, which passes it on once.
     #[cfg(unix)]
     std::os::unix::process::CommandExt::process_group(&mut command, 0);

@@ -31,7 +31,6 @@ mod sound;
 mod support;
 mod terminal;
 mod tickets;
-mod unheard;
 mod up;
 mod urgent;
 mod versions;

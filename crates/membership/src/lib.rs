@@ -51,7 +51,6 @@ pub use muster_consensus::{
 };
 pub use neighbours::Neighbours;
 pub use output::*;
-pub use papers::Invited;
 use presence::Standing;
 pub use record::{ChannelBars, Memento, Place, Remembered};
 pub use telling::TELL_BY;

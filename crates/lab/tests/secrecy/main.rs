@@ -7,7 +7,6 @@ mod scouts;
 #[path = "../seeds/mod.rs"]
 mod seeds;
 mod sweep;
-mod tickets;
 
 use muster_lab::sim::Incident;
 use muster_node::{Body, Origin};

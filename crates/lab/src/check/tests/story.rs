@@ -266,7 +266,6 @@ impl Story {
                     incarnation: Incarnation([0; 32]),
                     anchor: Default::default(),
                 }),
-                ..Default::default()
             },
         }))
     }
