@@ -17,3 +17,7 @@ The first fix asked whether an envoy could serve the listener, which is never so
 **Still open.** That scenario has gaps of up to a second as its sites merge, on about two seeds of five. No one kind of datagram fills the link, so its test now bears a mark.
 Two seeds of 24 also have a gap of up to 640 ms in their first second, where 0.5.0 has none. That is **untraced, and may be a regression**. It has a second mark. With the lone listener spared too, seed 5 has 780 ms there.
 In all, eight of those seeds break a promise, against nine at 0.5.0.
+
+**What fills the link in that first second.** On seed 5 at 0.6.0, a split cuts the other site off at 0.414 s. From 0.4 to 1.3 s the base offers about 770 kbit/s to its backhaul of 624.
+About 570 of that is for those who are cut off: 305 of media, 205 of control and 59 of other datagrams. Only 206 is for the listener who has the gap.
+Why 0.5.0 escapes was not found, and no fix was tried.

@@ -13,4 +13,4 @@ It remembers the guests of the barred, and theirs, until the bar is lifted or th
 
 **Cost.** In such a call, a member whose card has not been seen misses a round trip of each bar holder's speech, and any text of that moment.
 
-**What remains.** The answer is the guest's own word, as members run the real program. A guest's guest is not known as one if the first has hung up before the bar's holder comes, or the call no longer lists the expelled.
+**What remained** is in [a later file](guests-line-was-lost.md).

@@ -1,12 +1,21 @@
 # Guests alone are not found
 
-**Found by** the fault search, once it drew guests: seeds 100000000000024, 100000000000108 and 100000000000144. **It is open,** and no fix was tried.
+**Found by** the fault search, once it drew guests: seeds 100000000000024, 100000000000108 and 100000000000144. **It is mended in part.**
 
 **How it shows.** A channel's call has only guests left. A card holder who comes on the channel is told that there is no call, or opens another, and the two stay apart.
 
 **Cause,** from reading. A seeker believes only an answer that bears a pass, and a guest has none. Nor has it a ticket for the other call.
 
-**Test.** `a_card_holder_finds_the_guests_whom_it_has_left_on_a_channel` is marked.
+**Fix.** A card holder saves its last view of a call in which it leaves guests, and returns by the chain from there (`channel/unhosted.rs`). And a seeker opens no call unasked beside a guest who is cut off.
+
+**Not taken.** To believe a guest's word, even with a wait for a press: a former guest could draw the whole channel into a false call. A view that a card holder has signed would serve for strangers too, but does not fit an answer, and was not tried.
+
+**Tests.** `crates/lab/tests/channels/guests_alone.rs`. Three were seen to fail for this bug. `a_card_holder_finds_guests_whom_it_has_never_met` is marked. Nor are guests found who have closed or regrouped by themselves.
+
+**Cost.** A guest's stale record, or a former guest's lie, costs a tap to open the channel.
+
+**The search,** on 1,072 seeds from 100000001000000. Failures of `progress` fell from 41 to 33, with other fixes. Seeds 915 and 963 hold. Seed 132 still opens a call beside a restarted guest, and is not traced.
+Seeds 461, 740, 840, 986, 1076 and 1423 newly break `progress`, and are not fully traced. Seeds 573, 794 and 1040 are unchecked because the run ends within half a second of a revoked device's death, before its drop is due.
 
 **Other alarms of that search.** Seeds 100000000000000 to 100000000001199 were played, up to 12 peers, before the last fixes of merging.
 On 100000000000419 a card holder opened a call unasked beside a frozen guest, which breaks `minority`. 100000000001124 has the same alarm, and was not read.

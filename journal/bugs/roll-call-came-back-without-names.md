@@ -11,6 +11,10 @@
 **Test.** `a_roll_call_that_is_given_back_to_an_empty_disk_has_its_names`.
 
 **Still open.** The note does not name those who had dropped out before it. If the present view no longer has them as dropped, they are gone, as in seed 30000000002773.
-It could name them, which was not tried. `a_roll_call_that_is_given_back_names_somebody_who_was_missing_and_is_since_expelled` is marked.
+`a_roll_call_that_is_given_back_names_somebody_who_was_missing_and_is_since_expelled` is marked.
 
 **Cost.** A reader whom no view names any more is listed by device.
+
+Whoever came and went while it stood is lost too, as another marked test shows.
+
+**A try that passed both tests.** The note names its missing among those from whom it is withheld, and each latecomer becomes a fact of the call's lore. It came too late to be searched or tried with real processes, and is not in this release.

@@ -9,7 +9,6 @@ None of these has a test. The seeds are those of 0.5.0.
 
 | How it shows | Cause | Seeds |
 | --- | --- | --- |
-| `apart` stays true for up to 45 s in a whole call | Not traced. An introducer naming a device to itself was a wrong guess: it forgets the old session. By reading, two unrelated sightings of one device count as a lasting one | A tester's runs |
 | A join takes 10.5 s with syncs of 3 s | The trial write and the record's two syncs come one after another | |
 | Waits under one fault after another add up to just over 10 s | People regroup into several calls, which merge two at a time. On a slow radio no one kind of packet fills the air | 1000000500236, 1000000003940, 1000000004641, 1000000101980 |
 | An old ticket takes somebody who had hung up away from the only record of a frozen call | A ticket for a relative is followed even if nobody answers there | 700010976 |
@@ -23,6 +22,26 @@ Calling no call stalled until it has had its quorum for 2.5 s did not help `six_
 
 Of the 5,000 seeds from 1000000100000, the 3,652 with at most 12 peers were played on 0.5.0, and on a build with most of these fixes and others' of the same day.
 `progress` was the first violation in 12 and in 9, and one more run of the second ended unchecked. **That is no more than luck.** Both broke `secrecy` on [one seed](left-call-regains-a-companion.md), whose cause has since been mended.
+
+## The search of 0.6.0
+
+Of the 20,000 seeds from 1000002000000, 36 with at most 12 peers broke `progress` first. They are named by their last digits, and sorted by their timelines.
+
+| Kind | Seeds | State |
+| --- | --- | --- |
+| [Closings that led nowhere](closings-that-never-ended.md) | 1221, 10739 | Mended |
+| [A seat that was thrown away](returner-threw-its-seat-away.md) | 2214, 3288 | Mended |
+| [A sibling's knock](sibling-knocked-in-vain.md), and [an outsider's word](only-an-outsider-stayed-put.md) | 14569, 4914 | Mended |
+| A signer misses the end of a closing, hangs up, and ends once it is shown the trail. The successor of two stays frozen | 13522 | Open, with no test |
+| A scout that is a view behind seems to take an old vote for a refusal of its bar, and stays away | 14280 | Open, with no test |
+| A thief answers for an ancestor, and its word takes the turn of a real relative's | 193, 2321, 16606 | Open, with no test |
+| Those who must meet have changed address | 290, 3976, 5555, 5890 | Probably a true limit |
+| A text does not arrive | 114, 8482 | Not traced here |
+| Others with no full link | 4028, 12588, 13634 | Not fully traced |
+| A slow radio, a thin uplink or a backhaul | The other 16 | Open, and most are not traced |
+
+A build with those mends and [one that was left out](mute-after-a-queue.md) still broke `progress` on 16 of the 36. Part of that gain is new luck.
+On the first 1,500 of the range it broke `progress` on 5 seeds, against 7. **That is no more than luck.**
 
 ## True limits
 

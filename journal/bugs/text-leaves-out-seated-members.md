@@ -1,17 +1,19 @@
-# A text leaves out members who have seats
+# A text left out members who had seats
 
-Still open, with no test, and no fix was tried. **Found by** the fault search, on `493f92ef`.
+**Found by** the fault search, and by a tester (a model).
 
-| Seed | What its timeline shows |
-| --- | --- |
-| 100000001000405 | A guest's text reaches four of the five others, and counts as 4 of 4. The fifth, also a guest, later misses its voice too |
-| 100000001000880 | A text that is written just after a revocation, as its sender moves, counts as 3 of 3. A guest of the old list is left out |
-| 100000001000311 | A text from an old view, after a revocation, counts as of 6. The checker wants one more |
-| 1000002000114, 30000001000753 | A saved text is **never sent to anybody**, even if the run is made to last 100 s. Both calls have bars, old disks and successors |
+**How it showed.** A saved text reached nobody, and read "0 of 0": seeds 1000002000114 and 30000001000753. Or it left out a member and still showed a whole count: 100000001000311,
+100000001000405 and 100000001000880. In 1000002008482 it was a text that was sent again.
 
-**Cause, from reading and not shown.** A text names only those who may hear its sender at that moment. A member who is suspected or shut out, however briefly, is then neither a reader nor in the count.
-That fits the first two. It is a guess for the rest.
+**Cause.** A note named only those who might hear its author at that instant. Beside somebody whom it bars, a device keeps its sound from each member until it knows that this is no guest of theirs.
+After a restart or a move it knows that of nobody.
 
-The last two scenarios hold on 0.5.0, whose timing differs. So it is not known whether they are regressions.
+**Fix.** A note also names, apart, those who have seats and are not known to be shut out. They are owed it, in order, and counted. Only its author gives it to them, once they may hear it.
+None of the six seeds now loses a text.
 
-In seed 1000002000106, a reader who had hung up before a text got it from the first copy, and was then left out of its count. That alarm was reported from another run, and does not show on this build.
+**Rejected, untried.** As plain readers, they would be passed it by members who hold no bar, and so would the guest of the expelled. A mark beside the note is lost with a damaged file, so the set is signed.
+It follows an empty set among the readers, which no earlier note has, so saved notes keep their ids.
+
+**Tests.** Both in `crates/lab/tests/traps/notes/withheld.rs` were seen to fail on the count.
+
+**Cost.** The wire is of version 6. For those members a text does not outlive its sender. One who proves to be a guest of the expelled stays in the count, as lacking it.

@@ -6,7 +6,7 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{self, ChildStdin, Command, Stdio};
+use std::process::{self, Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use data_encoding::HEXLOWER;
 use muster_handset::{Announcement, Root};
 use muster_node::{Name, addresses, fresh_random, read_setting, save_setting};
-use muster_session::control::converse;
+use muster_session::control::{DISK_PATIENCE, converse};
 use muster_session::failure::{Failure, Reason};
 use muster_session::qr::{Medium, modules};
 use muster_session::report::Report;
@@ -42,6 +42,8 @@ static IS_REMOVED: AtomicBool = AtomicBool::new(false);
 const REST: Duration = Duration::from_millis(500);
 /// How long one may take to start.
 const STARTING: Duration = Duration::from_secs(10);
+/// One that runs has stopped by then, whatever its disk does.
+const STOPPING: Duration = DISK_PATIENCE.saturating_add(Duration::from_secs(2));
 
 /// What a laptop passes on to its handsets.
 pub struct Carrying {
@@ -63,10 +65,10 @@ struct Handset {
     keeper: JoinHandle<()>,
 }
 
-/// A handset's standard input. A byte has it hang up, and the end is the laptop's own crash.
+/// A handset's process. A byte on its standard input has it hang up, and the end is the laptop's own crash.
 #[derive(Default)]
 struct Tether {
-    input: Option<ChildStdin>,
+    peer: Option<Child>,
     is_cut: bool,
 }
 
@@ -174,7 +176,7 @@ impl Handsets {
         let handset = lock(&self.running).remove(id).ok_or_else(unknown)?;
         let _ = converse(&self.folder.join(id), &END_ROLL_CALL, |_| Ok(()));
         handset.hang_up(REMOVED);
-        let _ = handset.keeper.join();
+        handset.end_by(Instant::now() + STOPPING);
         lock(&self.announcement).take_if(|_| self.is_empty());
         fs::remove_dir_all(self.folder.join(id)).map_err(|error| unsaved(&self.folder, error))
     }
@@ -183,7 +185,8 @@ impl Handsets {
     pub fn stop(&self) {
         let running = std::mem::take(&mut *lock(&self.running));
         running.values().for_each(|it| it.hang_up(STOPPED));
-        running.into_values().for_each(|handset| drop(handset.keeper.join()));
+        let deadline = Instant::now() + STOPPING;
+        running.into_values().for_each(|handset| handset.end_by(deadline));
         lock(&self.announcement).take();
     }
 
@@ -204,7 +207,21 @@ impl Handset {
     fn hang_up(&self, why: u8) {
         let mut tether = lock(&self.tether);
         tether.is_cut = true;
-        let _ = tether.input.as_mut().map(|input| input.write_all(&[why]));
+        let _ = tether
+            .peer
+            .as_mut()
+            .and_then(|it| it.stdin.as_mut())
+            .map(|input| input.write_all(&[why]));
+    }
+
+    /// Waits for one that has been told to hang up, and kills it if it hangs.
+    fn end_by(self, deadline: Instant) {
+        while !self.keeper.is_finished() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(10));
+        }
+        if let Some(mut peer) = lock(&self.tether).peer.take() {
+            let _ = peer.kill().and_then(|()| peer.wait());
+        }
     }
 }
 
@@ -215,9 +232,12 @@ fn keep_running(home: &Path, laptop: &Carrying, tether: &Mutex<Tether>) {
             return;
         }
         if let Ok(mut peer) = command(home, laptop).and_then(|mut it| it.spawn()) {
-            held.input = peer.stdin.take();
+            let errors = peer.stderr.take();
+            held.peer = Some(peer);
             drop(held);
-            let _ = peer.wait();
+            // They end with the process, and can be waited for without it.
+            let _ = errors.map(|mut it| io::copy(&mut it, &mut io::sink()));
+            let _ = lock(tether).peer.take().map(|mut it| it.wait());
         } else {
             drop(held);
         }
@@ -237,7 +257,7 @@ fn command(home: &Path, laptop: &Carrying) -> io::Result<Command> {
     let own = addresses(laptop.listen).into_iter().take(1).map(|it| it.to_string());
     command.args(own.chain(laptop.via.iter().cloned()).map(|via| format!("--via={via}")));
     command.args((!laptop.discovery).then_some("--no-discovery"));
-    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
     // Ctrl-C is the laptop's, which passes it on once.
     #[cfg(unix)]
     std::os::unix::process::CommandExt::process_group(&mut command, 0);

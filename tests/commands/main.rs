@@ -31,6 +31,7 @@ mod sound;
 mod support;
 mod terminal;
 mod tickets;
+mod unheard;
 mod up;
 mod urgent;
 mod versions;

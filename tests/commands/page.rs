@@ -38,8 +38,12 @@ impl Page {
     }
 
     pub fn watch(&self) -> WebSocket<TcpStream> {
+        self.open("scene")
+    }
+
+    fn open(&self, path: &str) -> WebSocket<TcpStream> {
         let request =
-            ClientRequestBuilder::new(format!("ws://{}/scene", self.host).parse().unwrap())
+            ClientRequestBuilder::new(format!("ws://{}/{path}", self.host).parse().unwrap())
                 .with_header("Origin", format!("http://{}", self.host))
                 .with_sub_protocol(&self.key);
         let stream = TcpStream::connect(&self.host).unwrap();
@@ -246,4 +250,26 @@ fn a_page_that_is_closed_leaves_no_microphone_open_now_or_later() {
     shows("open");
     close(socket);
     shows("muted");
+}
+
+#[test]
+fn a_handset_whose_process_is_stopped_can_be_removed() {
+    let ann = Device::new("Ann");
+    let mut anns = Process::spawn(with_browser(&ann, &["up", "--no-discovery"]).0);
+    anns.next("started");
+    let mut socket = Page::of(&ann).open("settings");
+    let mut act = |act: Value| {
+        socket.send(act.to_string().into()).unwrap();
+        let read = || serde_json::from_slice::<Value>(&socket.read().unwrap().into_data()).unwrap();
+        std::iter::repeat_with(read).find(|it| it["state"].is_null()).unwrap()
+    };
+    let id = act(json!({"add_handset": "Hal"}))["pairing"]["id"].take();
+    let threads = fs::read_dir(format!("/proc/{}/task", anns.child.id())).unwrap().flatten();
+    let mut children = threads.flat_map(|it| fs::read_to_string(it.path().join("children")));
+    let handset =
+        nix::unistd::Pid::from_raw(children.find_map(|it| it.trim().parse().ok()).unwrap());
+    nix::sys::signal::kill(handset, nix::sys::signal::Signal::SIGSTOP).unwrap();
+    assert_eq!(act(json!({"anyway": {"remove_handset": id}})), json!({"restarting": false}));
+    assert!(nix::sys::signal::kill(handset, None).is_err());
+    assert!(!ann.home.join("handsets").join(id.as_str().unwrap()).exists());
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::most_dropped;
 use crate::step::forget_oldest;
-use crate::{Absentee, Charter, Content, MAX_ANCESTORS, Seat, View, ViewNumber};
+use crate::{Absentee, Charter, Content, MAX_ANCESTORS, Rump, Seat, View, ViewNumber};
 
 /// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
 pub type Print = [u8; 10];
@@ -32,6 +32,8 @@ pub struct Legacy {
     pub members: Vec<(DeviceId, Name)>,
     /// Who may not.
     pub barred: Vec<DeviceId>,
+    /// Which of those bars a few have voted.
+    pub rump: Rump,
     /// The public halves of the tickets that stay open.
     pub tickets: Vec<DeviceId>,
 }
@@ -61,6 +63,7 @@ impl Legacy {
             parting: Parting::at(view),
             members: dropped.chain(seated).collect(),
             barred: view.barred.to_vec(),
+            rump: view.course.rump.clone(),
             tickets: view.tickets.clone(),
         }
     }
@@ -81,7 +84,8 @@ impl Legacy {
             .collect();
         forget_oldest(&mut absent, true, most_dropped(seats.len()));
         let first = Content::first(Charter { call, ancestors, ..self.charter }, seats);
-        Content { barred: Arc::new(self.barred), absent, tickets: self.tickets, ..first }
+        let course = Course { rump: self.rump, ..Course::default() };
+        Content { barred: Arc::new(self.barred), absent, tickets: self.tickets, course, ..first }
     }
 }
 
@@ -120,11 +124,42 @@ impl Content {
 
 /// What a view says of a merge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(ViewNumber, Rest)", into = "(ViewNumber, Rest)")]
 pub struct Course {
     /// The last view that set or withdrew a heading, or barred somebody. No act from before then counts.
     pub since: ViewNumber,
     /// Where all are to go, if anywhere.
     pub heading: Option<Heading>,
+    /// Which of its bars need not bind a relative.
+    pub rump: Rump,
+}
+
+/// How a [`Course`] ends. The first two have the bytes of an `Option`, which is what saved views without a
+/// [`Rump`] have there. So their hashes and certificates hold.
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Stays,
+    Heads(Heading),
+    OfRump(Option<Heading>, Rump),
+}
+
+impl From<(ViewNumber, Rest)> for Course {
+    fn from((since, rest): (ViewNumber, Rest)) -> Self {
+        match rest {
+            Rest::Stays => Self { since, ..Self::default() },
+            Rest::Heads(heading) => Self { since, heading: Some(heading), ..Self::default() },
+            Rest::OfRump(heading, rump) => Self { since, heading, rump },
+        }
+    }
+}
+
+impl From<Course> for (ViewNumber, Rest) {
+    fn from(Course { since, heading, rump }: Course) -> Self {
+        match rump == Rump::default() {
+            true => (since, heading.map_or(Rest::Stays, Rest::Heads)),
+            false => (since, Rest::OfRump(heading, rump)),
+        }
+    }
 }
 
 /// The way into a relative, which bars all whom this branch bars.

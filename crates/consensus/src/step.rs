@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
 use crate::limits::{MAX_LEFT, MAX_UNSUMMED, most_dropped};
-use crate::{Absentee, Content, Course, Motion, Seat, Silence, View};
+use crate::{Absentee, Content, Motion, Seat, Silence, View};
 
 /// How many views [`Step::apply_once`] can find again.
 const REMEMBERED: usize = 32;
@@ -69,8 +69,9 @@ impl Step {
         }
         // The relative may seat whom this step bars, or be that one's forgery.
         if self.expelled().next().is_some() {
-            next.course = Course { since: next.number, heading: None };
+            (next.course.since, next.course.heading) = (next.number, None);
         }
+        next.course.rump.follow(view, self);
         self.ticket.into_iter().for_each(|ticket| next.open_ticket(ticket));
         forget_oldest(&mut next.absent, true, most_dropped(next.seats.len()));
         forget_oldest(&mut next.absent, false, MAX_LEFT);
@@ -170,7 +171,9 @@ impl Change {
             Change::Act(signed) if signed.applies(view) => {
                 self.subjects(view).iter().for_each(|leaver| unseat(next, leaver, false));
                 match signed.act {
-                    Act::Head(_, heading) => next.course = Course { since: next.number, heading },
+                    Act::Head(_, heading) => {
+                        (next.course.since, next.course.heading) = (next.number, heading)
+                    }
                     Act::Strike(_, places) => strike(view, next, places),
                     Act::Leave(_) | Act::CancelTickets(_) => {}
                 }

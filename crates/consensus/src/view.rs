@@ -180,7 +180,7 @@ impl View {
         if !(1..u32::MAX / 2).contains(&content.number.0) {
             Err(Unsound::Number)
         } else if seats.len() > MAX_MEMBERS
-            || barred.len() > MAX_BARRED
+            || barred.len().max(content.course.rump.bars.len()) > MAX_BARRED
             || dropped > MAX_DROPPED
             || absent.len() - dropped > MAX_LEFT
             || tickets.len() > MAX_TICKETS

@@ -60,6 +60,23 @@ fn seeds_with_notes_are_safe_and_seldom_late() {
     assert_safe_and_seldom_late(10_000_000_000);
 }
 
+/// Time and progress on these seeds are the other slices' matter.
+#[test]
+fn seeds_with_guests_and_revocations_bar_nobody_without_a_majority_and_leak_nothing() {
+    let from = 100_000_001_000_000;
+    for seed in from..from + 130 {
+        let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
+        if scenario.peers <= 12 {
+            let report = Sim::new(scenario, Options::default()).run().check();
+            let mut broken = report.violations.iter().map(|it| it.promise);
+            assert!(
+                broken.all(|it| matches!(it, Promise::Time | Promise::Progress)),
+                "seed {seed}: {report}"
+            );
+        }
+    }
+}
+
 /// Voice on these seeds is the other slice's matter.
 #[test]
 fn a_slice_of_the_search_with_alerts_and_texts_loses_none() {

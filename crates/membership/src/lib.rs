@@ -51,6 +51,7 @@ pub use muster_consensus::{
 };
 pub use neighbours::Neighbours;
 pub use output::*;
+pub use papers::Invited;
 use presence::Standing;
 pub use record::{ChannelBars, Memento, Place, Remembered};
 pub use telling::TELL_BY;

@@ -249,13 +249,14 @@ impl Seeker {
         random: &mut Random,
     ) -> Option<&'a T> {
         let earlier = left.len().saturating_sub(LATE_LEAVERS);
-        if unanswered < UNREACHABLE_AFTER || earlier == 0 {
+        if unanswered < UNREACHABLE_AFTER || left.is_empty() {
             return left[..left.len() - earlier].get(random.below(2 * LATE_LEAVERS));
         }
         // By turns: luck could pass over the only one in reach for many seconds.
         let turn = self.leavers_asked;
         self.leavers_asked += 1;
-        left.get([LATE_LEAVERS + turn / 2 % earlier, turn / 2 % LATE_LEAVERS][turn % 2])
+        let late = turn / 2 % (left.len() - earlier);
+        left.get([LATE_LEAVERS + turn / 2 % earlier.max(1), late][turn % 2])
     }
 
     /// The time between any two knocks at the neighbours, and between two at one, if we are to try them.

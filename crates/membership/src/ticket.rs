@@ -43,6 +43,13 @@ pub struct Ticket {
 /// How a ticket names the device that gave it out.
 pub(crate) type IssuerMark = [u8; 7];
 
+/// That, with the ticket's public half, so that anybody can test a device against it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Giver {
+    ticket: DeviceId,
+    pub mark: IssuerMark,
+}
+
 /// An address. Its port is left out if the one before has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum TicketAddress {
@@ -202,8 +209,9 @@ impl Ticket {
     }
 
     /// Who has given it out, if it admits anybody.
-    pub(crate) fn inviter(&self) -> Option<IssuerMark> {
-        (self.secret != TicketSecret::default()).then_some(self.device)
+    pub(crate) fn inviter(&self) -> Option<Giver> {
+        let admits = self.secret != TicketSecret::default();
+        admits.then(|| Giver { ticket: self.secret.key().device(), mark: self.device })
     }
 
     pub(crate) fn leads_to(&self, address: SocketAddr) -> bool {
@@ -219,6 +227,18 @@ impl Ticket {
     /// Leads to the same call, and opens nothing.
     pub(crate) fn without_secret(&self) -> Self {
         Self { secret: Default::default(), ..self.clone() }
+    }
+}
+
+impl Giver {
+    pub const NOBODY: Self = Self { ticket: DeviceId([0; 32]), mark: [0; 7] };
+
+    pub fn new(ticket: DeviceId, device: &DeviceId) -> Self {
+        Self { ticket, mark: mark(&ticket, device) }
+    }
+
+    pub fn is(&self, device: &DeviceId) -> bool {
+        mark(&self.ticket, device) == self.mark
     }
 }
 

@@ -1,13 +1,13 @@
 //! The ticket secrets that one peer holds. Views list only their public halves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time};
+use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time, ms};
 use muster_consensus::MAX_TICKETS;
 
 use crate::View;
-use crate::ticket::{IssuerMark, TicketSecret};
+use crate::ticket::{Giver, TicketSecret};
 use crate::tuning::PROBE_EVERY;
 
 /// The most cancelled tickets that are remembered.
@@ -16,18 +16,29 @@ const MAX_CANCELLED: usize = 8 * MAX_TICKETS;
 /// The public half of a ticket, and a revoked device that has never been given its secret.
 pub(crate) type Withheld = (DeviceId, DeviceId);
 
+/// How the public half of a ticket begins.
+type TicketStart = [u8; 6];
+/// Cancelled tickets, each with the milliseconds since then, if that is known.
+pub(crate) type Cancels = BTreeMap<TicketStart, Option<u32>>;
+
 #[derive(Default)]
 pub(crate) struct TicketBook {
     /// In the order in which they were learned.
     held: Vec<(TicketSecret, Identity)>,
     /// Who gave the person their last ticket, in this call or a relative.
-    pub inviter: Option<IssuerMark>,
+    pub inviter: Option<Giver>,
     /// Those of our proposals for the next view.
     proposed: Vec<TicketSecret>,
     /// The public halves of those that the newest view has open.
     listed: Vec<DeviceId>,
     /// The same of those that this call, or a relative that we come from, has cancelled.
     cancelled: Vec<DeviceId>,
+    /// Those that members of this call have named as cancelled, with a secret that they gave us.
+    pub told_cancelled: Option<BTreeSet<TicketStart>>,
+    /// For some of either: a time, and how old the cancel was then.
+    cancel_ages: BTreeMap<TicketStart, (Time, Duration)>,
+    /// The person had a seat by then, here or in a relative that they have come from.
+    pub entered_at: Option<Time>,
     /// Those who have been given a seat since, and have yet to be told of them.
     entrants: Vec<Incarnation>,
     /// What we have been told of the open ones, or know from drawing one.
@@ -110,6 +121,30 @@ impl TicketBook {
         }
     }
 
+    /// Notes that the tickets which `view` cancels, if any, were open until `now`.
+    pub fn time_cancel(&mut self, now: Time, view: &View) {
+        let closed = self.listed.iter().filter(|it| !view.tickets.contains(it));
+        for ticket in closed.filter(|it| !self.cancelled.contains(it)) {
+            self.cancel_ages.insert(start_of(ticket), (now, Duration::ZERO));
+        }
+    }
+
+    pub fn handle_cancels(&mut self, now: Time, cancels: Cancels) {
+        let cancels = cancels.iter().take(2 * MAX_CANCELLED);
+        self.told_cancelled = Some(cancels.clone().map(|(ticket, _)| *ticket).collect());
+        for (ticket, age) in cancels.filter_map(|(ticket, age)| Some((*ticket, (*age)?))) {
+            self.cancel_ages.entry(ticket).or_insert((now, ms(age.into())));
+        }
+    }
+
+    pub fn aged(&self, now: Time, tickets: impl Iterator<Item = TicketStart>) -> Cancels {
+        let age = |ticket: &TicketStart| {
+            let (at, then) = self.cancel_ages.get(ticket)?;
+            (now - *at + *then).as_millis().try_into().ok()
+        };
+        tickets.map(|it| (it, age(&it))).collect()
+    }
+
     /// Whether `relative` has a ticket open that we know to be cancelled.
     pub fn is_reopened_by(&self, relative: &View) -> bool {
         relative.tickets.iter().any(|ticket| self.cancelled.contains(ticket))
@@ -133,6 +168,7 @@ impl TicketBook {
     /// Takes the secrets of an earlier call, as older than our own.
     pub fn inherit(&mut self, earlier: &Self) {
         self.note_cancelled(&earlier.cancelled);
+        self.entered_at = earlier.entered_at.or(self.entered_at);
         self.inviter = self.inviter.or(earlier.inviter);
         let own = std::mem::replace(&mut self.held, earlier.held.clone());
         own.into_iter().for_each(|(secret, _)| self.learn(secret));
@@ -152,4 +188,8 @@ impl TicketBook {
             tries
         })
     }
+}
+
+pub(crate) fn start_of(ticket: &DeviceId) -> TicketStart {
+    *ticket.0.first_chunk().expect("a key is longer")
 }

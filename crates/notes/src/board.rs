@@ -269,7 +269,7 @@ impl Board {
         let is_cancelled = note.body.can_stand() && self.check_cancels(&note);
         let over = is_cancelled || note.body.can_stand() && self.held.values().any(ends_it);
         // One that was over before we came is no news.
-        let is_bygone = is_cancelled && !note.is_for(&self.me);
+        let is_bygone = is_cancelled && !note.names(&self.me);
         let is_news = !(is_bygone || over && self.has_standing_like(&note));
         let is_told = !matches!(note.body, Body::Text(_));
         if is_told && is_news {
@@ -408,8 +408,10 @@ impl Board {
 
     /// Whoever was given a text or a roll call outside its readers passes it to nobody.
     fn first_marks(&self, note: &Note) -> Marks {
-        let passes = note.author == self.me || note.is_for(&self.me) || note.body.is_urgent();
+        let is_ours = note.author == self.me;
+        let passes = is_ours || note.names(&self.me) || note.body.is_urgent();
         let owed = note.readers().filter(|device| passes && **device != self.me);
+        let owed = owed.chain(note.withheld().filter(|_| is_ours));
         Marks { owed: owed.copied().collect(), ..Marks::default() }
     }
 

@@ -42,7 +42,8 @@ pub struct Content<D = Devices> {
     pub stamp: i64,
     /// Tells equal notes apart.
     pub(crate) salt: ([u8; 8], u32),
-    /// Its readers, by the author's earlier text that each must have first.
+    /// Its readers, by the author's earlier text that each must have first. After an empty set come
+    /// those from whom it is [withheld](Content::withheld).
     pub(crate) readers: Vec<(Option<NoteId>, D)>,
     /// The author's alerts or roll calls that stand no longer.
     pub ends: Vec<NoteId>,
@@ -179,12 +180,26 @@ impl Content {
         }
     }
 
-    /// Those whom it was written for.
+    /// Those whom it was written for, and to whom any of them may pass it.
     pub fn readers(&self) -> impl Iterator<Item = &DeviceId> {
-        self.readers.iter().flat_map(|(_, devices)| devices)
+        self.open_sets().flatten()
+    }
+
+    /// Those whom it was written for, if its author finds that they may hear it. Nobody else can know that.
+    pub(crate) fn withheld(&self) -> impl Iterator<Item = &DeviceId> {
+        self.readers.iter().skip(self.open_sets().count()).flat_map(|(_, devices)| devices)
     }
 
     pub(crate) fn is_for(&self, device: &DeviceId) -> bool {
+        self.open_sets().any(|devices| devices.contains(device))
+    }
+
+    fn open_sets(&self) -> impl Iterator<Item = &Devices> {
+        self.readers.iter().map(|(_, devices)| devices).take_while(|it| !it.is_empty())
+    }
+
+    /// Whether it is for `device`, or withheld from it.
+    pub(crate) fn names(&self, device: &DeviceId) -> bool {
         self.readers.iter().any(|(_, devices)| devices.contains(device))
     }
 

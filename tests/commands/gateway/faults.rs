@@ -253,7 +253,7 @@ fn a_speaker_is_told_of_talk_that_a_busy_frequency_has_kept_off_the_air() {
     until_listeners_are(&ann, 1);
     (0..30).for_each(|_| gateway.receive_tune());
     gateway.becomes("receiving");
-    say_tune(&ann, "Ops");
+    let _message = begin_tune(&ann);
     gateway.becomes("dropped");
     assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Radio");
 }
@@ -283,8 +283,10 @@ fn a_speaker_is_told_of_waiting_talk_that_is_lost_with_the_gateway_or_its_rig() 
         until_listeners_are(&ann, 1);
         (0..10).for_each(|_| gateway.receive_tune());
         gateway.becomes("receiving");
-        say_tune(&ann, "Ops");
-        thread::sleep(Duration::from_secs(3));
+        let mut message = begin_tune(&ann);
+        message.until("message", |it| it["state"] == "playing");
+        // The tune, the 2 s in which any listener can be missed, and 3 s more.
+        thread::sleep(Duration::from_millis(2_200 + 2_000 + 3_000));
         if let Some(signal) = signal {
             gateway.process.signal(signal);
         } else {
@@ -315,4 +317,39 @@ fn a_gateway_does_not_key_while_the_last_one_s_keyer_may_still_let_go() {
     assert!(second.sounds().is_empty());
     drop(orders);
     second.becomes("transmitting");
+}
+
+/// A `say` that is not waited for, since it waits for the gateway.
+fn begin_tune(device: &Device) -> Process {
+    let tune = device.home.with_file_name("in.wav");
+    crate::sound::save_tune(&tune);
+    let mut say = device.run(&["say", tune.to_str().unwrap()]);
+    say.next("message");
+    say
+}
+
+/// Has Ann say two messages in a row to a gateway whose frequency is busy for so many `tunes`.
+fn say_to_a_busy_gateway(tunes: usize, check: impl Fn(&Gateway, &mut Process)) {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = ops(&ann);
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    until_listeners_are(&ann, 1);
+    (0..tunes).for_each(|_| gateway.receive_tune());
+    gateway.becomes("receiving");
+    for mut say in [&ann; 2].map(begin_tune) {
+        check(&gateway, &mut say);
+    }
+}
+
+#[test]
+fn a_message_fails_if_its_only_listener_is_a_gateway_that_drops_it_later() {
+    say_to_a_busy_gateway(40, |_, say| drop(say.fails(12, "unreachable")));
+}
+
+#[test]
+fn a_message_that_waits_at_a_gateway_is_said_once_it_is_aired() {
+    say_to_a_busy_gateway(8, |gateway, say| {
+        assert_eq!(say.exit(), 0);
+        assert!(!gateway.sounds().is_empty(), "nothing has been aired");
+    });
 }

@@ -234,6 +234,7 @@ fn describe_trace(trace: &Trace) -> (Detail, String) {
             (Detail::Peers, format!("voted for {} in round {round} of seat {seat}", short(view)))
         }
         Trace::Scouts(call) => (Detail::Views, format!("scouts {call:.4}")),
+        Trace::Agrees(subject) => (Detail::Peers, format!("says yes to expelling {subject:.8}")),
         Trace::Incarnation(it) => (Detail::Peers, format!("is incarnation {it:.8}")),
         Trace::SpeakerSecret(view, ..) => {
             (Detail::Peers, format!("has a speaker's key for view {view}"))

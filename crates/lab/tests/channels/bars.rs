@@ -188,7 +188,8 @@ fn newcomers_with_one_persons_bar() -> Incident {
 fn devices_that_were_only_shown_a_bar_expel_nobody_until_the_people_have_said_yes() {
     let mut site = newcomers_with_one_persons_bar();
     assert!(!bars(&mut site, 1, 0) && site.all_hear("0-2"));
-    site.vote("1,2", true).becomes_call_of("1-7", 10_000);
+    assert!(!bars(site.vote("1,2,4", true).advance(10_000), 1, 0), "four of eight have expelled");
+    site.vote("5", true).becomes_call_of("1-7", 10_000);
 }
 
 #[test]
@@ -260,16 +261,4 @@ fn one_person_expels_nobody_by_ranking_first_in_a_merge() {
     }
     assert_eq!(site.show_lan("0-7", 0).heal().advance(30_000).members(0).len(), 8);
     site.vote("1-4", false).becomes_call_of("0-7", 3_000);
-}
-
-#[test]
-fn a_card_holder_finds_the_guests_whom_it_has_left_on_a_channel() {
-    let mut site = Incident::by_hand(3);
-    open(site.issue_cards("0", &[MED]).show_lan("0-2", 0), 0);
-    let ticket = site.invite(0);
-    hang_up(site.join("1,2", &ticket).becomes_call_of("0-2", 3_000), &[0]);
-    site.join_channel("0", MED, WithCompany).advance(15_000);
-    muster_known::issue("Guests alone are not found", "is apart", || {
-        assert!(site.hears(1, 0), "it is apart from them");
-    });
 }

@@ -6,6 +6,8 @@ mod bars;
 mod doors;
 mod drills;
 mod former;
+mod guests;
+mod guests_alone;
 mod left_out;
 mod meetings;
 mod opening;

@@ -56,3 +56,14 @@ fn somebody_who_takes_back_a_hang_up_can_void_a_heading() {
     });
     end.recv_timeout(std::time::Duration::from_secs(600)).expect("the run ends");
 }
+
+/// About one seed in three shows it.
+#[test]
+fn nobody_is_dropped_once_multicast_has_returned() {
+    muster_known::issue("Calls stay stuck or apart", "somebody in reach is dropped", || {
+        for seed in 1..=24 {
+            let report = crate::play(crate::load("multicast_returns_behind_a_queue", Some(seed)));
+            assert!(report.false_evictions == 0, "seed {seed}: somebody in reach is dropped");
+        }
+    });
+}

@@ -1,5 +1,8 @@
 //! Each person has one answer to a question, and a question has one end.
 
+mod merges;
+mod restarts;
+
 use muster_lab::sim::Incident;
 use muster_node::{Event, Peer, Poll};
 
@@ -287,13 +290,17 @@ fn an_outage_of_the_noes_expels_nobody() {
 
 #[test]
 fn nor_does_that_of_the_undecided_spare_anybody() {
-    let mut call = call_of(5, 5);
-    move_to_expel(&mut call, 0, 4);
-    call.vote("1", true).vote("2", false).advance(500).make("3", "kill").advance(4_000);
-    call.restart("3", "intact").advance(4_000);
-    muster_known::issue("A vote does not wait for the undecided", "is over", || {
-        assert!(!polls(&mut call, 3).is_empty(), "the vote is over");
-    });
+    for no_after_ms in [0, 4_000] {
+        let mut call = call_of(5, 5);
+        move_to_expel(&mut call, 0, 4);
+        call.vote("1", true).advance(500).make("3", "kill");
+        call.advance(no_after_ms).vote("2", false).advance(20_000);
+        assert!(
+            !polls(call.restart("3", "intact").advance(4_000), 3).is_empty(),
+            "the vote is over"
+        );
+        call.vote("3", true).becomes_call_of("0-3", 3_000);
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod scouts;
 #[path = "../seeds/mod.rs"]
 mod seeds;
 mod sweep;
+mod tickets;
 
 use muster_lab::sim::Incident;
 use muster_node::{Body, Origin};

@@ -40,6 +40,21 @@ fn guests_are_warned_of_a_revoked_device_that_is_out_of_reach() {
     }
 }
 
+/// What it plays on waking is its backlog.
+#[test]
+fn a_stall_gets_a_revoked_device_nothing_from_after_the_warning() {
+    for (stalled, before) in [("1", 0), ("1", 400), ("1,3", 400), ("1", 880)] {
+        let mut call = with_guests(5, 5);
+        revoke(call.make(stalled, "pause").advance(before), 0, LOST);
+        call.within(1_000, |it| {
+            it.command(2, |peer, _, id| !peer.revoked_listeners(id).is_empty())
+        });
+        let in_flight = call.last_played_if_any(0, 2).unwrap() + 2;
+        call.advance(900 - before).make(stalled, "resume").advance(3_000);
+        assert!(call.last_played_if_any(LOST, 2) <= Some(in_flight) && call.hears(3, 2));
+    }
+}
+
 #[test]
 fn a_later_guest_is_warned_before_its_first_frame() {
     for is_away in [false, true] {
@@ -350,6 +365,17 @@ fn a_guest_who_has_regrouped_alone_since_merges_back() {
     let mut call = with_a_revoked_absentee();
     call.split(&["0,2,3", "4"]).advance(5_000).command(4, Peer::regroup).unwrap();
     call.advance(2_000).heal().becomes_call_of("0,2-4", 10_000);
+}
+
+#[test]
+fn no_regroup_cancels_a_ticket_from_after_the_revocation() {
+    for (regrouper, sides) in [(4, ["0,2,3", "4"]), (0, ["2-4", "0"])] {
+        let mut call = with_a_revoked_absentee();
+        let ticket = call.invite(2);
+        call.split(&sides).advance(5_000).command(regrouper, Peer::regroup).unwrap();
+        call.advance(2_000).heal().becomes_call_of("0,2-4", 10_000).advance(20_000);
+        call.join("5", &ticket).within(3_000, |it| it.members(0).contains(&5));
+    }
 }
 
 #[test]

@@ -111,3 +111,80 @@ fn one_who_hangs_up_on_an_old_disk_does_not_take_itself_for_the_last_member() {
         call.advance(1_500).drop_nothing().within(5_000, |call| call.members(1) == [1]);
     });
 }
+
+/// The quorum may not shrink for a stranger, and in a call of even size it would.
+#[test]
+fn a_call_closes_though_a_revoked_member_is_back_on_a_copy_of_its_disk() {
+    for_seeds(0..8, |seed| {
+        let lost = 2 + seed as usize % 4;
+        let (all, rest) = (format!("0-{lost}"), format!("0-{}", lost - 1));
+        let mut call = Incident::by_hand_with(lost + 1, &format!("seed = {seed}"));
+        let ticket = call.issue_cards(&all, &[]).start(0, false);
+        call.join(&format!("1-{lost}"), &ticket).becomes_call_of(&all, 3_000).advance(3_000);
+        let card = call.operate(lost, |peer, _| peer.card().cloned()).unwrap();
+        let notice = call.authority().revoke(card.credential());
+        call.make(&all, "kill").restart(&rest, "intact");
+        (0..lost).for_each(|it| call.operate(it, |peer, _| peer.take_notices([notice.clone()])));
+        let overheard = |call: &mut Incident| {
+            Vec::from_iter((0..lost).map(|speaker| call.last_played_if_any(lost, speaker)))
+        };
+        let before = overheard(call.restart(&lost.to_string(), "copied"));
+        call.advance(500).becomes_call_of(&rest, 4_000);
+        assert_eq!(overheard(call.advance(3_000)), before);
+        assert!(call.is_call_of(&rest));
+    });
+}
+
+#[test]
+fn a_call_closes_though_two_copies_of_one_member_take_turns_to_be_heard() {
+    for_seeds(0..6, |seed| {
+        let mut call = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 100"));
+        let ticket = call.issue_cards("0-4", &[]).start(0, false);
+        call.join("1-4", &ticket).becomes_call_of("0-4", 5_000).advance(1_000);
+        call.make("0-4", "kill").restart("0-3", "intact").restart("4", "copied").copy_home(4, 5);
+        call.advance(500).within(4_000, |call| call.all_hear("0-3"));
+    });
+}
+
+/// Whoever has signed a roll as having left can have no vote in any successor of that view.
+#[test]
+fn a_leader_who_has_signed_as_having_left_and_asks_again_founds_no_call_that_needs_its_vote() {
+    for_seeds(0..6, |seed| {
+        let (mut call, ticket) = crate::disks::call_of(2, seed);
+        call.make("0,1", "kill").restart("0", "intact").command(0, Peer::leave).unwrap();
+        let closed = call.make("1", "snapshot").restart("1", "intact").calls(1);
+        call.within(3_000, |call| call.calls(1) != closed);
+        call.drop_datagrams(|_, _, _| true).restart("0", "intact").restart("1", "old");
+        call.advance(100).join("0", &ticket);
+        call.advance(3_000).drop_nothing().becomes_call_of("0,1", 5_000);
+    });
+}
+
+/// Peer 3 hung up just before, and is the only one who has kept its address.
+#[test]
+fn a_call_closes_though_its_members_meet_only_somebody_who_waits_for_a_seat() {
+    for_seeds(0..6, |seed| {
+        let (mut call, ticket) = crate::disks::call_of(4, seed);
+        call.command(3, Peer::leave).unwrap();
+        call.within(1_000, |call| call.members(0) == [0, 1, 2]);
+        call.advance(15).make("0-2", "kill").join("3", &ticket).make("0-2", "move");
+        call.restart("0-2", "intact").advance(500);
+        call.within(6_000, |call| call.all_hear("0-2") && call.hears(3, 0));
+    });
+}
+
+#[test]
+fn nor_do_many_such_members_keep_the_one_who_can_found_it_waiting() {
+    for_seeds(0..3, |seed| {
+        let (mut call, ticket) = crate::disks::call_of(10, seed);
+        let ticket =
+            call.join("10,11", &ticket).becomes_call_of("0-11", 2_000).advance(1_000).invite(11);
+        call.make("0-11", "kill").restart("1-11", "intact");
+        (1..10).for_each(|person| call.command(person, Peer::leave).unwrap());
+        let closed = call.restart("0", "intact").calls(0);
+        call.within(10_000, |call| call.calls(0) != closed);
+        call.drop_datagrams(|_, _, _| true).restart("1-11", "intact").restart("0", "empty");
+        call.advance(100).join("0-9", &ticket);
+        call.advance(3_000).drop_nothing().becomes_call_of("0-11", 8_000);
+    });
+}

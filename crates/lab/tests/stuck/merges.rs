@@ -1,7 +1,7 @@
 //! A merge takes everybody along, and nobody before their call has voted.
 
 use muster_lab::sim::Incident;
-use muster_node::Peer;
+use muster_node::{Peer, Ticket};
 
 use crate::disks::{HANGS, call_of, set_disk};
 use crate::seeds::for_seeds;
@@ -104,4 +104,50 @@ fn a_call_soon_stays_if_its_guide_is_lost_or_is_cut_off_from_the_winner() {
         }
         call.within(6_000, |call| heading(call).is_none());
     });
+}
+
+/// Peer 1 has an old disk and a new address, so its call is a sibling of the one that peer 0 is in.
+#[test]
+fn a_frozen_successor_is_offered_a_sibling_that_knocks_from_a_new_address() {
+    for_seeds(0..6, |seed| {
+        let (mut call, _) = call_of(2, seed);
+        call.make("1", "snapshot")
+            .restart("0", "intact")
+            .advance(500)
+            .becomes_call_of("0,1", 3_000);
+        call.advance(16_000).split(&["0", "1"]).make("1", "move").restart("1", "old");
+        call.advance(3_000).command(1, Peer::regroup).unwrap();
+        call.show_lan("0,1", 0)
+            .heal()
+            .within(3_000, |call| call.status(0).unwrap().regroup_offer == call.calls(1).pop());
+    });
+}
+
+/// Peer 0 closes a past view of itself alone, and has just been given a new seat in the call that went on.
+fn on_the_way_back(seed: u64) -> (Incident, Ticket) {
+    let mut call = Incident::by_hand_with(2, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+    let ticket = call.start(0, false);
+    call.advance(100).make("0", "snapshot").join("1", &ticket).becomes_call_of("0,1", 1_000);
+    call.command(0, Peer::leave).unwrap();
+    let ticket = call.advance(2_000).invite(1);
+    call.restart("0", "old").advance(100).join("0", &ticket);
+    call.within(2_000, |call| call.members(1) == [0, 1]);
+    (call, ticket)
+}
+
+#[test]
+fn one_who_hangs_up_on_its_way_back_to_a_call_and_asks_again_keeps_its_vote_there() {
+    for_seeds(0..6, |seed| {
+        let (mut call, ticket) = on_the_way_back(seed);
+        call.command(0, Peer::leave).unwrap();
+        call.advance(seed * 10).join("0", &ticket).advance(500).becomes_call_of("0,1", 3_000);
+    });
+}
+
+#[test]
+fn but_it_seals_nothing_under_that_key_if_it_has_lost_the_call_since() {
+    let (mut call, ticket) = on_the_way_back(1);
+    call.command(0, Peer::leave).unwrap();
+    call.advance(15).split(&["0", "1"]).advance(3_000).join("0", &ticket);
+    assert!((0..30).all(|_| !call.advance(200).speaks(0)), "it speaks under an old key");
 }

@@ -5,12 +5,23 @@ use muster_node::Peer;
 
 use crate::{bars, call_by_hand, move_to_expel};
 
-/// Peer 2 holds three yeses of four against peer 4.
-fn late_yes() -> Incident {
+/// Peer 2 has just come to hold three yeses of four against peer 4. The others did not wait for it, since
+/// a newcomer's no had left no majority to be had.
+pub fn just_too_late() -> Incident {
     let mut call = call_by_hand(5);
     move_to_expel(&mut call, 0, 4);
-    call.vote("1", true).advance(1_000).split(&["0,1,3,4", "2"]).advance(4_000);
-    call.vote("3", false).advance(7_000).vote("2", true).advance(3_000);
+    let ticket =
+        call.vote("1", true).advance(1_000).split(&["0,1,3-5", "2"]).advance(4_000).invite(0);
+    call.join("5", &ticket).advance(2_000).vote("3,5", false).advance(1_000);
+    assert_eq!(call.status(0).unwrap().polls, [], "the vote is not lost");
+    call.command(5, Peer::leave).unwrap();
+    call.advance(6_000).vote("2", true);
+    call
+}
+
+fn late_yes() -> Incident {
+    let mut call = just_too_late();
+    call.advance(3_000);
     call
 }
 

@@ -1,7 +1,9 @@
 //! Alerts and texts among faults. The checker judges each run too.
 
+mod ended;
 mod lost;
 mod missing;
+mod withheld;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -31,6 +33,10 @@ fn texts(call: &mut Incident, peer: usize) -> Vec<String> {
 
 fn count(call: &mut Incident, author: usize) -> (usize, usize) {
     held(call, author, |it| Some(it.count()))[0]
+}
+
+fn write(call: &mut Incident, author: usize, body: Body) {
+    call.command(author, |peer, now, id| peer.write_note(now, id, (body, 0), None)).unwrap();
 }
 
 fn camp_of_30() -> Incident {

@@ -344,7 +344,8 @@ fn the_yeses_of_a_lost_vote_do_not_count_in_a_later_one_that_a_blackout_cuts_sho
     for askers_are_back in [false, true] {
         let mut call = call_by_hand(5);
         move_to_expel(&mut call, 0, 4);
-        call.vote("1", true).advance(500).make("0,1", "kill").vote("2", false).advance(6_000);
+        call.vote("1", true).advance(500).make("0,1", "kill").vote("2,3", false).advance(6_000);
+        assert_eq!(call.status(2).unwrap().polls, [], "the first vote is not lost");
         for forgetful in ["2", "3", "4"] {
             call.restart(forgetful, "intact").advance(100).becomes_call_of("2-4", 5_000);
         }
@@ -354,7 +355,7 @@ fn the_yeses_of_a_lost_vote_do_not_count_in_a_later_one_that_a_blackout_cuts_sho
         move_to_expel(call.advance(500), 2, 4);
         call.advance(500).make("0-4", "kill").restart("0-4", "intact").advance(20_000);
         assert!(call.is_call_of("0-4"), "peer 4 is out");
-        assert!(call.status(3).unwrap().polls.iter().all(|poll| poll.yes == 1));
+        assert_eq!(Vec::from_iter(call.status(3).unwrap().polls.iter().map(|it| it.yes)), [1]);
     }
 }
 
@@ -407,10 +408,8 @@ fn of_two_who_vote_each_other_out_beside_a_full_disk_the_one_who_stays_hears_aga
 #[test]
 fn a_yes_given_out_of_range_does_not_carry_a_vote_that_was_lost_meanwhile() {
     for away_ms in [3_000, 320_000] {
-        let mut call = call_by_hand(5);
-        move_to_expel(&mut call, 0, 4);
-        call.vote("1", true).advance(1_000).split(&["0,1,3,4", "2"]).advance(4_000);
-        call.vote("3", false).advance(7_000).vote("2", true).advance(away_ms).heal();
+        let mut call = crate::lost_votes::just_too_late();
+        call.advance(away_ms).heal();
         assert!(call.advance(10_000).is_call_of("0-4"), "after {away_ms} ms");
         assert!(call.advance(310_000).is_call_of("0-4"), "it is expelled after {away_ms} ms");
     }

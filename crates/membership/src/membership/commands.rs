@@ -13,7 +13,7 @@ use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
-use crate::{CommandError, Name, PollId, Ticket, View};
+use crate::{CommandError, Motion, Name, PollId, Ticket, Trace, View};
 
 /// How many members tell an entrant of the cancelled tickets.
 const BRIEFERS: usize = 2;
@@ -144,6 +144,9 @@ impl Membership {
             return Err(CommandError::Revoked);
         }
         let signature = question.answer(self.call, yes, &self.who.identity);
+        if yes && question.motion == Motion::Expel && self.tried_from.is_some() {
+            self.trace(Trace::Agrees(question.subject));
+        }
         self.polls.answer(id, self.me.0, (yes, signature));
         self.stirred = true;
         Ok(())
@@ -191,7 +194,12 @@ impl Membership {
             && self.warning_of(&asker.0).is_none()
             && withheld.iter().all(|(_, device)| *device != asker.0);
         if let Some(secret) = self.tickets.open(view).filter(|_| may_invite) {
-            self.send(now, net, asker.1, Message::Ticket(secret.clone(), withheld));
+            self.send(
+                now,
+                net,
+                asker.1,
+                Message::Ticket(secret.clone(), (withheld, self.cancels(now))),
+            );
         }
     }
 

@@ -99,9 +99,12 @@ impl Membership {
                 net.note(now, Fact::InCamp(passenger.1, true));
                 let key = net.convene(now);
                 match self.briefing(view) {
-                    None => self.send(now, net, passenger.1, Message::Board(key)),
-                    Some(first) => {
-                        self.send_parcel(now, net, passenger.1, &[first, Message::Board(key)])
+                    first if first.is_empty() => {
+                        self.send(now, net, passenger.1, Message::Board(key))
+                    }
+                    mut parcel => {
+                        parcel.push(Message::Board(key));
+                        self.send_parcel(now, net, passenger.1, &parcel)
                     }
                 }
             }

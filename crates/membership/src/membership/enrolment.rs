@@ -271,7 +271,10 @@ impl Membership {
             }
             Papers::Warned(subjects) => return self.handle_warned(from, &subjects),
             Papers::WhoseGuest => return self.name_host(now, net, from),
-            Papers::GuestOf(host) => return self.handle_host(device, host),
+            Papers::GuestOf(invited) => return self.handle_host(device, invited),
+            Papers::Carded(carded) => return self.handle_carded(device, carded),
+            Papers::WhoGave(giver) => return self.name_giver(now, net, (device, from), giver),
+            Papers::Gave(line) => return self.handle_giver(device, line),
             Papers::Share(share) => return self.handle_share(now, net, (device, from), share),
             Papers::Shared(summary, wanted) => {
                 return self.handle_shared(now, net, from, (summary, wanted));
@@ -314,6 +317,9 @@ impl Membership {
             | Papers::Warned(_)
             | Papers::WhoseGuest
             | Papers::GuestOf(_)
+            | Papers::Carded(_)
+            | Papers::WhoGave(_)
+            | Papers::Gave(_)
             | Papers::Share(_)
             | Papers::Shared(..)
             | Papers::NoCard => {}

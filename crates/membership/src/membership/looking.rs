@@ -102,6 +102,13 @@ impl Membership {
                 if !has_post {
                     field.others = neighbours.ranked();
                     asked.extend(field.others);
+                    // A sibling does not answer at our own gate.
+                    if self.parent().is_some() {
+                        self.finder
+                            .lookout
+                            .relatives(self.call)
+                            .for_each(|it| _ = asked.remove(&it));
+                    }
                     let named = self.invitation.ticket().into_iter().flat_map(Ticket::addresses);
                     let doors = self.notes.addresses.values().chain(neighbours.typed()).copied();
                     for door in doors.chain(named) {

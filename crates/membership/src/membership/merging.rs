@@ -3,6 +3,8 @@
 //! A member that has a seat in both branches proposes that, and is the *guide*. The view names a view of
 //! the other branch, so whoever has it, however late, can tell that branch from a forgery.
 
+mod escorting;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use muster_net::{Delivery, Net};
 use super::leaving::Intent;
 use crate::campaign::Campaign;
 use crate::membership::Membership;
-use crate::message::Message;
+use crate::message::{Escort, Message};
 use crate::tuning::REPEAT_EVERY;
 use crate::{Lead, Output, Ticket, View};
 
@@ -155,8 +157,9 @@ impl Membership {
         for seat in self.others_in_touch() {
             let is_barred = winner.view().is_some_and(|view| view.barred.contains(&seat.device));
             if !(is_there(seat.device) || is_barred || self.revoked(&seat.device)) {
-                let voucher = Some(Voucher::new(&key, &seat.device));
-                let word = Message::Merge(way.clone(), voucher);
+                let voucher = Voucher::new(&key, &seat.device);
+                let escort = Escort { voucher, cancels: winner.told_cancels(now) };
+                let word = Message::Merge(way.clone(), Some(escort));
                 net.send(now, &[seat.voice], Delivery::Reliable, &wire::encode(&word));
             }
         }
@@ -176,18 +179,19 @@ impl Membership {
         view: &View,
         sender: Holder,
         way: Ticket,
-        voucher: Option<Voucher>,
+        escort: Option<Escort>,
     ) {
         if view.seat_of(sender).is_none() || self.shuts_out(&sender.0) {
             return;
         }
-        let Some(voucher) = voucher.filter(|it| it.is_for(&self.me.0)) else {
+        let Some(Escort { voucher, cancels }) = escort.filter(|it| it.voucher.is_for(&self.me.0))
+        else {
             self.finder.handle_rally(now);
             // Whoever answers there is judged like anybody else.
             return way.addresses().take(1).for_each(|at| self.knock_soon(now, at));
         };
-        let is_new =
-            self.notes.vouchers.of(&voucher.ticket).is_none() && !self.has_come_uninvited();
+        let is_new = self.notes.vouchers.of(&voucher.ticket).is_none()
+            && self.may_go_along(now, cancels.as_ref());
         let lead = if is_new { Lead::Headed } else { Lead::Merge };
         if is_new {
             self.notes.vouchers.add(voucher);
@@ -224,6 +228,18 @@ impl Membership {
         Bars::Asking
     }
 
+    /// A scout's person is not asked, and its seat must not stand in the way of a majority. So it says yes
+    /// to a bar that it has, once the people have decided without it.
+    pub fn follow_the_people(&mut self) {
+        let Some(view) = self.view().filter(|_| self.tried_from.is_some()) else { return };
+        for question in self.polls.held_up_by_scouts(view) {
+            if self.remembered(|it| &it.barred).contains(&question.subject) {
+                // An error only says that we have answered before.
+                _ = self.answer_poll(question.id, true);
+            }
+        }
+    }
+
     /// Whether `winner` has room for all who are with us.
     pub fn fits_into(&self, winner: &Self) -> bool {
         let Some(winner) = winner.view() else { return false };
@@ -236,7 +252,9 @@ impl Membership {
     pub fn endangers(&self, relative: &View) -> bool {
         let listed = self.view().into_iter().flat_map(|view| view.tickets.iter().copied());
         let mut ours = listed.chain(self.tickets.keys().map(|key| key.device()));
-        let is_shared = ours.any(|it| relative.tickets.contains(&it));
-        (is_shared && !self.revoked_listeners().is_empty()) || self.tickets.is_reopened_by(relative)
+        let revoked = self.revoked_listeners();
+        let is_exposed = |ticket| revoked.iter().any(|it| !self.is_withheld(&(ticket, it.device)));
+        ours.any(|it| relative.tickets.contains(&it) && is_exposed(it))
+            || self.tickets.is_reopened_by(relative)
     }
 }

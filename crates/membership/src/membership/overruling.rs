@@ -1,53 +1,53 @@
 //! What a few have decided by themselves must not bind the rest at a merge, whichever branch ranks first.
 
+use muster_base::DeviceId;
+
 use super::Membership;
-use crate::{Memento, View, ViewNumber};
+use crate::View;
 
 impl Membership {
-    /// Notes if a relative's ticket has led our person here. That relative may have cancelled it by then.
-    pub(super) fn note_old_ticket(&mut self) {
-        if self.invitation.given().is_some_and(|it| it.call() != self.call)
-            && !self.disk.has_record()
-        {
-            self.remember(self.me.0, Memento::LedTo(self.call));
-        }
+    /// Whether our bar on `device` is that of a few: a [rump](muster_consensus::Rump) has voted it, which
+    /// was no larger than `relative` is. Whoever has a seat in both counts for our person's side.
+    fn is_outweighed_by(&self, relative: &View, device: &DeviceId) -> bool {
+        self.view().is_some_and(|view| {
+            let is_theirs = |it| self.tried_from.is_some() || view.seat(it).is_none();
+            let people = relative.seats.iter().filter(|seat| is_theirs(&seat.device));
+            view.course.rump.is_outweighed(device, people.count())
+        })
     }
 
-    /// Whether nobody here has invited our person, so that their own ticket must admit them at a merge.
-    pub(super) fn has_come_uninvited(&self) -> bool {
-        self.remembered(|it| &it.led_to).contains(&self.call)
+    /// Whom `view` bars and `other` does not. The revoked need no bar, since members are warned of them.
+    fn bars_beyond(&self, view: &View, other: &View) -> Vec<DeviceId> {
+        let lacking = view.barred.iter().filter(|it| !other.barred.contains(it));
+        lacking.filter(|it| self.warning_of(it).is_none()).copied().collect()
     }
 
-    /// Whether a move into `relative` would let its fewer people expel one of ours, or admit somebody
-    /// about whom ours must be asked. An ancestor has decided with a majority of the call that we were in.
+    /// Whether a move into `relative` would bind our people by what a few have decided. So would it if fewer
+    /// than we are bar one of our members, or have admitted somebody about whom ours must be asked.
+    /// An ancestor has decided with a majority of the call that we were in.
     pub fn would_be_overruled_by(&self, relative: &Self) -> bool {
         let Some((ours, theirs)) = self.view().zip(relative.view()) else { return false };
         let is_ours = |device| ours.seat(device).is_some() || ours.dropped(device);
         let others =
             Vec::from_iter(theirs.seats.iter().filter(|it| ours.seat(&it.device).is_none()));
         let voters = ours.seats.iter().filter(|it| !theirs.barred.contains(&it.device));
-        let expels =
-            theirs.barred.iter().any(|it| ours.seat(it).is_some() && self.warning_of(it).is_none());
+        let bars = self.bars_beyond(theirs, ours);
+        let expels = bars.iter().any(|it| ours.seat(it).is_some());
         let admits = ours.charter.ask && others.iter().any(|it| !is_ours(&it.device));
-        (expels || admits)
-            && others.len() < voters.count()
+        (bars.iter().any(|it| relative.is_outweighed_by(ours, it))
+            || (expels || admits) && others.len() < voters.count())
             && !(theirs.charter.ancestors.is_empty() || self.descends_from(relative.call))
     }
 
-    /// Whether the last expulsion was this call's first step, and all here but one have come since.
-    /// Such a bar keeps no newcomer from a `relative` that seats the barred already, and no lone voter from one that does not.
-    /// Nor do those of the revoked, of whom its members are warned.
+    /// Whether we may lead this branch into `relative` before that has all its bars: only if a few voted them.
+    /// Even then one of those voters takes nobody along, and does not go to the barred.
     pub fn may_leave_its_bars_for(&self, relative: &View) -> bool {
         self.view().is_some_and(|view| {
-            let (since, hearsay) = (view.course.since, self.remembered(|it| &it.hearsay));
-            let is_shut_out = |it| relative.barred.contains(it) || self.warning_of(it).is_some();
-            view.barred.iter().all(is_shut_out)
-                || since == ViewNumber(2)
-                    && view.seats.iter().filter(|seat| seat.since <= since).count() <= 1
-                    && view.barred.iter().all(|it| match relative.seat(it) {
-                        Some(_) => hearsay.contains(it),
-                        None => view.seats.len() == 1,
-                    })
+            self.bars_beyond(view, relative).iter().all(|device| {
+                let goes_alone = view.seats.len() == 1 && relative.seat(device).is_none();
+                self.is_outweighed_by(relative, device)
+                    && (goes_alone || self.remembered(|it| &it.hearsay).contains(device))
+            })
         })
     }
 }

@@ -10,26 +10,42 @@ use serde::{Deserialize, Serialize};
 
 use super::Membership;
 use crate::message::Message;
-use crate::polls::{Opinion, PollNews, Sending, is_done};
+use crate::polls::{Asking, Occasion, Opinion, PollNews, Sending, is_done};
 use crate::presence::{Reach, has_quorum};
 use crate::tuning::{FEW, POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
-use crate::{Event, MAX_MEMBERS, Motion, Seat, View};
+use crate::{Event, MAX_MEMBERS, Motion, Seat, View, ViewNumber};
 
 /// What a member says of a question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PollWord {
     /// The newcomer whom it is about still knocks.
     Knocks,
-    /// It stays open for this long at most. With the sender's answer, if it has one.
-    Open(Duration, Option<Opinion>),
+    /// It is open. With the sender's answer, if it has one.
+    Open(Standing, Option<Opinion>),
     /// The same, with the answer that the receiver has given, perhaps in an earlier life.
-    Yours(Duration, Opinion),
+    Yours(Standing, Opinion),
     /// The expulsion failed this long ago. With the noes, if they may lift a bar or the sender is its subject.
     Lost(Duration, Vec<(DeviceId, Signature)>),
     /// The sender's no to an expulsion that it saw fail this long ago.
     Refused(Duration, Signature),
     /// The sender has the expulsion open, and has not answered.
     Undecided,
+    /// As `Open` with no answer, from a scout: its person cannot be asked.
+    Scouted(Duration),
+    /// Is it open, from this occasion?
+    Whether(Occasion),
+    /// It is.
+    Still(Standing),
+}
+
+/// How an open question stands at a member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// The member's newest view.
+    view: ViewNumber,
+    /// It stays open for this long at most.
+    left: Duration,
+    asking: Asking,
 }
 
 impl Membership {
@@ -43,28 +59,52 @@ impl Membership {
         word: PollWord,
     ) {
         let (id, admits) = (question.id, question.motion == Motion::Admit);
+        self.follow_seat(view);
         match word {
             PollWord::Knocks => {
                 if admits && self.polls.open(now, question) {
                     self.polls.renew(now, id);
                 }
             }
-            PollWord::Open(..) if self.polls.long_lost_at(now, id).is_some() => {
+            PollWord::Open(..) | PollWord::Scouted(_)
+                if self.polls.long_lost_at(now, id).is_some() =>
+            {
                 if self.holds_the_tally(view) {
                     self.tell_of_loss(now, net, question, sender.1);
                 }
             }
             PollWord::Undecided => self.tell_of_loss(now, net, question, sender.1),
-            PollWord::Open(left, answer) => {
+            PollWord::Open(standing, answer) => {
                 // The noes of a lost vote are repeated, and must not put it to whoever has come since.
                 // And only a knock says that a newcomer is still there.
                 let is_echo = admits || answer.is_some_and(|(yes, _)| !yes);
-                if (!is_echo || self.polls.knows(id)) && self.open_poll(now, question, left) {
+                if (!is_echo || self.polls.knows(id))
+                    && self.take_standing(now, view, &sender.0, question, standing)
+                {
                     self.hear_member(question, sender, answer);
                 }
             }
-            PollWord::Yours(left, answer) => {
-                if !is_done(question, view) && self.open_poll(now, question, left) {
+            PollWord::Scouted(left) => {
+                if !admits && self.open_poll(now, question, left) {
+                    self.hear_member(question, sender, None);
+                    self.polls.note_asker(id, sender.0, true);
+                }
+            }
+            PollWord::Whether(occasion) => {
+                if self.polls.is_open_from(id, occasion) {
+                    let word = PollWord::Still(self.standing(now, view, question));
+                    self.send(now, net, sender.1, Message::Poll(question.clone(), word));
+                }
+            }
+            PollWord::Still(standing) => {
+                if !admits && !is_done(question, view) {
+                    self.take_standing(now, view, &sender.0, question, standing);
+                }
+            }
+            PollWord::Yours(standing, answer) => {
+                if !is_done(question, view)
+                    && self.take_standing(now, view, &sender.0, question, standing)
+                {
                     self.count_answer(question, self.me.0, answer);
                 }
             }
@@ -89,6 +129,29 @@ impl Membership {
                 }
             }
         }
+    }
+
+    fn standing(&self, now: Time, view: &View, question: &Question) -> Standing {
+        let left = self.polls.time_left(now, question.id, view);
+        Standing { view: view.number, left, asking: self.polls.asking(question.id, view) }
+    }
+
+    /// Opens a question on the word of `member`. One who has yet to learn of its seat cannot know how it stands.
+    fn take_standing(
+        &mut self,
+        now: Time,
+        view: &View,
+        member: &DeviceId,
+        question: &Question,
+        standing: Standing,
+    ) -> bool {
+        let is_open = view.seat(member).is_some_and(|seat| seat.since <= standing.view)
+            && self.open_poll(now, question, standing.left);
+        if is_open && *member != question.subject && !self.shuts_out(member) {
+            let is_listed = |it: &DeviceId| view.seat(it).is_some() || view.dropped(it);
+            self.polls.note_asking(question.id, standing.asking.only(is_listed));
+        }
+        is_open
     }
 
     fn close_as_lost(
@@ -155,7 +218,7 @@ impl Membership {
                 self.count_answer(question, member.0, answer);
                 self.polls.note_memory(question.id, member, answer.0);
             }
-            None => self.polls.note_asker(question.id, member.0),
+            None => self.polls.note_asker(question.id, member.0, false),
         }
     }
 
@@ -169,7 +232,7 @@ impl Membership {
     fn hand_answers_back(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let forgotten = self.others_in_touch().flat_map(|seat| {
             self.polls.forgotten_by((seat.device, seat.voice)).map(|(question, answer)| {
-                let word = PollWord::Yours(self.polls.time_left(now, question.id, view), answer);
+                let word = PollWord::Yours(self.standing(now, view, question), answer);
                 (seat.voice, Message::Poll(question.clone(), word))
             })
         });
@@ -221,12 +284,18 @@ impl Membership {
         }
     }
 
+    /// See [`crate::polls::Polls::follow_seat`].
+    fn follow_seat(&mut self, view: &View) {
+        let unsure = self.polls.follow_seat(view, &self.me.0);
+        self.shelve(unsure);
+    }
+
     pub(super) fn update_polls(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         let mut polls = std::mem::take(&mut self.polls);
         polls.strike_yeses(|member| self.has_no_say(member));
         self.polls = polls;
+        self.follow_seat(view);
         let seats = self.presence.seats();
-        self.polls.follow_seat(now, view, &self.me.0);
         // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
         let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
         let is_newest = level.count() >= view.majority();
@@ -260,9 +329,11 @@ impl Membership {
             if !first {
                 self.show_mandate(now, net, view, &question);
             }
+            let left = self.polls.time_left(now, question.id, view);
             let word = match self.polls.lost_at(question.id).zip(answer) {
                 Some((at, (_, no))) => PollWord::Refused(now - at, no),
-                None => PollWord::Open(self.polls.time_left(now, question.id, view), answer),
+                None if answer.is_none() && self.tried_from.is_some() => PollWord::Scouted(left),
+                None => PollWord::Open(self.standing(now, view, &question), answer),
             };
             let (message, seats) = (Message::Poll(question, word), view.seats.len());
             if seats <= FEW {

@@ -2,8 +2,10 @@
 //!
 //! A saved answer has no age. Its vote may have been lost while the device was off, and a later one
 //! may have the same id. So it is given again only on the leader's word that the question was open in one view:
-//! all its members recall that, or a majority who had not said no. A member who still counts an answer
-//! hands it back anyway.
+//! all its members recall that, or a majority who had not said no. While some member still has the question
+//! open, the [shelf] needs none of that.
+
+mod shelf;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,10 +19,10 @@ use muster_net::Net;
 use super::Membership;
 use crate::limits::MAX_POLLS;
 use crate::message::Message;
-use crate::polls::is_done;
+use crate::polls::{Asked, is_done};
 use crate::record::Expulsions;
 use crate::tuning::{POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
-use crate::{Event, Poll, PollId, SeatKey, View};
+use crate::{PollId, SeatKey, View};
 
 /// How often a peer that has its seat asks about the votes that it recalls, before it forgets them.
 const TRIES: u32 = 10;
@@ -39,12 +41,13 @@ pub(super) struct Recall {
     strangers: Vec<DeviceId>,
     /// Those of them who ran until then, and so would have seen a vote lapse.
     survivors: Vec<DeviceId>,
-    /// The answers that we have brought from there, until enough of its members are here.
-    brought: Vec<(PollId, bool)>,
+    /// The answers that we have brought along, each with [`Asked::among`], until enough members are here.
+    brought: Vec<(PollId, bool, usize)>,
     /// Who recalls each in each view, as far as they have told us, and whether they could still say yes.
     recalled_by: BTreeMap<(PollId, Digest), BTreeMap<DeviceId, bool>>,
     tries: u32,
     due: Time,
+    shelf: shelf::Shelf,
     /// When others are next shown the answers that they may have forgotten.
     pub hands_back_at: Time,
     /// When we next ask whether the votes that our person has not answered are over.
@@ -72,7 +75,17 @@ impl Membership {
     /// Takes up what the record says of `view`, its newest.
     pub(super) fn recall_expulsions(&mut self, view: &View) {
         let Expulsions { asked, decided } = self.notes.expulsions.clone();
+        // A record from before homes of format 8 has these alone.
+        let of_people = asked.iter().filter(|(question, _)| !question.upholds()).cloned();
+        let bare = of_people.map(|(question, ours)| Asked {
+            question,
+            ours,
+            asking: Default::default(),
+            among: view.seats.len(),
+        });
+        let votes = bare.chain(self.notes.asked.clone()).collect();
         self.recall = Recall { decided, ..Recall::new(asked, view) };
+        self.shelve(votes);
     }
 
     /// Gives again the answers to expulsions that are still open in the call that we come from.
@@ -83,6 +96,7 @@ impl Membership {
         let running = seats.filter(|it| view.seat_of((it.device, it.voice)).is_some());
         self.recall.survivors = running.map(|it| it.device).collect();
         self.note_leavers(earlier);
+        self.shelve(earlier.all_asked());
         // That call went on without us, and those who saw how its votes ended have restarted.
         let has_missed = |(call, at): &(_, Parting)| {
             *call == earlier.call && at.number > earlier.polls.last_seated_in()
@@ -95,7 +109,7 @@ impl Membership {
         for (question, answer) in earlier.polls.open_expulsions(&self.me.0) {
             let left = earlier.polls.time_left(now, question.id, view);
             if let Some(yes) = answer.filter(|_| self.take_up(now, &question, left)) {
-                self.recall.brought.push((question.id, yes));
+                self.recall.brought.push((question.id, yes, view.seats.len()));
             }
         }
     }
@@ -103,15 +117,17 @@ impl Membership {
     /// A few who go on alone could not have decided for the call that they were asked in. So their
     /// answers count again only in a list that is as long as a majority of that one.
     fn give_brought_answers(&mut self, view: &View) {
-        if 2 * view.seats.len() > self.recall.members.len() {
-            for (id, yes) in std::mem::take(&mut self.recall.brought) {
-                // An error only says that we have answered here before.
-                _ = self.answer_poll(id, yes);
-            }
+        let due = self.recall.brought.extract_if(.., |(.., among)| 2 * view.seats.len() > *among);
+        for (id, yes, _) in Vec::from_iter(due) {
+            // An error only says that we have answered here before.
+            _ = self.answer_poll(id, yes);
         }
     }
 
     pub(super) fn pursue_recall(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        self.tend_shelf(now, net, view);
+        // A later question can have the id of one that is over.
+        self.recall.brought.retain(|(id, ..)| self.polls.unanswered(*id, &self.me.0).is_some());
         self.give_brought_answers(view);
         let recall = &mut self.recall;
         recall.asked.retain(|(question, _)| {
@@ -125,7 +141,8 @@ impl Membership {
         if recall.asked.is_empty() || view.seat_of(self.me).is_none() || now < recall.due {
             return;
         } else if recall.tries == TRIES {
-            return self.give_up_recall(view);
+            (recall.asked, recall.decided, recall.basis) = Default::default();
+            return;
         }
         recall.tries += 1;
         // The leader may not have entered a successor yet.
@@ -135,27 +152,6 @@ impl Membership {
         for (question, ours) in recall.asked.clone() {
             let enough = (ours != Some(false) && question.subject != self.me.0).then_some(majority);
             self.send(now, net, leader, Message::Recall(question.id, basis, enough));
-        }
-    }
-
-    /// Tells the person of each vote that has not come back.
-    fn give_up_recall(&mut self, view: &View) {
-        for (question, mine) in std::mem::take(&mut self.recall).asked {
-            if !(question.upholds() || self.polls.knows(question.id)) {
-                let Question { id, motion, subject, name, .. } = question;
-                let (yes, no, needed, outcome) = (0, 0, view.majority(), Some(false));
-                self.emit(Event::Poll(Poll {
-                    id,
-                    motion,
-                    subject,
-                    name,
-                    yes,
-                    no,
-                    needed,
-                    mine,
-                    outcome,
-                }));
-            }
         }
     }
 
@@ -209,11 +205,16 @@ impl Membership {
 
     /// Opens a question from before, unless it has been carried out or finds no room.
     fn take_up(&mut self, now: Time, question: &Question, left: Duration) -> bool {
-        self.view().is_none_or(|view| !is_done(question, view))
-            && self.open_poll(now, question, left)
+        let is_open = self.view().is_none_or(|view| !is_done(question, view))
+            && self.open_poll(now, question, left);
+        if is_open {
+            self.unshelve(question.id);
+        }
+        is_open
     }
 
     pub(super) fn save_expulsions(&mut self) {
+        self.save_asked();
         let Some(view) = self.view() else { return };
         let (asked, decided) = (self.open_expulsions(view), self.decided(view).collect());
         let expulsions = Expulsions { asked, decided };

@@ -12,7 +12,7 @@ use super::{Close, Membership};
 use crate::message::{Answer, Message};
 use crate::record::RecordItem;
 use crate::trail::{Progress, Stage, Stretch, Tracker};
-use crate::{Absentee, Ending, Lead, Output, Trace, View, ViewNumber};
+use crate::{Absentee, Ending, Event, Lead, Output, Trace, View, ViewNumber};
 
 impl Membership {
     /// Gives `heir` our trail, and the way on from the `closed` view that `deed` makes.
@@ -199,11 +199,17 @@ impl Membership {
         {
             return;
         }
-        let proven = way.iter().scan(start.clone(), |view, stage| {
-            *view = stage.follow(view.clone())?;
-            Some(view.clone())
-        });
-        let Some(reached) = proven.last().filter(|it| *it != start) else { return };
+        let mut reached = start.clone();
+        for stage in way {
+            let Some(next) = stage.follow(reached.clone()) else { break };
+            let passages = stage.passages(std::mem::replace(&mut reached, next));
+            if !passages.is_empty() {
+                self.emit(Event::FilledIn(passages));
+            }
+        }
+        if reached == start {
+            return;
+        }
         if reached.barred.contains(&self.me.0) {
             return self.end(Ending::Expelled);
         } else if reached.call() != call {

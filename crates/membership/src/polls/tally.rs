@@ -6,6 +6,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Incarnation, Signature, Time};
 use muster_consensus::{MAX_BARRED, Question};
 
+use super::{Asked, Asking};
 use crate::tuning::{GUEST_LIFE, POLL_LIFE};
 use crate::{Motion, Poll, SeatIndex, View, ViewNumber};
 
@@ -19,10 +20,11 @@ pub(super) struct PollTally {
     pub known_to: BTreeMap<DeviceId, Incarnation>,
     /// Those who have restarted since their yes, and have yet to repeat it. They may have said no since.
     pub unrepeated: BTreeSet<DeviceId>,
-    /// Nobody is left who could say how it has ended. It is opened anew if it has not.
-    pub is_given_up: bool,
-    /// The members whose devices put the question, and leave the answer to the people.
-    pub askers: BTreeSet<DeviceId>,
+    /// What we have been told or have saved, besides the answers.
+    pub asking: Asking,
+    /// The members whose devices put the question, and leave the answer to the people. With each,
+    /// whether it is a scout, whose person is not asked.
+    pub askers: BTreeMap<DeviceId, bool>,
     pub opened_at: Time,
     /// The earliest that any member has given, so that no restart prolongs it.
     pub lapses_at: Time,
@@ -67,8 +69,8 @@ impl PollTally {
             answers: BTreeMap::new(),
             known_to: BTreeMap::new(),
             unrepeated: BTreeSet::new(),
-            is_given_up: false,
-            askers: BTreeSet::new(),
+            asking: Asking::default(),
+            askers: BTreeMap::new(),
             opened_at: now,
             lapses_at: now + POLL_LIFE,
             asked_at: now,
@@ -123,14 +125,28 @@ impl PollTally {
             && (self.stands() || self.said(view, true).count() >= self.needed(view))
     }
 
-    /// How many have given this answer and dropped out. They may yet come back.
-    fn away(&self, view: &View, answer: bool) -> usize {
-        self.answers.iter().filter(|(it, (yes, _))| *yes == answer && view.dropped(it)).count()
+    pub fn asks_people_to_expel(&self) -> bool {
+        self.closed.is_none() && self.question.motion == Motion::Expel && !self.question.upholds()
+    }
+
+    /// All that we know of it by name.
+    pub fn asking(&self, view: &View) -> Asking {
+        let mut asking = self.asking.clone();
+        asking.noes.extend(self.answers.iter().filter(|(_, (yes, _))| !yes).map(|it| it.0));
+        asking.awaited.extend(self.were_asked.keys().filter(|it| view.seat(it).is_none()));
+        asking.awaited.retain(|it| view.dropped(it) && !asking.noes.contains(it));
+        asking
+    }
+
+    pub fn to_save(&self, view: &View, me: &DeviceId) -> Asked {
+        let (question, asking) = (self.question.clone(), self.asking(view));
+        Asked { question, asking, ours: self.answer_of(me), among: view.seats.len() }
     }
 
     /// How many yeses carry it: a majority of `view`, and of the noes that are away.
     pub fn needed(&self, view: &View) -> usize {
-        let noes = if self.guards_a_bar() { 0 } else { self.away(view, false) };
+        let away = || self.asking(view).noes.iter().filter(|it| view.dropped(it)).count();
+        let noes = if self.guards_a_bar() { 0 } else { away() };
         (view.seats.len() + noes) / 2 + 1
     }
 
@@ -216,7 +232,7 @@ impl PollTally {
                 self.said(view, true).count() < view.majority() && self.is_refused(view, shut_out)
             }
             noes => {
-                let away = self.away(view, true);
+                let away = self.asking(view).awaited.len();
                 2 * (self.asked(view).count() - noes + away) <= view.seats.len() + away
             }
         }

@@ -69,12 +69,17 @@ impl Lives {
 
     /// Notes an heir for a closing of view `number`. False if that changes nothing.
     pub fn add_heir(&mut self, heir: Incarnation, number: ViewNumber) -> bool {
-        let is_new = self.renounced != Some(number) && !self.heirs.contains(&heir);
+        let is_new = !self.has_renounced(number) && !self.heirs.contains(&heir);
         if is_new {
             self.heirs.insert(0, heir);
             self.heirs.truncate(MAX_LIVES);
         }
         is_new
+    }
+
+    /// Whether we can take no seat in a successor of view `number`.
+    pub fn has_renounced(&self, number: ViewNumber) -> bool {
+        self.renounced == Some(number)
     }
 
     /// Gives up every heir to view `number`, those to come too. False if that changes nothing.

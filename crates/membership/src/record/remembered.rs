@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Name};
+use muster_consensus::Print;
 use serde::{Deserialize, Serialize};
 
-use crate::ViewNumber;
+use crate::{Invited, ViewNumber};
 
 /// What the device remembers of each channel or family of calls, by its gate or its oldest call.
 pub type ChannelBars = Arc<BTreeMap<CallId, Remembered>>;
@@ -31,8 +32,15 @@ pub struct Remembered {
     pub withheld: Vec<(DeviceId, DeviceId)>,
     /// Who has hung up in a relative, since the seat that this view of this call gave it.
     pub leavers: Vec<(DeviceId, CallId, ViewNumber)>,
-    /// Guests of the barred, and this device if it is anybody's guest, each with who invited it.
+    /// Guests whom a bar covers, each with its subject. From a home of format 7, each has its own
+    /// host instead, and this device may be among them.
     pub hosts: Vec<(DeviceId, DeviceId)>,
+    /// All the guests whom this device has judged, and itself if it is one.
+    pub guests: Vec<(DeviceId, Invited)>,
+    /// Those of the barred whom this device has seen a person have expelled, and from which call.
+    pub expulsions: Vec<(DeviceId, CallId)>,
+    /// The calls in which this device has left guests, each with the last view that it had there.
+    pub left_guests: Vec<(CallId, ViewNumber, Print)>,
     /// The calls that this device has entered on a relative's ticket.
     pub led_to: Vec<CallId>,
 }
@@ -74,4 +82,10 @@ pub enum Memento {
     GuestOf(Option<DeviceId>),
     /// See [`Remembered::led_to`].
     LedTo(CallId),
+    /// See [`Remembered::guests`].
+    Invited(Invited),
+    /// See [`Remembered::expulsions`].
+    ExpelledFrom(CallId),
+    /// See [`Remembered::left_guests`].
+    LeftGuests(CallId, ViewNumber, Print),
 }

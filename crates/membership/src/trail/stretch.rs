@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Archive;
 use crate::history::{Certified, Chain, History, Leg};
 use crate::limits::FAR_VIEWS;
-use crate::{Charter, View, ViewNumber};
+use crate::{Charter, Passage, View, ViewNumber};
 
 /// The most bytes of steps that a record keeps of one closed call. The archive has the earlier ones.
 const STRETCH_BYTES: usize = 56 * 1024;
@@ -130,6 +130,23 @@ fn may_see_off(change: &Change, device: &DeviceId) -> bool {
 }
 
 impl Stage {
+    /// Its steps from `view` on, for the log. No signature is checked.
+    pub fn passages(&self, mut view: Arc<View>) -> Vec<Passage> {
+        let mut passages = Vec::new();
+        for leg in &self.legs {
+            let (base, steps) = match leg {
+                Leg::Chain(chain) => (Some(view), &chain.steps),
+                Leg::Jump(changes, steps) => (changes.apply(&view).map(Arc::new), steps),
+            };
+            let after = base.as_ref().map(|it| it.number).unwrap_or_default();
+            let chain = Chain { after, base, steps: steps.clone() };
+            let Some(views) = History::replay(&chain, after, leg.last()) else { break };
+            passages.extend(views.passages());
+            view = views.view().clone();
+        }
+        passages
+    }
+
     /// The view that this proves to a peer that believes `view`.
     pub fn follow(&self, view: Arc<View>) -> Option<Arc<View>> {
         let fits = self.legs.first()?.needs() == Some(view.number);

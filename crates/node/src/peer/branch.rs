@@ -10,7 +10,7 @@ use muster_base::{CallId, DeviceId, Incarnation, Random, Time, ms};
 use muster_link::Links;
 use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{
-    Ending, Event, KeyEvent, Lead, Membership, Output, Passage, Trace, View, ViewNumber, Who,
+    Ending, Event, KeyEvent, Lead, Membership, Output, Trace, View, ViewNumber, Who,
 };
 use muster_net::LinkEvent;
 use muster_notes::Courier;
@@ -41,6 +41,8 @@ pub(super) struct Branch {
     pub is_forsaken: bool,
     /// They have been told that it has ended. It is held only for its vote.
     pub is_let_go: bool,
+    /// Its newest key, if it has had one.
+    key: Option<KeyAge>,
     /// The revoked who have been shown their notices, since we left them behind here.
     told: Vec<DeviceId>,
     /// Notices from its members, for the peer to collect.
@@ -48,7 +50,7 @@ pub(super) struct Branch {
     /// The bars of its newest view, until the peer has collected them.
     pub new_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
-    untold: Vec<(Time, Passage)>,
+    untold: Vec<(Time, Event)>,
     /// Whether anybody at this device can hear what it plays.
     pub listening: bool,
     /// Whether it is a trial whose people have yet to vote on our bars. We play none of them meanwhile.
@@ -79,6 +81,13 @@ pub(super) enum Role {
     },
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum KeyAge {
+    Present,
+    /// The person has moved on, and it is from before the peer tried to go back.
+    LeftBehind,
+}
+
 /// What the branches of one call have in common.
 #[derive(Default)]
 pub(super) struct Shared {
@@ -101,6 +110,7 @@ impl Branch {
             outlived: None,
             is_forsaken: false,
             is_let_go: false,
+            key: None,
             told: Vec::new(),
             learnt: Vec::new(),
             new_bars: None,
@@ -240,9 +250,11 @@ impl Branch {
         let hears = self.heard_as().filter(|_| !self.membership.awaits_press());
         self.audience.follow(now, hears);
         if !self.untold.is_empty() && self.is_shown() {
-            for (at, mut passage) in std::mem::take(&mut self.untold) {
-                passage.age = now - at;
-                actions.push_back(Action::Event(self.id(), Event::Committed(passage)));
+            for (at, mut event) in std::mem::take(&mut self.untold) {
+                if let Event::Committed(passage) = &mut event {
+                    passage.age = now - at;
+                }
+                actions.push_back(Action::Event(self.id(), event));
             }
         }
         self.take_in(now, shared, actions);
@@ -333,9 +345,14 @@ impl Branch {
     ) {
         match output {
             Output::Key(event) => {
-                // Even a view that we were only shown, or that ends the call.
-                if let KeyEvent::Certified(view) = &event {
-                    self.new_bars = Some(view.barred.clone());
+                match &event {
+                    // Even a view that we were only shown, or that ends the call.
+                    KeyEvent::Certified(view) => self.new_bars = Some(view.barred.clone()),
+                    KeyEvent::Keyed(..) if !self.membership.is_retired() => {
+                        self.key = Some(KeyAge::Present)
+                    }
+                    KeyEvent::Keyed(..) => self.key = Some(KeyAge::LeftBehind),
+                    _ => {}
                 }
                 self.audience.handle_key(now, &event);
                 self.give_key_to_courier(now, &event);
@@ -352,9 +369,11 @@ impl Branch {
             Output::Notice(notice) => self.learnt.push(notice),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
-            Output::Event(Event::Committed(passage)) if !self.is_shown() => {
+            Output::Event(event @ (Event::Committed(_) | Event::FilledIn(_)))
+                if !self.is_shown() =>
+            {
                 // Even a retired call can become the person's again.
-                self.untold.push((now, passage));
+                self.untold.push((now, event));
             }
             Output::Event(event) if self.is_shown() => {
                 shared.consent.note(now, &event);
@@ -377,6 +396,18 @@ impl Branch {
         }
         actions.push_back(Action::Event(self.id(), Event::Ended(Ending::Moved)));
         (self.role, self.is_let_go) = (Role::Tried(None), true);
+    }
+
+    /// Stops taking part, since the person has moved on.
+    pub fn retire(&mut self, now: Time) {
+        self.membership.retire(now, &mut self.links);
+        self.key = self.key.and(Some(KeyAge::LeftBehind));
+    }
+
+    /// Whether the person has been told that it has ended, and its key may no longer be the call's.
+    pub fn is_outdated(&self) -> bool {
+        let is_old = |key| key == KeyAge::LeftBehind || !self.membership.has_quorum();
+        self.is_let_go && self.key.is_some_and(is_old)
     }
 
     pub fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {

@@ -24,7 +24,9 @@ impl Peer {
         let is_position = matches!(body, Body::Position(_));
         let note =
             self.with_writer(call, stamp, !matches!(body, Body::Alert(_)), |board, mut it| {
-                it.readers.retain(|reader| only.is_none_or(|only| only.contains(reader)));
+                let is_meant = |reader: &DeviceId| only.is_none_or(|only| only.contains(reader));
+                it.readers.retain(is_meant);
+                it.withheld.retain(is_meant);
                 board.write(now, it, body)
             })?;
         if let Some(call) = self.shown(call).ok().filter(|_| is_position) {
@@ -94,8 +96,11 @@ impl Peer {
     ) -> R {
         let (identity, name, incarnation) =
             (&self.who.identity, &self.who.name, Incarnation(self.random.bytes()));
-        let (origin, readers) = (call.origin(), Default::default());
-        write(&mut self.board, Writer { identity, name, incarnation, origin, readers, stamp })
+        let (origin, (readers, withheld)) = (call.origin(), Default::default());
+        write(
+            &mut self.board,
+            Writer { identity, name, incarnation, origin, readers, withheld, stamp },
+        )
     }
 
     /// Takes the result of an [`Action::SaveNotes`].
@@ -161,10 +166,13 @@ impl Peer {
             return Err(NoteError::Unverified);
         }
         let seated = view.iter().flat_map(|view| &view.seats).map(|seat| seat.device);
-        let readers = seated.filter(|it| *it != me && branch.line().reaches(it)).collect();
+        let (others, line) = (seated.filter(|it| *it != me), branch.line());
+        let readers = others.clone().filter(|it| line.reaches(it)).collect();
+        let withheld = others.filter(|it| line.may_yet_reach(it)).collect();
         let (identity, name, incarnation) =
             (&self.who.identity, &self.who.name, links.incarnation());
-        let writer = Writer { identity, name, incarnation, origin: call.origin(), readers, stamp };
+        let writer =
+            Writer { identity, name, incarnation, origin: call.origin(), readers, withheld, stamp };
         write(&mut self.board, writer)
     }
 }

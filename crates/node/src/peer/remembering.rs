@@ -60,7 +60,10 @@ impl Peer {
                 first.clone().into_iter().chain([Memento::Missed(name)]).map(move |it| (device, it))
             });
             let mementos = cancelled.map(|it| (*it, Memento::Cancelled)).chain(missed);
-            (branch.membership.family(), Vec::from_iter(mementos))
+            (
+                branch.membership.family(),
+                Vec::from_iter(mementos.chain(branch.membership.way_back())),
+            )
         });
         for (gate, mementos) in Vec::from_iter(estates) {
             self.remember_mementos(gate, mementos);
@@ -138,6 +141,11 @@ impl Peer {
             Memento::LedTo(call) => held.led_to.contains(call),
             Memento::HungUp(call, since) => held.leavers.contains(&(*device, *call, *since)),
             Memento::GuestOf(host) => held.host_of(device) == *host,
+            Memento::Invited(how) => held.guests.iter().any(|it| (&it.0, &it.1) == (device, how)),
+            Memento::ExpelledFrom(call) => held.expulsions.contains(&(*device, *call)),
+            Memento::LeftGuests(call, at, print) => {
+                held.left_guests.contains(&(*call, *at, *print))
+            }
             Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
             Memento::Lacks(ticket) => held.withheld.contains(&(*ticket, *device)),
         };
@@ -148,6 +156,7 @@ impl Peer {
         match memento {
             Memento::Barred | Memento::Lifted | Memento::Hearsay => {
                 set(&mut held.barred, *device, !matches!(memento, Memento::Lifted));
+                held.expulsions.retain(|it| it.0 != *device || held.barred.contains(device));
                 set(&mut held.hearsay, *device, matches!(memento, Memento::Hearsay));
             }
             Memento::Cancelled => add(&mut held.cancelled, *device),
@@ -160,6 +169,15 @@ impl Peer {
             Memento::GuestOf(host) => {
                 held.hosts.retain(|(guest, _)| guest != device);
                 host.iter().for_each(|host| add(&mut held.hosts, (*device, *host)));
+            }
+            Memento::Invited(how) => {
+                held.guests.retain(|(guest, _)| guest != device);
+                add(&mut held.guests, (*device, how.clone()));
+            }
+            Memento::ExpelledFrom(call) => add(&mut held.expulsions, (*device, *call)),
+            Memento::LeftGuests(call, at, print) => {
+                held.left_guests.retain(|it| it.0 != *call);
+                add(&mut held.left_guests, (*call, *at, *print));
             }
             Memento::Holds(ticket) => add(&mut held.holders, (*ticket, *device)),
             Memento::Lacks(ticket) => add(&mut held.withheld, (*ticket, *device)),

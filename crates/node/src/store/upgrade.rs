@@ -64,7 +64,14 @@ fn estate(mut relatives: Vec<SavedCall>) -> Estate {
     let today = |(number, print)| Parting { number: ViewNumber(number), print };
     let ancestors = saved.ancestors.into_iter().map(|(call, at)| (call, today(at))).collect();
     let charter = Charter { call, name, ask, rung: false, channel, ancestors };
-    let legacy = Legacy { charter, parting: today(saved.parting), members, barred, tickets };
+    let legacy = Legacy {
+        charter,
+        parting: today(saved.parting),
+        members,
+        barred,
+        rump: Default::default(),
+        tickets,
+    };
     let vouchers =
         saved.vouchers.into_iter().map(|(ticket, signature)| Voucher { ticket, signature });
     Estate { legacy, addresses, vouchers: vouchers.collect(), cancelled, awaits_press }

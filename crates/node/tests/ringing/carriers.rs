@@ -164,6 +164,41 @@ fn nobody_is_told_of_a_member_who_has_died_or_of_newcomers() {
     }
 }
 
+/// The introducer that is lost can never take its word back.
+#[test]
+fn nor_of_one_who_was_apart_and_has_been_in_the_call_since() {
+    for seed in 0..2 {
+        let mut lan = sites(seed, 0, &["MED"]);
+        lan.nats.clear();
+        lan.within(10_000, |lan| together(lan, &TEAM));
+        lan.cuts.extend(TEAM.iter().flat_map(|who| [(*who, BEN), (BEN, *who)]));
+        lan.within(40_000, |lan| TEAM.iter().all(|who| is_apart(lan, *who)));
+        lan.advance(15_000);
+        lan.unplugged.insert(BASES[1]);
+        lan.cuts.clear();
+        lan.within(5_000, |lan| together(lan, &TEAM));
+        lan.advance(2_000);
+        for second in 0..40 {
+            lan.unplugged.extend((second == 3).then_some(BEN));
+            let is_told = |who: &usize| *who != BEN && is_apart(&lan, *who);
+            assert!(!TEAM.iter().any(is_told), "seed {seed}, after {second} s");
+            lan.advance(1_000);
+        }
+    }
+}
+
+#[test]
+fn one_who_is_apart_once_more_is_told_of_again() {
+    let mut lan = sites(0, 0, &["MED"]);
+    lan.nats.clear();
+    for _ in 0..2 {
+        lan.within(10_000, |lan| together(lan, &TEAM) && !is_apart(lan, ANA));
+        lan.cuts.extend(TEAM.iter().flat_map(|who| [(*who, BEN), (BEN, *who)]));
+        lan.within(25_000, |lan| TEAM.iter().all(|who| is_apart(lan, *who)));
+        lan.cuts.clear();
+    }
+}
+
 #[test]
 fn nor_of_a_frozen_call_and_its_successor_that_reach_each_other() {
     for seed in 0..3 {

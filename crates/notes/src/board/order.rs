@@ -34,7 +34,11 @@ impl Board {
             Some((one, two)) if one.0 == two.0 && one.1.view != two.1.view => {
                 one.1.view > two.1.view
             }
-            _ => !late.note.is_for(&self.me) && it.note.follows(&late.note),
+            _ => {
+                // Across a restart only dates can tell, and they yield to the order of coming.
+                let is_of_one_life = it.note.salt.0 == late.note.salt.0;
+                (is_of_one_life || !late.is_for(&self.me)) && it.note.follows(&late.note)
+            }
         };
         let (&place, _) = self.held.range(..self.places[&id]).find(|(_, it)| is_later(it))?;
         let late = self.held.remove(&self.places[&id]);
@@ -65,8 +69,9 @@ mod tests {
         let (reader, now, origin) = (DeviceId([2; 32]), Time::default(), CallId([3; 16]).origin());
         let [mut author, mut old, mut new] = [identity.device(), reader, reader].map(Board::new);
         let texts = [[].into(), [reader].into()].map(|readers| {
-            let incarnation = Incarnation([4; 32]);
-            let writer = Writer { identity, name, incarnation, origin, readers, stamp: 0 };
+            let (incarnation, withheld) = (Incarnation([4; 32]), [].into());
+            let writer =
+                Writer { identity, name, incarnation, origin, readers, withheld, stamp: 0 };
             author.write(now, writer, Body::Text("road".into())).unwrap()
         });
         texts.iter().rev().for_each(|text| old.add(now, text.clone(), false));

@@ -213,7 +213,7 @@ impl Board {
         match note.body {
             Body::Text(_) => dropped.collect(),
             Body::Alert(_) => {
-                dropped.chain(company.people().filter(|it| note.is_for(&it.0))).collect()
+                dropped.chain(company.people().filter(|it| note.names(&it.0))).collect()
             }
             Body::RollCall => {
                 let earlier = note.ends.first().and_then(|id| self.get(*id));

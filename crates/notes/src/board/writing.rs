@@ -25,8 +25,10 @@ pub struct Writer<'a> {
     pub incarnation: Incarnation,
     /// The call.
     pub origin: Origin,
-    /// The others whom its newest view seats, less the shut out.
+    /// The others whom its newest view seats, and who may hear it.
     pub readers: Devices,
+    /// Those of whom it does not yet know that. They are owed the note, and counted.
+    pub withheld: Devices,
     /// Seconds since 1970, to be shown.
     pub stamp: i64,
 }
@@ -126,7 +128,7 @@ impl Board {
         let ends = self.to_end(writer.origin, like);
         let ended = ends.iter().filter_map(|id| self.get(*id));
         for device in ended.flat_map(|held| held.got().iter().chain(held.owed())) {
-            if writer.readers.len() < MAX_READERS {
+            if writer.readers.len() + writer.withheld.len() < MAX_READERS {
                 writer.readers.insert(*device);
             }
         }
@@ -151,8 +153,8 @@ impl Board {
     ) -> Result<Vec<DeviceId>, NoteError> {
         let is_ours = |it: &&Held| it.is_like(writer.origin, self.me, &Body::Text(String::new()));
         let held = self.get(id).filter(is_ours).ok_or(NoteError::NoSuchNote)?;
-        let away =
-            Vec::from_iter(writer.readers.iter().filter(|it| !held.is_meant_for(it)).copied());
+        let seated = writer.readers.union(&writer.withheld);
+        let away = Vec::from_iter(seated.filter(|it| !held.is_meant_for(it)).copied());
         self.spend(now, &writer, &held.note.clone().body)?;
         self.mark(now, id, |marks| marks.owed.extend(&away));
         self.save_now(id);
@@ -161,9 +163,10 @@ impl Board {
     }
 
     fn spend(&mut self, now: Time, writer: &Writer, body: &Body) -> Result<(), NoteError> {
-        let (origin, receipts) = (writer.origin, writer.readers.len().max(LEAST_RECEIPTS));
+        let readers = &writer.readers | &writer.withheld;
+        let (origin, receipts) = (writer.origin, readers.len().max(LEAST_RECEIPTS));
         // All may write at once, before any has heard of the others' notes. The board must hold those.
-        let share = (BURST * writer.readers.len()).div_ceil(MAX_HELD - MAX_HELD / 10);
+        let share = (BURST * readers.len()).div_ceil(MAX_HELD - MAX_HELD / 10);
         let cost = |body: &Body| (NOTE_COST + body.length()).max(share);
         // Nor may they pile up where they leave more slowly than the allowance grows.
         let waits = |held: &&Held| {
@@ -171,7 +174,7 @@ impl Board {
                 && body.length() > 0
                 && held.got().is_empty()
                 && !held.has_left
-                && !held.owed().is_disjoint(&writer.readers)
+                && !held.owed().is_disjoint(&readers)
         };
         let waiting: usize = self.held.values().filter(waits).map(|it| cost(&it.note.body)).sum();
         if self.allowance.own.level(now, &origin).min(BURST.saturating_sub(waiting)) < cost(body) {
@@ -209,17 +212,22 @@ impl Board {
         ends: Vec<NoteId>,
         body: Body,
     ) -> Arc<Note> {
-        let Writer { identity, name, origin, readers, stamp, .. } = writer;
+        let Writer { identity, name, origin, readers, withheld, stamp, .. } = writer;
         let texts = self.held.values().rev().filter(|held| held.is_like(origin, self.me, &body));
         let unsettled =
             Vec::from_iter(texts.filter(|it| body.length() > 0 && !it.owed().is_empty()));
-        let mut groups = BTreeMap::<_, Devices>::new();
-        for reader in readers {
-            let is_due = |held: &&&Held| held.owed().contains(&reader) && held.is_for(&reader);
-            let after = unsettled.iter().find(is_due).map(|held| held.note.id());
-            groups.entry(after).or_default().insert(reader);
-        }
-        let (author, name, readers) = (self.me, name.clone(), groups.into_iter().collect());
+        let in_sets = |readers: Devices| {
+            let mut sets = BTreeMap::<_, Devices>::new();
+            for reader in readers {
+                let is_due = |it: &&&Held| it.owed().contains(&reader) && it.note.names(&reader);
+                let after = unsettled.iter().find(is_due).map(|held| held.note.id());
+                sets.entry(after).or_default().insert(reader);
+            }
+            Vec::from_iter(sets)
+        };
+        let (withheld, mut readers) = (in_sets(&withheld - &readers), in_sets(readers));
+        readers.extend((!withheld.is_empty()).then(Default::default).into_iter().chain(withheld));
+        let (author, name) = (self.me, name.clone());
         let content = Content { origin, author, name, stamp, salt, readers, ends, body };
         let note = Arc::new(Note::sign(identity, content));
         let (roll, written_in) = (self.first_roll(&note), self.newest_view(origin));

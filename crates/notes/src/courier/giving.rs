@@ -152,13 +152,18 @@ impl Courier {
                 .iter()
                 .map(|seat| seat.device)
                 .filter(|it| *it != self.me.0 && !(cx.may_hear)(it));
+            let was_let_in = |it: &DeviceId| match held.note.names(it) {
+                true => held.note.is_for(it) || held.got().contains(it),
+                false => held.is_meant_for(it),
+            };
             BTreeSet::from_iter(
-                seated.filter(|it| !held.is_meant_for(it) && !held.marks.more.struck.contains(it)),
+                seated.filter(|it| !was_let_in(it) && !held.marks.more.struck.contains(it)),
             )
         };
         for (id, devices) in Vec::from_iter(own.map(|held| (held.note.id(), shut_out(held)))) {
             if !devices.is_empty() {
-                cx.board.strike(cx.now, id, &devices);
+                cx.board.mark(cx.now, id, |marks| marks.more.struck.extend(devices));
+                cx.board.save_by(cx.now, id);
                 self.contacts.values_mut().for_each(|contact| _ = contact.holds.remove(&id));
             }
         }

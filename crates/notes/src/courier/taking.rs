@@ -209,7 +209,7 @@ impl Courier {
                     contact.wants.extend((contact.wants.len() < MAX_WORDS).then_some(id));
                 }
                 Some(held) => {
-                    letter.replies.extend(held.note.is_for(&from.device).then_some(Word::Gone(id)))
+                    letter.replies.extend(held.note.names(&from.device).then_some(Word::Gone(id)))
                 }
                 None => {
                     let since = cx.net.health(&from.incarnation).and_then(|it| it.present_since);
@@ -296,6 +296,7 @@ impl Courier {
                 if author == me {
                     cx.board.fill_lost_rolls(cx.now);
                 }
+                cx.board.strike(cx.now, id, &gloss.struck);
                 cx.board.put_in_order(id);
                 cx.board.end_twins(cx.now, author);
                 id

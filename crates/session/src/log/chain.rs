@@ -31,6 +31,8 @@ pub struct LinkFacts {
     pub barred: Vec<DeviceId>,
     /// The calls that it regroups. A channel's calls all have its gate among them.
     pub ancestors: Vec<CallId>,
+    /// The last known view of the nearest of those, if the link says.
+    pub parted_at: Option<ViewNumber>,
     /// Whose votes chose the view. Nobody's, if the chain starts again here.
     pub voters: Vec<DeviceId>,
     pub outcomes: Vec<Outcome>,
@@ -93,6 +95,7 @@ impl Auditor {
             absent: view.absent.iter().map(|it| (it.device, it.name.clone())).collect(),
             barred: view.barred.to_vec(),
             ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
+            parted_at: view.charter.ancestors.first().map(|(_, parting)| parting.number),
             voters,
             outcomes: fates.into_iter().map(outcome).collect(),
         })
@@ -133,6 +136,7 @@ impl Auditor {
             absent,
             barred,
             ancestors,
+            parted_at: None,
             voters,
             outcomes,
         })

@@ -128,7 +128,12 @@ impl LogKeeper {
                 self.known.extend(told.then_some(call));
                 return;
             }
-            Event::FilledIn(passages) => LogNews::Earlier(passages.clone()),
+            Event::FilledIn(passages) => {
+                // A trail leads through calls that the device was never in.
+                let of = passages.first().map_or(call, |it| it.view.call());
+                self.note(Moment::now(), of, LogNews::Earlier(passages.clone()));
+                return;
+            }
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
                 LogNews::Entry(LogEntry::CutOff)
             }
@@ -245,7 +250,7 @@ impl LogKeeper {
         (stretch.time.time, &mut stretch.take)
     }
 
-    /// A recording has got its path. Its row is saved before its file is begun.
+    /// A recording has got its path. Its row is saved soon after its first sound.
     pub fn handle_recording(&mut self) {
         self.tell_of_talk();
         self.send(ToWriter::Hurry);

@@ -8,6 +8,7 @@ mod chain;
 mod command;
 mod ends;
 mod files;
+mod gaps;
 mod ics309;
 mod keeper;
 mod kept;

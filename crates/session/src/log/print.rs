@@ -12,7 +12,7 @@ use crate::names::tag;
 use crate::report::AlertChange;
 use crate::wording::notes::{place, printable};
 
-const COLUMNS: [&str; 20] = [
+const COLUMNS: [&str; 21] = [
     "time",
     "call",
     "view",
@@ -33,6 +33,7 @@ const COLUMNS: [&str; 20] = [
     "position",
     "text",
     "recording",
+    "gap",
 ];
 
 /// One line. With `votes`, it says who voted.
@@ -84,6 +85,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     };
     if let Some(path) = &row.recording {
         what += &format!(": {}", printable(path));
+    }
+    if row.gap {
+        what += ". The log lacks some joins and leaves before this";
     }
     if row.late {
         what = format!("(earlier) {what}");
@@ -150,6 +154,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
                 .unwrap_or_default(),
             row.text.clone().unwrap_or_default(),
             row.recording.clone().unwrap_or_default(),
+            if row.gap { "gap" } else { "" }.to_owned(),
         ])
     };
     out.write_all(&table(COLUMNS, rows.iter().map(cells))?)

@@ -24,6 +24,9 @@ pub struct Row {
     /// The device learnt of it at that time, and it may have happened long before.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub late: bool,
+    /// The log lacks views between its earlier rows and this list.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub gap: bool,
     pub call: String,
     pub call_name: String,
     /// None for talk, which may span many views.
@@ -125,6 +128,8 @@ pub struct Story {
     pub name: String,
     /// Its own id and its ancestors'. Calls that share one may share their bars.
     pub family: Vec<CallId>,
+    /// The last known view of its parent.
+    pub parted_at: Option<ViewNumber>,
     pub rows: Vec<Row>,
     pub stretches: Vec<ViewRun>,
     /// The first thing that is wrong with its chain.
@@ -172,6 +177,7 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
     let carded = stories.values().flat_map(|story| story.papers.holders()).collect();
     let guests = stories.values().flat_map(|story| story.papers.guests.clone()).collect();
     stories.values_mut().for_each(|story| story.unmark_the_unchecked(lines, &carded, &guests));
+    super::gaps::mark(&mut stories);
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories
 }
@@ -298,6 +304,7 @@ impl Story {
             absent,
             barred,
             ancestors,
+            parted_at,
             voters,
             outcomes,
         } = shown;
@@ -318,6 +325,7 @@ impl Story {
         self.unbarred = people.filter(|device| !barred.contains(device)).collect();
         absent.iter().for_each(|(device, former)| self.introduce(&device.to_string(), former));
         (self.name, self.family) = (name.to_string(), [vec![call], ancestors].concat());
+        self.parted_at = parted_at;
         let last = number.0;
         let at = self.stretches.partition_point(|it| it.last < last);
         if known.is_none() {
@@ -469,6 +477,7 @@ impl Story {
                     | LogEntry::Urgent { late: true, .. }
                     | LogEntry::Spoke { late: true, .. }
             ) || line.entry.is_recovered(),
+            gap: false,
             call: line.call.clone(),
             call_name: self.name.clone(),
             view: self.chain.number(),

@@ -1,18 +1,20 @@
 //! The queue of `muster say`. A message belongs to one call, whichever the button talks on. It moves
 //! on only as its frames go out, and lasts only as long as its command waits. That ends once the
-//! listeners have had time to be missed.
+//! listeners have had time to be missed, and a gateway that it depends on has aired it.
+
+mod delivery;
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use muster_node::{CallId, Context, DeviceId, Time, View};
 use muster_voice::Spoken;
 
+use self::delivery::Delivery;
 use super::Session;
 use super::audience::{Subscriber, Until};
 use super::serving::ControlReply;
-use super::transmissions::{LOOK, Reach};
+use super::transmissions::LOOK;
 use crate::failure::{Failure, Reason};
 use crate::names::tag;
 use crate::report::{MessageState, Report};
@@ -48,14 +50,7 @@ struct Queued {
     stretch: Option<Stretch>,
     /// Where it last went back to. It never does so twice, so a listener who comes and goes gets to its end.
     went_back_to: Option<usize>,
-    run: Option<Run>,
-}
-
-/// The frames of a message that have gone out since it last had to wait, and who has got them.
-struct Run {
-    frames: RangeInclusive<u32>,
-    last_at: Time,
-    reach: Reach,
+    delivery: Delivery,
 }
 
 /// What has been played of a message since it last lacked listeners.
@@ -114,7 +109,7 @@ impl Session {
             state: MessageState::Queued,
             stretch: None,
             went_back_to: None,
-            run: None,
+            delivery: Delivery::default(),
         };
         sink.send(queued.report(call));
         queue.push_back(queued);
@@ -156,9 +151,11 @@ impl Session {
         };
         frames.iter().for_each(|it| self.speak(cx, call, &it.frame, it.began));
         self.set_state(0, if has_words { MessageState::Playing } else { MessageState::Waiting });
-        let queued = &mut self.messages.queue[0];
-        queued.said += usize::from(has_words);
-        frames.iter().for_each(|it| queued.handle_sent(cx.now, it.frame.sequence));
+        if has_words {
+            let queued = &mut self.messages.queue[0];
+            queued.said += 1;
+            frames.iter().for_each(|it| queued.delivery.handle_sent(cx.now, it.frame.sequence));
+        }
         if let Some(sent) =
             self.messages.queue.pop_front_if(|it| it.message.frame(it.said).is_none())
         {
@@ -167,26 +164,26 @@ impl Session {
         }
     }
 
-    /// Follows who hears the messages of `call`, where these frames were `lost`. Gives when it is next due.
+    /// Follows who hears the messages of `call`, where these frames were `lost`, and those from
+    /// the `waiting` ones on are yet to be aired. Gives when it is next due.
     pub(super) fn review_messages(
         &mut self,
         cx: &Context,
         call: CallId,
         lost: &[(DeviceId, u32)],
+        waiting: &[(DeviceId, u32)],
     ) -> Option<Time> {
         let people = self.notes.people.get(&call.origin())?;
         let Messages { queue, sent, .. } = &mut self.messages;
         sent.retain(|(it, _)| self.audience.waiter(it.until).is_some());
-        let mut settled = Vec::new();
-        for Queued { until, run, .. } in queue.iter_mut().chain(sent.iter_mut().map(|it| &mut it.0))
-        {
-            let Some(run) = run.as_mut().filter(|_| self.audience.awaited(*until) == [call]) else {
-                continue;
-            };
-            let lost = lost.iter().filter(|(_, frame)| run.frames.contains(frame));
-            lost.for_each(|(device, _)| run.reach.handle_lost(*device));
-            settled.extend(run.reach.follow(cx, call, people, run.last_at).then_some(*until));
+        let all = queue.iter_mut().chain(sent.iter_mut().map(|it| &mut it.0));
+        let all = all.filter(|it| self.audience.awaited(it.until) == [call]);
+        for Queued { delivery, .. } in all {
+            delivery.handle_word(cx.now, lost, waiting);
+            delivery.follow(cx, call, people);
         }
+        let settled = sent.iter().filter(|(it, listeners)| it.delivery.is_settled(listeners));
+        let settled = Vec::from_iter(settled.map(|(it, _)| it.until));
         self.conclude_messages(call, |until| settled.contains(until));
         (!self.messages.sent.is_empty()).then_some(cx.now + LOOK)
     }
@@ -197,7 +194,7 @@ impl Session {
             is_due(&it.until) && self.audience.awaited(it.until) == [call]
         });
         for (sent, listeners) in Vec::from_iter(due) {
-            let has_heard = |device| sent.run.iter().all(|it| !it.reach.was_lost_by(device));
+            let has_heard = |device| sent.delivery.has_reached(device) == Some(true);
             let until = sent.until;
             let report = match listeners.iter().any(has_heard) {
                 true => Queued { state: MessageState::Said, ..sent }.report(call),
@@ -230,7 +227,9 @@ impl Session {
 
     fn set_state(&mut self, at: usize, state: MessageState) {
         let queued = &mut self.messages.queue[at];
-        queued.run.take_if(|_| queued.state == MessageState::Waiting);
+        if state == MessageState::Waiting {
+            queued.delivery.pause();
+        }
         if std::mem::replace(&mut queued.state, state) != state
             && let Some(waiter) = self.audience.waiter(queued.until)
         {
@@ -240,12 +239,6 @@ impl Session {
 }
 
 impl Queued {
-    fn handle_sent(&mut self, now: Time, frame: u32) {
-        let (first, reach) =
-            self.run.take().map_or((frame, Reach::default()), |it| (*it.frames.start(), it.reach));
-        self.run = Some(Run { frames: first..=frame, last_at: now, reach });
-    }
-
     /// Once listeners are back, goes back over what they may have lost. A newcomer hears none of that.
     fn follow_listeners(&mut self, view: Arc<View>, is_heard: bool) {
         self.stretch.iter_mut().for_each(|it| it.to = it.to.max(self.said));
@@ -256,13 +249,19 @@ impl Queued {
             !Arc::ptr_eq(old, &view) && view.seats.iter().any(|it| old.seat(&it.device).is_none())
         };
         let to = self.stretch.as_ref().map_or(self.said, |it| it.to);
-        if self.stretch.take_if(|it| has_newcomer(&it.view)).is_some() {
+        if let Some(before) = self.stretch.take_if(|it| has_newcomer(&it.view)) {
+            self.delivery.handle_newcomers(|it| {
+                view.seat(it).is_some()
+                    && before.view.seat(it).is_none()
+                    && !before.view.dropped(it)
+            });
             self.said = to;
         }
         if let Some(Stretch { from, .. }) = self.stretch.take_if(|it| it.has_lost_listeners) {
             let back = self.said.saturating_sub(HINDSIGHT).max(from);
             if self.went_back_to.replace(back) != Some(back) {
-                self.said = back;
+                let again = std::mem::replace(&mut self.said, back).saturating_sub(back);
+                self.delivery.take_back(again as u32);
             }
         }
         let from = self.stretch.as_ref().map_or(self.said, |it| it.from);

@@ -266,6 +266,7 @@ impl Story {
                     incarnation: Incarnation([0; 32]),
                     anchor: Default::default(),
                 }),
+                ..Default::default()
             },
         }))
     }

@@ -141,9 +141,10 @@ impl Membership {
         self.tickets.cancelled()
     }
 
-    /// Notes that a view of this call's family bars `devices`, so that no void condemnation lifts those bars.
+    /// Notes that a view of this call's family bars `devices`, so that no void condemnation or earlier refusal lifts those bars.
     pub fn confirm_bars(&mut self, devices: &[DeviceId]) {
         self.barring.voted_here.retain(|device| !devices.contains(device));
+        self.polls.void_refusals(devices);
     }
 
     pub(in crate::membership) fn is_voted_out(&self, device: &DeviceId) -> bool {
@@ -246,7 +247,7 @@ impl Membership {
     /// Says yes to expelling a device that `view` may never have heard of, and asks if nobody has.
     /// False if that must wait for room. One that has a seat does not wait behind those that have none.
     ///
-    /// On [hearsay](Remembered::hearsay), the yes only follows the people's.
+    /// On [hearsay](Remembered::hearsay), it only asks.
     pub(in crate::membership) fn second_bar(
         &mut self,
         now: Time,
@@ -269,9 +270,7 @@ impl Membership {
             return self.move_to_expel(now, device, name, true).is_ok();
         }
         let Ok(id) = self.ask_to_expel(now, device, name, true) else { return false };
-        self.polls.note_asker(id, self.me.0);
-        // A scout's person is not asked, and its seat must not stand in the way of a majority.
-        !self.polls.is_seconded(id, view, self.tried_from.is_some())
-            || self.answer_poll(id, true).is_ok()
+        self.polls.note_asker(id, self.me.0, self.tried_from.is_some());
+        true
     }
 }

@@ -1,179 +1,330 @@
-//! A bar covers the guests whom its subject brings into a later call of the channel.
+//! A bar covers the guests whom its subject brings into a later call of the channel, and theirs.
 //!
-//! No view says who invited whom. So while a call lists somebody whom this device bars, it asks each
-//! member who has shown no card, and keeps its sound from that member until the answer.
+//! No view says who invited whom, so each guest is asked for its [`Invited`]. A device judges that once,
+//! by the bars that it had before it met the guest, and saves the verdict. A member whom one of those
+//! bars might cover gets no sound until it is known to have a card, or has been judged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use muster_base::{DeviceId, Incarnation, Retry, Time};
-use muster_consensus::Step;
-use muster_net::Net;
+use muster_consensus::{Cause, Change, Mandate, Step};
+use muster_net::{Jam, Net};
 
 use super::Membership;
-use crate::message::Message;
-use crate::papers::Papers;
-use crate::ticket::{IssuerMark, mark};
-use crate::tuning::{FEW, GUEST_LIFE, PROBE_EVERY};
+use super::inviters::Inviters;
+use crate::message::{Flag, Message};
+use crate::papers::{Carded, Invited, MAX_NAMED, Papers};
+use crate::presence::Reach;
+use crate::tuning::{FEW, GUEST_LIFE, PROBE_EVERY, SHOW_AFTER};
 use crate::{Memento, View, ViewNumber};
 
 #[derive(Default)]
 pub(super) struct Hosts {
-    /// Those whom an earlier call has barred, and this one lists.
-    outcasts: Vec<DeviceId>,
-    /// Who has invited each member, if anybody, and in which view we learnt that.
-    told: BTreeMap<DeviceId, (Option<DeviceId>, ViewNumber)>,
+    pub own: Inviters,
+    /// Each bar, with the view that we held when the device gained it, if that was in this call.
+    /// `None` until the device has said which it has.
+    bars: Option<BTreeMap<DeviceId, Option<Arc<View>>>>,
+    /// How each member has come, and in which view we learnt that.
+    told: BTreeMap<DeviceId, (Way, ViewNumber)>,
+    /// The card holders who have hung up, and whose tickets may yet be used.
+    gone_with_cards: BTreeSet<DeviceId>,
+    /// The members who are covered, or may be.
+    withheld: BTreeSet<DeviceId>,
+    /// A member's word that has come before its view.
+    early: Option<(DeviceId, Carded)>,
     asking: BTreeMap<Incarnation, Retry>,
-    /// The last of our person's tickets whose giver we have looked up.
-    looked_up: Option<IssuerMark>,
-    own: Option<DeviceId>,
+    asked_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Way {
+    Card,
+    /// With the subject of the bar that covers it, if one does.
+    Guest(Option<DeviceId>),
 }
 
 impl Membership {
-    /// Follows a change in the view or the bars. Whom this call has voted out invited in good standing.
-    pub(in crate::membership) fn note_outcasts(&mut self) {
-        let Some(view) = self.view().filter(|it| it.charter.channel.is_some()).cloned() else {
-            return;
-        };
-        let is_listed = |it: &DeviceId| view.seat(it).is_some() || view.absentee(it).is_some();
-        let bars = self.lasting_bars().iter().copied().filter(is_listed);
-        self.barring.hosts.outcasts =
-            bars.filter(|it| !self.barring.voted_here.contains(it)).collect();
-        let has_left = |device: &DeviceId| view.absentee(device).is_some_and(|gone| !gone.dropped);
-        self.barring.hosts.told.retain(|device, _| !has_left(device));
+    /// Follows a change in what the device remembers.
+    pub(super) fn note_outcasts(&mut self) {
+        let known = self.barring.hosts.bars.replace(BTreeMap::new());
+        let view = self.view().filter(|_| known.is_some()).cloned();
+        self.date_bars(known.unwrap_or_default(), view);
+        let me = self.me.0;
+        let covered = self.remembered(|it| &it.hosts).iter().map(|(guest, _)| *guest);
+        // Its bar is lifted, but there may be another.
+        for guest in Vec::from_iter(covered.filter(|it| !self.is_guest_of_the_barred(it))) {
+            if let Some(invited) = self.invited(&guest).filter(|_| guest != me) {
+                let cover = self.cover(&guest, invited);
+                self.barring.hosts.told.entry(guest).and_modify(|it| it.0 = Way::Guest(cover));
+                self.remember(guest, Memento::GuestOf(cover));
+            }
+        }
+        self.note_outlasted();
+        self.list_withheld();
     }
 
-    /// Those whom `step` seats by their cards need not be asked.
+    /// Whether we were in the call already when the device gained its bar on `subject`.
+    pub(super) fn was_here_before(&self, subject: &DeviceId) -> bool {
+        let then = self.barring.hosts.bars.as_ref().and_then(|bars| bars.get(subject)?.as_ref());
+        then.is_some_and(|then| match then.seat(&self.me.0) {
+            Some(seat) => {
+                seat.since < then.number || !then.barred.contains(subject) || then.number.0 == 1
+            }
+            None => then.dropped(&self.me.0),
+        })
+    }
+
+    /// Follows a change of view.
+    pub(in crate::membership) fn note_guests(&mut self, view: &View) {
+        // Only its first view tells a guest whose bars apply.
+        if let Some(known) = self.barring.hosts.bars.take() {
+            self.date_bars(known, None);
+        }
+        let has_left = |device: &DeviceId| view.absentee(device).is_some_and(|gone| !gone.dropped);
+        let Hosts { told, gone_with_cards, .. } = &mut self.barring.hosts;
+        let gone = told.extract_if(.., |device, _| has_left(device));
+        gone_with_cards.extend(gone.filter(|(_, (way, _))| *way == Way::Card).map(|it| it.0));
+        if let Some((member, carded)) = self.barring.hosts.early.take() {
+            self.handle_carded(member, carded);
+        }
+        self.note_outlasted();
+        self.list_withheld();
+    }
+
+    fn date_bars(
+        &mut self,
+        mut known: BTreeMap<DeviceId, Option<Arc<View>>>,
+        view: Option<Arc<View>>,
+    ) {
+        let dated = |it: &DeviceId| (*it, known.remove(it).unwrap_or_else(|| view.clone()));
+        self.barring.hosts.bars = Some(self.lasting_bars().iter().map(dated).collect());
+    }
+
+    fn list_withheld(&mut self) {
+        let Some(view) = self.view().filter(|it| it.charter.channel.is_some()) else { return };
+        // They could hear us as companions.
+        let dropped = self.barring.hosts.withheld.iter().filter(|it| view.dropped(it));
+        let listed = view.seats.iter().map(|seat| &seat.device).chain(dropped);
+        let withheld = listed.filter(|it| match self.way_of(it) {
+            None => **it != self.me.0 && self.bars_before(it).next().is_some(),
+            Some(Way::Guest(Some(host))) => self.lasting_bars().contains(&host),
+            Some(_) => false,
+        });
+        self.barring.hosts.withheld = withheld.copied().collect();
+    }
+
+    /// The bars that the device had before it met `member`.
+    fn bars_before(&self, member: &DeviceId) -> impl Iterator<Item = DeviceId> {
+        let was_there = |then: &Arc<View>| match then.seat(member) {
+            Some(seat) if self.view().and_then(|it| it.seat(member)) == Some(seat) => true,
+            // One whom we have judged before has come anew.
+            _ if self.invited(member).is_some() => false,
+            seat => seat.is_some() || then.dropped(member),
+        };
+        let bars = self.barring.hosts.bars.iter().flatten();
+        bars.filter(move |(_, then)| !then.iter().any(was_there)).map(|(subject, _)| *subject)
+    }
+
+    pub(super) fn way_of(&self, member: &DeviceId) -> Option<Way> {
+        self.barring.hosts.told.get(member).map(|(way, _)| *way)
+    }
+
+    /// Whether somebody who has gone is known to have had a card.
+    pub(super) fn had_card(&self, device: &DeviceId) -> bool {
+        self.barring.hosts.gone_with_cards.contains(device) || self.callsign(device).is_some()
+    }
+
+    /// What the device has saved of `guest`.
+    pub(super) fn invited(&self, guest: &DeviceId) -> Option<&Invited> {
+        self.remembered(|it| &it.guests).iter().find(|it| it.0 == *guest).map(|it| &it.1)
+    }
+
+    /// Notes why `step` expels, and whom it seats by their cards. Those need not be asked.
     pub(in crate::membership) fn note_passes(&mut self, step: &Step) {
-        let nobody = (None, self.number());
         let carded = step.requests().filter(|request| request.pass.is_some());
-        self.barring.hosts.told.extend(carded.map(|request| (request.claim.device, nobody)));
+        carded.for_each(|request| self.note_way(request.claim.device, Way::Card));
+        for change in step.changes.iter() {
+            let Change::Expel(Mandate { question, .. }) = change else { continue };
+            match question.cause {
+                _ if self.view().is_none_or(|view| view.charter.channel.is_none()) => {}
+                Cause::Person => self.remember(question.subject, Memento::ExpelledFrom(self.call)),
+                Cause::Bar => _ = self.barring.hosts.own.barred_before.insert(question.subject),
+                Cause::Notice => {}
+            }
+        }
     }
 
     /// Nor need those whom we know from the `relative` that the person comes from.
     pub(in crate::membership) fn inherit_hosts(&mut self, relative: &Self) {
-        let carded = relative.verified().into_iter().map(|it| (it.device, None));
-        let told = relative.barring.hosts.told.iter().map(|(guest, (host, _))| (*guest, *host));
-        for (member, host) in carded.chain(told) {
-            self.barring.hosts.told.entry(member).or_insert((host, ViewNumber::default()));
+        let (ours, theirs) = (&mut self.barring.hosts, &relative.barring.hosts);
+        for (member, (way, _)) in &theirs.told {
+            ours.told.entry(*member).or_insert((*way, ViewNumber::default()));
         }
+        ours.gone_with_cards.extend(&theirs.gone_with_cards);
+        for (subject, then) in ours.bars.iter_mut().flatten().filter(|it| it.1.is_none()) {
+            *then = theirs.bars.as_ref().and_then(|bars| bars.get(subject)?.clone());
+        }
+        self.list_withheld();
+    }
+
+    fn note_way(&mut self, member: DeviceId, way: Way) {
+        self.barring.hosts.told.insert(member, (way, self.number()));
+        match way {
+            Way::Guest(Some(_)) => self.barring.hosts.withheld.insert(member),
+            _ => self.barring.hosts.withheld.remove(&member),
+        };
+    }
+
+    /// Whether `device` is kept from hearing us only until we are told who has invited it.
+    pub fn awaits_host(&self, device: &DeviceId) -> bool {
+        self.may_be_their_guest(device) && self.is_in_good_standing(device)
     }
 
     pub(super) fn may_be_their_guest(&self, device: &DeviceId) -> bool {
-        let Hosts { outcasts, told, .. } = &self.barring.hosts;
-        let mut line = [*device].into_iter().chain(hosts(device, |it| told.get(it)?.0));
-        !outcasts.is_empty()
-            && line.any(|it| {
-                outcasts.contains(&it)
-                    || !told.contains_key(&it) && self.may_be_guest(&it) && !self.shuts_out(&it)
-            })
+        self.barring.hosts.withheld.contains(device)
     }
 
-    fn may_be_guest(&self, device: &DeviceId) -> bool {
-        *device != self.me.0
-            && (self.who.card.is_none() || self.has_shown_no_card(device))
-            && self.view().is_some_and(|view| view.seat(device).is_some())
-    }
-
-    /// Whether one of the barred has invited `device`, or has invited whoever did.
+    /// Whether a bar covers `device` as a guest. Homes of format 7 name only the next host of each.
     pub(super) fn is_guest_of_the_barred(&self, device: &DeviceId) -> bool {
         let host_of =
             |guest: &DeviceId| self.remembered_host(guest).filter(|_| *guest != self.me.0);
-        hosts(device, host_of).any(|host| self.lasting_bars().contains(&host))
+        let mut hosts = std::iter::successors(host_of(device), host_of).take(MAX_NAMED);
+        hosts.any(|host| self.lasting_bars().contains(&host))
     }
 
-    fn remembered_host(&self, guest: &DeviceId) -> Option<DeviceId> {
+    pub(super) fn remembered_host(&self, guest: &DeviceId) -> Option<DeviceId> {
         self.remembered(|it| &it.hosts).iter().find(|it| it.0 == *guest).map(|(_, host)| *host)
     }
 
+    /// Asks a few of those who wait for our sound, the hub first, or else one guest.
     pub(in crate::membership) fn ask_for_hosts(
         &mut self,
         now: Time,
         net: &mut dyn Net,
         view: &View,
     ) {
-        self.note_own_host();
-        let asks_all = !self.barring.hosts.outcasts.is_empty();
-        if !asks_all && self.remembered(|it| &it.hosts).is_empty()
-            || view.seat_of(self.me).is_none()
-        {
+        if view.charter.channel.is_none() {
             return;
         }
-        let mut asked = std::mem::take(&mut self.barring.hosts.asking);
-        for seat in &view.seats {
-            let told = self.barring.hosts.told.get(&seat.device);
-            if told.is_none_or(|(_, when)| *when < seat.since)
-                && (asks_all || self.remembered_host(&seat.device).is_some())
-                && self.may_be_guest(&seat.device)
-                && !self.shuts_out(&seat.device)
-                && self.others_in_touch().any(|it| it.voice == seat.incarnation)
+        let has_card = |it: &&Reach| it.status.view.0 > 0 && !it.status.is(Flag::Guest);
+        let carded = self.presence.seats().iter().filter(has_card).map(|it| it.device);
+        for member in Vec::from_iter(carded.filter(|it| self.way_of(it).is_none())) {
+            self.note_way(member, Way::Card);
+        }
+        if view.seat_of(self.me).is_none() {
+            return;
+        }
+        self.trace_inviters(now, net, view);
+        let is_unknown = |it: &&Reach| match self.barring.hosts.told.get(&it.device) {
+            None => it.status.is(Flag::Guest) || self.may_be_their_guest(&it.device),
+            Some((Way::Card, _)) if !it.status.is(Flag::Guest) => false,
+            Some((_, when)) => view.seat(&it.device).is_some_and(|seat| *when < seat.since),
+        };
+        let unknown = self.others_in_touch().filter(is_unknown);
+        let mut unknown =
+            Vec::from_iter(unknown.filter(|it| !self.shuts_out(&it.device)).map(|it| {
+                (!self.awaits_host(&it.device), Some(it.device) != self.presence.hub(), it.voice)
+            }));
+        unknown.sort_unstable();
+        let (hosts, trip) = (&mut self.barring.hosts, PROBE_EVERY + self.presence.round_trip());
+        hosts.asking.retain(|voice, _| unknown.iter().any(|it| it.2 == *voice));
+        let (mut asked, mut due_at) = (Vec::new(), Vec::new());
+        for (can_wait, _, voice) in unknown {
+            let retry = hosts.asking.entry(voice).or_default();
+            let (most, rest) = if can_wait { (1, SHOW_AFTER) } else { (FEW, PROBE_EVERY) };
+            let has_room = || !can_wait || net.pressure(now).jam == Jam::Clear;
+            if asked.len() < most
+                && now >= hosts.asked_at + rest
+                && has_room()
+                && retry.poll(now, trip.max(rest), GUEST_LIFE, &mut self.random)
             {
-                let mut retry = asked.remove(&seat.incarnation).unwrap_or_default();
-                if retry.poll(
-                    now,
-                    PROBE_EVERY + self.presence.round_trip(),
-                    GUEST_LIFE,
-                    &mut self.random,
-                ) {
-                    self.send(now, net, seat.incarnation, Message::Papers(Papers::WhoseGuest));
-                }
-                self.wake_by(retry.due_at());
-                self.barring.hosts.asking.insert(seat.incarnation, retry);
+                asked.push(voice);
+            }
+            due_at.extend((!can_wait).then(|| retry.due_at().max(now + PROBE_EVERY / 4)));
+        }
+        for voice in asked {
+            self.barring.hosts.asked_at = now;
+            self.send(now, net, voice, Message::Papers(Papers::WhoseGuest));
+        }
+        due_at.into_iter().for_each(|at| self.wake_by(at));
+    }
+
+    /// Which members of `view` we know to have come by their cards.
+    pub(super) fn carded(&self, view: &View) -> Carded {
+        let has_card = |it: &DeviceId| match *it == self.me.0 {
+            true => !self.is_guest(),
+            false => self.way_of(it) == Some(Way::Card),
+        };
+        let mut but =
+            Vec::from_iter(view.seats.iter().map(|it| it.device).filter(|it| !has_card(it)));
+        let fits = but.len() <= MAX_NAMED;
+        but.retain(|it| fits || *it == self.me.0);
+        Carded { seated_by: if fits { view.number } else { ViewNumber::default() }, but }
+    }
+
+    /// That, for an entrant who is likely to have a bar, so that its first words need not wait.
+    pub(in crate::membership) fn cards_briefing(&self, view: &View) -> Option<Message> {
+        let is_needed = view.charter.channel.is_some() && !self.lasting_bars().is_empty();
+        is_needed.then(|| Message::Papers(Papers::Carded(self.carded(view))))
+    }
+
+    pub(in crate::membership) fn handle_carded(&mut self, member: DeviceId, carded: Carded) {
+        let Some(view) = self.view().filter(|it| it.number >= carded.seated_by).cloned() else {
+            self.barring.hosts.early = Some((member, carded));
+            return;
+        };
+        if view.seat(&member).is_none() || !self.is_in_good_standing(&member) {
+            return;
+        }
+        for seat in view.seats.iter().filter(|it| !carded.but.contains(&it.device)) {
+            let is_named = seat.since <= carded.seated_by && self.way_of(&seat.device).is_none();
+            if is_named || seat.device == member {
+                self.note_way(seat.device, Way::Card);
             }
         }
     }
 
-    /// Who gave our person the ticket to a channel's call, if that is news. No record holds the ticket.
-    fn note_own_host(&mut self) -> Option<DeviceId> {
-        let inviter =
-            self.tickets.inviter.filter(|it| self.barring.hosts.looked_up != Some(*it))?;
-        let view = self.view().filter(|it| it.charter.channel.is_some())?;
-        let gone = view.absent.iter().map(|gone| gone.device);
-        let mut listed = view.seats.iter().map(|seat| seat.device).chain(gone);
-        let host =
-            listed.find(|it| self.tickets.keys().any(|key| mark(&key.device(), it) == inviter));
-        (self.barring.hosts.looked_up, self.barring.hosts.own) = (Some(inviter), host);
-        host.inspect(|_| self.remember(self.me.0, Memento::GuestOf(host)))
-    }
-
-    pub(in crate::membership) fn name_host(
-        &mut self,
-        now: Time,
-        net: &mut dyn Net,
-        to: Incarnation,
-    ) {
-        if self.view().is_some() {
-            let host = self
-                .note_own_host()
-                .or(self.barring.hosts.own)
-                .or(self.remembered_host(&self.me.0));
-            let host = host.filter(|_| self.post.is_none());
-            self.send(now, net, to, Message::Papers(Papers::GuestOf(host)));
-        }
-    }
-
-    pub(in crate::membership) fn handle_host(&mut self, member: DeviceId, host: Option<DeviceId>) {
-        if !self.may_be_guest(&member) {
+    pub(in crate::membership) fn handle_host(&mut self, guest: DeviceId, invited: Invited) {
+        let seats = |it: &Arc<View>| it.charter.channel.is_some() && it.seat(&guest).is_some();
+        if !self.view().is_some_and(seats) || guest == self.me.0 || !invited.fits() {
             return;
         }
-        let number = self.number();
-        let Hosts { outcasts, told, .. } = &mut self.barring.hosts;
-        told.insert(member, (host, number));
-        let is_theirs =
-            |guest: &DeviceId| hosts(guest, |it| told.get(it)?.0).any(|it| outcasts.contains(&it));
-        let theirs = told.iter().filter(|(guest, _)| is_theirs(guest));
-        let mut news = Vec::from_iter(theirs.map(|(guest, (host, _))| (*guest, *host)));
-        // It has come again, with somebody else's ticket.
-        if !is_theirs(&member) && self.remembered_host(&member) != host {
-            news.push((member, None));
-        }
-        news.into_iter().for_each(|(guest, host)| self.remember(guest, Memento::GuestOf(host)));
+        let is_welcome = self.invited(&guest).is_some_and(|it| it.giver == invited.giver)
+            && self.remembered_host(&guest).is_none();
+        let cover = if is_welcome { None } else { self.cover(&guest, &invited) };
+        self.note_way(guest, Way::Guest(cover));
+        self.remember(guest, Memento::GuestOf(cover));
+        self.remember(guest, Memento::Invited(invited));
     }
-}
 
-/// Who has invited `guest`, who has invited that one, and so on. Two may have invited each other.
-fn hosts(
-    guest: &DeviceId,
-    host_of: impl Fn(&DeviceId) -> Option<DeviceId>,
-) -> impl Iterator<Item = DeviceId> {
-    std::iter::successors(host_of(guest), host_of).take(4 * FEW)
+    /// The subject of a bar that covers `guest`. A line that breaks off may lead to any who are about.
+    fn cover(&self, guest: &DeviceId, invited: &Invited) -> Option<DeviceId> {
+        let is_about = |subject: &DeviceId| {
+            let mut line = invited.hosts.iter().chain([guest]);
+            line.any(|it| self.remembered_host(it) == Some(*subject))
+                || self
+                    .view()
+                    .is_some_and(|it| it.seat(subject).is_some() || it.absentee(subject).is_some())
+        };
+        // Whoever was welcome with the invitation that it had then may invite in its turn.
+        let was_welcome = |host: &DeviceId, subject: &DeviceId| match self.invited(host) {
+            _ if *host == self.me.0 => true,
+            Some(known) if known.all_marks().any(|it| invited.marks.contains(it)) => {
+                self.remembered_host(host).is_none()
+            }
+            _ => self.bars_before(host).all(|it| it != *subject),
+        };
+        // The expulsion that it has outlasted is taken for the first, unless we have seen another.
+        let is_later = |subject: &DeviceId| {
+            let seen = || self.remembered(|it| &it.expulsions).iter().filter(|it| it.0 == *subject);
+            invited.outlasted.iter().any(|it| it.0 == *subject && seen().all(|seen| seen == it))
+        };
+        self.bars_before(guest).filter(|it| it != guest && !is_later(it)).find(|subject| {
+            match invited.hosts.iter().find(|it| *it == subject || was_welcome(it, subject)) {
+                Some(host) => host == subject,
+                None => invited.giver.is(subject) || !invited.is_whole && is_about(subject),
+            }
+        })
+    }
 }

@@ -119,11 +119,16 @@ impl Membership {
         let mut seats: Vec<_> = self.presence.seats().iter().collect();
         seats.sort_by_key(|seat| {
             (
-                [Flag::Stranger, Flag::Leaving].map(|it| seat.status.is(it)),
+                [Flag::Stranger, Flag::Renounced, Flag::Leaving].map(|it| seat.status.is(it)),
                 seat.device != view.leader,
             )
         });
         seats.into_iter().map(|seat| seat.device).collect()
+    }
+
+    /// Whether we must found no successor: its quorum would count on a seat that we cannot take.
+    pub(in crate::membership) fn has_renounced(&self) -> bool {
+        self.intent.wants_in() && self.notes.lives.has_renounced(self.number())
     }
 
     pub(super) fn gather(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
@@ -132,7 +137,7 @@ impl Membership {
             || !self.presence.could_have_quorum()
             || self.makes_way_for_third(now);
         let is_owner = view.seat(&self.me.0).is_some() && !self.is_stranger();
-        if !called_for || !is_owner || self.closings.done.is_some() {
+        if !called_for || !is_owner || self.has_renounced() || self.closings.done.is_some() {
             return;
         }
         let mut ours = ours.unwrap_or_else(|| Gathering::new(now, view));
@@ -156,15 +161,22 @@ impl Membership {
 
     fn work_on(&mut self, now: Time, net: &mut dyn Net, view: &View, ours: &mut Gathering) {
         let (offered, voices) = (ours.offers.len(), self.voices(net));
-        // An owner who has been heard since we met another life of its device has not restarted as that.
+        // A life that has been heard since we met another life of its device has not restarted as that.
         let runs_beside = |life: &Incarnation, other: &Incarnation| {
             let heard_at = net.health(life).and_then(|it| it.heard_at);
             let heard_at = heard_at.filter(|at| now - *at < self.presence.patience());
             heard_at > net.health(other).map(|it| it.opened_at + REPEAT_EVERY)
         };
+        let may_own = |life: &Incarnation| {
+            let status = self.presence.contact(life).map(|it| it.status);
+            status.is_some_and(|it| it.view >= view.number && !it.is(Flag::Stranger))
+        };
+        // Of two that both run, the one that has offered signs, unless only the other has the vote.
         ours.offers.retain(|device, (from, offer)| {
-            let is_owner = offer.entry.memory != Memory::Stranger;
-            voices.get(device).is_none_or(|it| it == from || is_owner && runs_beside(from, it))
+            let yields_to = |other| offer.entry.memory == Memory::Stranger && may_own(other);
+            voices
+                .get(device)
+                .is_none_or(|it| it == from || runs_beside(from, it) && !yields_to(it))
         });
         ours.count.take_if(|_| ours.offers.len() < offered);
         let again = REPEAT_EVERY + 2 * self.presence.round_trip();
@@ -241,7 +253,8 @@ impl Membership {
                 ..offer.entry.clone()
             }
         };
-        let roll: Vec<_> = offers().map(entry).collect();
+        let mut roll: Vec<_> = offers().map(entry).collect();
+        even_out(&mut roll[..view.seats.len()], &self.me.0);
         // One who has hung up goes on only to record that, which takes a quorum.
         let seated = roll.iter().filter(|entry| entry.place == SignerSeat::Seated).count();
         if !self.intent.wants_in() && 2 * roll.iter().filter(|it| it.has_vote()).count() <= seated {
@@ -332,6 +345,22 @@ impl Membership {
                 self.closings.held_done = Some((now, message))
             }
             _ => self.send(now, net, self.me.1, message),
+        }
+    }
+}
+
+/// A stranger can be left out only of an even number of seats, or the quorum would shrink for it. So one
+/// owner then waits for the successor's next view: if possible one who is not on the air anyway.
+fn even_out(members: &mut [RollEntry], founder: &DeviceId) {
+    let is_seated = |entry: &RollEntry| entry.place == SignerSeat::Seated;
+    let left_out = members.iter().filter(|it| it.memory == Memory::Stranger && !is_seated(it));
+    let seats = members.iter().filter(|it| is_seated(it)).count();
+    let voters = members.iter().filter(|it| it.has_vote()).count();
+    if left_out.count() == 1 && seats % 2 == 1 {
+        let others = members.iter_mut().filter(|it| it.has_vote() && it.seat.device != *founder);
+        let waits = others.min_by_key(|it| it.memory == Memory::Sure);
+        if let Some(entry) = waits.filter(|_| 2 * (voters - 1) > seats - 1) {
+            entry.place = SignerSeat::Withheld;
         }
     }
 }

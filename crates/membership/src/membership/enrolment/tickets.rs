@@ -9,7 +9,7 @@ use muster_keys::Holder;
 
 use crate::membership::Membership;
 use crate::ticket::TicketSecret;
-use crate::ticket_book::Withheld;
+use crate::ticket_book::{Cancels, Withheld};
 use crate::{Memento, TELL_BY, View};
 
 impl Membership {
@@ -64,14 +64,16 @@ impl Membership {
 
     pub(in crate::membership) fn handle_ticket(
         &mut self,
+        now: Time,
         view: &View,
         (giver, _): Holder,
         secret: TicketSecret,
-        withheld: Vec<Withheld>,
+        (withheld, cancels): (Vec<Withheld>, Cancels),
     ) {
         let is_believed = view.seat(&giver).is_some() && !self.shuts_out(&giver);
         if self.tickets.learn_if_open(secret, view) && is_believed {
             self.tickets.is_briefed = true;
+            self.tickets.handle_cancels(now, cancels);
             let counts =
                 |(ticket, device): &Withheld| *device != giver && view.tickets.contains(ticket);
             self.withhold(withheld.into_iter().filter(counts));

@@ -102,10 +102,11 @@ impl Membership {
         })
     }
 
-    /// The warnings that somebody must have before it talks in `view`, if there are any.
-    pub(in crate::membership) fn briefing(&self, view: &View) -> Option<Message> {
+    /// What somebody must know before it talks in `view`.
+    pub(in crate::membership) fn briefing(&self, view: &View) -> Vec<Message> {
         let notices = Vec::from_iter(self.listed_warnings(view).take(AT_ONCE).cloned());
-        (!notices.is_empty()).then_some(Message::Papers(Papers::Warn(notices)))
+        let warnings = (!notices.is_empty()).then_some(Message::Papers(Papers::Warn(notices)));
+        warnings.into_iter().chain(self.cards_briefing(view)).collect()
     }
 
     /// Those who are only proposed count too, so that the warning is there before their seat.

@@ -38,6 +38,13 @@ impl<'a> Line<'a> {
         self.is_open() && self.membership.may_hear(device)
     }
 
+    /// Whether it may not yet, though `device` is not known to be shut out.
+    pub fn may_yet_reach(&self, device: &DeviceId) -> bool {
+        let it = self.membership;
+        let is_suspect = it.suspects().contains(device) && !it.shuts_out(device);
+        self.is_open() && (it.awaits_host(device) || is_suspect)
+    }
+
     /// The call in which the person gets what `speaker` says or writes, if at all. One whom we shut
     /// out is heard only while it has a seat in their own call, whose people have yet to put it out.
     pub fn heard_in(&self, speaker: &DeviceId) -> Option<CallId> {

@@ -426,7 +426,7 @@ fn unite(cx: &mut Context, loser: &Branch, winner: &mut Branch, is_asked: bool) 
     // Last night's bars are put to the people, but keep nobody out of this morning's call.
     let are_old = loser.membership.is_alone_on_channel()
         && ours.barred.iter().all(|device| theirs.seat(device).is_none());
-    // Nor do one person's keep newcomers from it. Each device shuts those out until the people have answered.
+    // Nor do those of a few keep the calls apart. Each device shuts those out until the people have answered.
     let may_follow = loser.membership.may_leave_its_bars_for(&theirs)
         || loser.membership.heading().is_some_and(|it| it.to == winner.id());
     let bars = if is_asked || are_old || may_follow && bars != Bars::TooMany {
@@ -437,7 +437,10 @@ fn unite(cx: &mut Context, loser: &Branch, winner: &mut Branch, is_asked: bool) 
     winner.awaits_bars = bars != Bars::United;
     match bars {
         Bars::United => None,
-        Bars::Asking => Some(Outcome::Asking),
+        Bars::Asking => {
+            winner.membership.follow_the_people();
+            Some(Outcome::Asking)
+        }
         Bars::Declined => Some(Outcome::Rebuffed),
         Bars::TooMany => {
             let own = if loser.is_shown() { loser.id() } else { winner.id() };

@@ -156,7 +156,7 @@ impl Call {
     fn ask_at(&mut self, cx: &mut Context, ticket: &Ticket) {
         let id = ticket.call();
         // Its key may be long out of date, and must seal nothing that has been said since.
-        if let Some(ended) = self.branch_mut(id).filter(|it| it.is_let_go && !it.is_over()) {
+        if let Some(ended) = self.branch_mut(id).filter(|it| it.is_outdated() && !it.is_over()) {
             ended.close(cx.actions);
         }
         let is_new = self.enter(cx, ticket);

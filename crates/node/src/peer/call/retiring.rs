@@ -40,6 +40,7 @@ impl Call {
         let [old, next] = self.pair(from, to).expect("the successor is entered first");
         next.membership.take_over(&old.membership);
         next.lend(|it, net| it.take_over_gates(cx.now, net, &old.membership));
+        next.membership.stay_uninvited(&old.membership);
         next.membership.keep_vote_of(&old.membership);
         old.audience.leave(&cx.who.identity.device(), old.membership.view());
         (next.listening, next.role) = (old.listening, Role::Own);
@@ -60,7 +61,7 @@ impl Call {
         let [left, next] = self.pair(old, successor).expect("both are held");
         let view = next.membership.view().map(|view| view.number).unwrap_or_default();
         let is_voted = is_voted(&left.membership, [aim, successor]);
-        left.lend(|it, net| it.retire(cx.now, net));
+        left.retire(cx.now);
         left.role = Role::Left { successor, since: (cx.now, view), leads: is_voted };
         let is_closed = next.membership.closes(&left.membership);
         for earlier in &mut self.branches {

@@ -33,6 +33,7 @@ enum Others {
 }
 
 struct Seen {
+    /// When they were first named, or last in our reach. What was seen before that proves nothing.
     first: Time,
     last: Time,
     who: Alias,
@@ -76,7 +77,7 @@ impl Apart {
     pub fn handle_reached(&mut self, now: Time, who: Alias, call: CallPrint) {
         for ((_, others), seen) in &mut self.seen {
             if seen.who == who || *others == Others::In(call) {
-                seen.in_reach_until = now + IN_REACH;
+                (seen.first, seen.in_reach_until) = (now, now + IN_REACH);
             }
         }
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_node::{Body, CallId, CallStatus, Context, DeviceId, Frame, Incarnation, Origin, Time};
+use muster_node::{
+    Body, CallId, CallStatus, Context, DeviceId, FRAME_PERIOD, Frame, Incarnation, Origin, Time,
+};
 
 use super::{KEPT_FOR, Transmission, Transmissions};
 use crate::failure::Failure;
@@ -47,12 +49,26 @@ impl Reach {
         self.missed.keys().filter(|_| self.is_settled && !self.is_let_be)
     }
 
-    /// Whether `device` has been out of touch for some of it, or has said that it lost words.
-    pub fn was_lost_by(&self, device: &DeviceId) -> bool {
-        self.missed.get(device) == Some(&true)
+    /// Who has been missed since this was last asked, and whether each was out of touch.
+    pub fn take_missed(&mut self) -> BTreeMap<DeviceId, bool> {
+        std::mem::take(&mut self.missed)
     }
 
-    pub fn handle_lost(&mut self, device: DeviceId) {
+    /// Whether `gateway` has yet to air some of it.
+    pub fn waits_at(&self, gateway: &DeviceId) -> bool {
+        self.waits_at.contains_key(gateway)
+    }
+
+    pub fn handle_waiting(&mut self, now: Time, gateway: DeviceId) {
+        self.waits_at.insert(gateway, now);
+    }
+
+    /// Looks no more for some listeners of talk that has ended.
+    pub fn excuse(&mut self, is_excused: impl Fn(&DeviceId) -> bool) {
+        self.expected.retain(|it, _| !is_excused(it) || self.waits_at.contains_key(it));
+    }
+
+    fn handle_lost(&mut self, device: DeviceId) {
         self.missed.extend(self.expected.contains_key(&device).then_some((device, true)));
     }
 
@@ -110,6 +126,13 @@ impl Reach {
                 *self.missed.entry(device).or_default() |= is_away || has_restarted;
             }
         }
+    }
+}
+
+impl Transmission {
+    fn frame_at(&self, at: Time) -> Option<u32> {
+        let first = self.clip.numbers().next()?;
+        self.clip.numbers().take_while(|it| FRAME_PERIOD * (it - first) <= at - self.began).last()
     }
 }
 
@@ -194,7 +217,7 @@ impl Session {
                 self.audience.announce(Report::NotHeard(report));
             }
             self.tell_returners(cx, call);
-            let messages = self.review_messages(cx, call, &lost.unwrap_or_default());
+            let messages = self.review_messages(cx, call, &lost.unwrap_or_default(), &waiting);
             due = due.into_iter().chain(messages).min();
         }
         self.transmissions.debts.retain(|_, (.., at)| cx.now - *at < KEPT_FOR);
@@ -204,26 +227,30 @@ impl Session {
 
     /// Tells those who were played at these `times` that the radio has not aired them.
     pub fn tell_of_unaired(&mut self, cx: &mut Context, times: &[Time]) {
-        self.tell_speakers(cx, true, |it| {
-            times.iter().any(|at| (it.began..=it.last + LOOK).contains(at))
+        for at in times {
+            self.tell_speakers(cx, *at, true, |it| (it.began..=it.last + LOOK).contains(at));
+        }
+    }
+
+    /// Tells those who were played `since` then that the radio has yet to air them, unless they talk on
+    /// and it keeps up. They then know of the loss if this gateway goes.
+    pub fn tell_of_waiting(&mut self, cx: &mut Context, since: Time) {
+        let now = cx.now;
+        self.tell_speakers(cx, since, false, |it| {
+            since <= it.last + LOOK && (it.last + LOOK <= now || now - since > SETTLED / 2)
         });
     }
 
-    /// Tells those who were played `since` then, and have ended, that the radio has yet to air them.
-    /// They then know of the loss if this gateway goes.
-    pub fn tell_of_waiting(&mut self, cx: &mut Context, since: Time) {
-        let now = cx.now;
-        self.tell_speakers(cx, false, |it| (since..=now).contains(&(it.last + LOOK)));
-    }
-
+    /// Each is told its frame that was played `at` that time, or else the nearest.
     fn tell_speakers(
         &self,
         cx: &mut Context,
+        at: Time,
         is_lost: bool,
         is_meant: impl Fn(&Transmission) -> bool,
     ) {
         for it in self.transmissions.all.values().filter(|it| it.reach.is_none() && is_meant(it)) {
-            if let Some((call, frame)) = self.call_of(it.origin).zip(it.clip.numbers().next()) {
+            if let Some((call, frame)) = self.call_of(it.origin).zip(it.frame_at(at)) {
                 cx.peer.tell_unaired(cx.now, call, &it.speaker, frame, is_lost);
             }
         }

@@ -1,0 +1,153 @@
+//! A bar covers whoever its subject brings into a later call, however they come, and nobody else.
+
+use muster_lab::sim::Incident;
+use muster_node::Opening::{Alone, WithCompany};
+use muster_node::Peer;
+
+use crate::{MED, bars, expel, follow, for_seeds, gather};
+
+fn hang_up(site: &mut Incident, person: usize) -> &mut Incident {
+    site.command(person, Peer::leave).unwrap();
+    site.advance(5_000)
+}
+
+fn invite(site: &mut Incident, host: usize, guest: usize) -> &mut Incident {
+    let ticket = site.advance(1_000).invite(host);
+    site.join(&guest.to_string(), &ticket).advance(2_000)
+}
+
+/// Persons 0 to 4 have cards, and the first three are in a call.
+fn shift(seed: u64) -> Incident {
+    let mut site = Incident::by_hand_with(8, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+    gather(site.issue_cards("0-4", &[MED]).show_lan("0-4", 0), "0-2");
+    site
+}
+
+/// Persons 0 and 1 have expelled person 2 and gone. It is now in a call with persons 3 and 4.
+fn next_shift(seed: u64) -> Incident {
+    let mut site = shift(seed);
+    expel(&mut site, &[0, 1], 2);
+    hang_up(hang_up(site.advance(1_000), 0), 1);
+    gather(site.join_channel("3", MED, Alone), "2-4");
+    site
+}
+
+/// Person 0 comes back, and is heard by person 3 and the `welcome`, but never by the `covered`.
+#[track_caller]
+fn holder_returns(site: &mut Incident, welcome: &[usize], covered: &[usize]) {
+    site.join_channel("0", MED, WithCompany).advance(5_000);
+    for listener in welcome.iter().chain(&[3]) {
+        assert!(site.hears(*listener, 0), "person {listener} does not hear");
+    }
+    for guest in covered {
+        assert!(site.members(0).contains(guest), "person {guest} has no seat");
+        assert_eq!(site.last_played_if_any(*guest, 0), None, "person {guest} has heard");
+    }
+}
+
+#[test]
+fn a_guest_of_the_expelled_is_not_cleared_by_its_own_guests_ticket() {
+    for_seeds(0..3, |seed| {
+        let mut site = next_shift(seed);
+        invite(hang_up(invite(invite(&mut site, 2, 5), 5, 6), 5), 6, 5);
+        holder_returns(&mut site, &[], &[5, 6]);
+    });
+}
+
+#[test]
+fn nor_before_the_eyes_of_whoever_has_the_bar() {
+    let mut site = next_shift(1);
+    holder_returns(invite(invite(&mut site, 2, 5), 5, 6), &[], &[5, 6]);
+    holder_returns(invite(hang_up(&mut site, 5), 6, 5), &[], &[5, 6]);
+}
+
+#[test]
+fn a_guests_guest_is_covered_though_its_host_has_left() {
+    for_seeds(0..3, |seed| {
+        let mut site = next_shift(seed);
+        hang_up(invite(invite(&mut site, 2, 5), 5, 6), 5).restart("6", "intact").advance(2_000);
+        holder_returns(&mut site, &[], &[6]);
+    });
+}
+
+#[test]
+fn so_is_one_who_never_met_its_host_but_not_the_guest_of_a_card_holder_who_has_left() {
+    for_seeds(0..3, |seed| {
+        let mut site = next_shift(seed);
+        let tickets = [invite(&mut site, 2, 5).invite(5), site.invite(4)];
+        hang_up(hang_up(&mut site, 5), 4).join("6", &tickets[0]).join("7", &tickets[1]);
+        holder_returns(site.advance(3_000), &[7], &[6]);
+    });
+}
+
+#[test]
+fn guests_are_covered_in_a_call_that_no_longer_lists_the_expelled() {
+    for_seeds(0..3, |seed| {
+        let mut site = next_shift(seed);
+        let ticket = invite(invite(&mut site, 2, 5), 3, 7).invite(2);
+        hang_up(&mut site, 2).restart("3-5,7", "intact").advance(500);
+        site.becomes_call_of("3-5,7", 10_000).join("6", &ticket).advance(5_000);
+        holder_returns(&mut site, &[7], &[5, 6]);
+    });
+}
+
+#[test]
+fn and_in_one_that_has_expelled_it_again_for_either_cause() {
+    for is_for_the_bar in [true, false] {
+        let mut site = next_shift(1);
+        invite(invite(&mut site, 2, 5), 3, 7);
+        match is_for_the_bar {
+            true => _ = site.join_channel("1", MED, WithCompany).advance(4_000).vote("3,4,7", true),
+            false => expel(&mut site, &[3, 4, 7], 2),
+        }
+        assert!(bars(site.advance(2_000), 3, 2));
+        holder_returns(&mut site, &[7], &[5]);
+    }
+}
+
+#[test]
+fn a_guest_from_before_the_bar_is_covered_once_the_expelled_invites_it_again() {
+    let mut site = shift(1);
+    expel(invite(&mut site, 2, 5), &[0, 1, 5], 2);
+    hang_up(hang_up(hang_up(site.advance(1_000), 0), 1), 5);
+    gather(site.join_channel("3", MED, Alone), "2-4");
+    let heard = invite(&mut site, 2, 5).last_played_if_any(5, 0);
+    assert!(site.join_channel("0", MED, WithCompany).advance(5_000).hears(3, 0));
+    assert_eq!(site.last_played_if_any(5, 0), heard);
+}
+
+#[test]
+fn a_guest_from_before_the_bar_hears_all_through_a_drop_a_blackout_and_newcomers() {
+    for_seeds(0..3, |seed| {
+        let mut site = shift(seed);
+        invite(invite(&mut site, 2, 5), 2, 6).split(&["0-5", "6"]).advance(4_000);
+        expel(&mut site, &[0, 1, 5], 2);
+        site.advance(1_000).restart("0,1,5", "intact").advance(500);
+        site.becomes_call_of("0,1,5", 10_000).join_channel("3", MED, WithCompany);
+        site.becomes_call_of("0,1,3,5", 5_000);
+        site.heal().becomes_call_of("0,1,3,5,6", 10_000).advance(2_000);
+        site.restart("3,5", "intact").advance(500).becomes_call_of("0,1,3,5,6", 5_000);
+    });
+}
+
+/// Person 3 is shown the bar by another call, and person 6 is invited after it.
+#[test]
+fn such_a_guest_and_its_own_hear_somebody_who_had_the_bar_before_meeting_them() {
+    let mut site = shift(1);
+    expel(invite(&mut site, 2, 5), &[0, 1, 5], 2);
+    hang_up(invite(&mut site, 5, 6), 1).split(&["0,5,6", "1,3"]);
+    gather(site.join_channel("1", MED, Alone), "1,3");
+    site.heal().becomes_call_of("0,1,3,5,6", 20_000);
+}
+
+/// The bar is older than the merge, and the other side still lists its subject.
+#[test]
+fn a_regroups_bar_does_not_cover_a_guest_from_before_the_split() {
+    let mut site = shift(1);
+    gather(&mut site, "0-4");
+    invite(&mut site, 2, 5).split(&["0,1", "2-5"]).advance(6_000);
+    site.command(0, Peer::regroup).unwrap();
+    follow(&mut site, 1);
+    expel(site.advance(2_000), &[0, 1], 2);
+    site.heal().advance(10_000).vote("3-5", true).becomes_call_of("0,1,3-5", 10_000);
+}

@@ -1,0 +1,84 @@
+//! A channel's call in which no card holder is left. A guest's word proves nothing, since a former one could give it.
+
+use muster_lab::sim::Incident;
+use muster_node::Opening::{Alone, WithCompany};
+use muster_node::{Peer, Refusal};
+
+use crate::{MED, for_seeds, gather, open, refusal};
+
+/// Persons 0, 3 and 4 have cards, and the first is in a call with two guests.
+fn with_two_guests(seed: u64) -> Incident {
+    let mut site = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+    open(site.issue_cards("0,3,4", &[MED]).show_lan("0-5", 0), 0);
+    let ticket = site.invite(0);
+    site.join("1,2", &ticket).becomes_call_of("0-2", 3_000);
+    site
+}
+
+fn hang_up(site: &mut Incident, person: usize) -> &mut Incident {
+    site.advance(1_000).command(person, Peer::leave).unwrap();
+    site.advance(5_000)
+}
+
+#[test]
+fn a_card_holder_finds_the_guests_whom_it_has_left_on_a_channel() {
+    for_seeds(0..4, |seed| {
+        let mut site = with_two_guests(seed);
+        hang_up(&mut site, 0).join_channel("0", MED, WithCompany).becomes_call_of("0-2", 2_000);
+    });
+}
+
+#[test]
+fn so_it_does_after_a_restart_when_they_are_other_guests_and_it_brings_the_next_shift() {
+    for_seeds(0..4, |seed| {
+        let mut site = with_two_guests(seed);
+        let ticket = hang_up(&mut site, 0).invite(1);
+        hang_up(hang_up(site.join("5", &ticket), 1), 2).restart("0", "intact").show_lan("0", 0);
+        site.join_channel("0,3,4", MED, WithCompany).becomes_call_of("0,3-5", 5_000);
+    });
+}
+
+/// A former guest could have founded that call just as well.
+#[test]
+fn it_follows_no_guest_into_a_call_that_no_vote_leads_to() {
+    let mut site = with_two_guests(1);
+    hang_up(&mut site, 0).make("2", "kill").advance(5_000).command(1, Peer::regroup).unwrap();
+    site.join_channel("0,3", MED, WithCompany).becomes_call_of("0,3", 5_000);
+    assert!(site.advance(5_000).are_apart("0,3", "1"));
+}
+
+#[test]
+fn no_call_opens_unasked_beside_guests_who_are_cut_off() {
+    let mut site = with_two_guests(1);
+    site.split(&["0,2", "1,3,4"]).advance(5_000).join_channel("3,4", MED, WithCompany);
+    site.advance(15_000);
+    assert_eq!([3, 4].map(|it| refusal(&mut site, it)), [Some(Refusal::CutOff); 2]);
+    site.heal().becomes_call_of("0-4", 10_000);
+}
+
+#[test]
+fn one_tap_opens_it_and_none_is_needed_once_they_have_hung_up() {
+    for has_hung_up in [false, true] {
+        let mut site = with_two_guests(1);
+        site.make("0,2", "kill").advance(5_000);
+        match has_hung_up {
+            true => _ = hang_up(&mut site, 1),
+            false => {
+                _ = site
+                    .join_channel("3,4", MED, WithCompany)
+                    .advance(5_000)
+                    .join_channel("3", MED, Alone)
+            }
+        }
+        gather(&mut site, "3,4");
+    }
+}
+
+#[test]
+fn a_card_holder_finds_guests_whom_it_has_never_met() {
+    let mut site = with_two_guests(1);
+    hang_up(&mut site, 0).join_channel("3", MED, WithCompany).advance(15_000);
+    muster_known::issue("Guests alone are not found", "is apart", || {
+        assert!(site.hears(1, 3), "it is apart from them");
+    });
+}

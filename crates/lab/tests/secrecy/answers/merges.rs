@@ -1,0 +1,124 @@
+//! At a merge, a majority's bar holds for both sides, and that of a few for neither.
+
+use muster_lab::report::Promise;
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Incident, Options, Sim};
+use muster_node::Peer;
+
+use super::polls;
+use crate::{call_of, move_to_expel};
+
+fn bars(call: &mut Incident, member: usize, subject: usize) -> bool {
+    let subject = call.device(subject);
+    call.status(member).unwrap().view.unwrap().barred.contains(&subject)
+}
+
+/// Of a call of `members`, the `few` regroup, and the `rest` go on. A blackout has made each a successor.
+fn parted(members: usize, rest: &str, few: &[usize]) -> Incident {
+    let mut call = call_of(members, 10);
+    call.advance(1_000).restart(&format!("0-{}", members - 1), "intact").advance(5_000);
+    call.split(&[rest, &format!("{}-9", few[0])]).advance(6_000);
+    for peer in few {
+        call.command(*peer, Peer::regroup).unwrap();
+        call.advance(1_000);
+    }
+    call
+}
+
+/// Gives `people` two blackouts, after which their call gives way to a regroup of the same parent.
+fn rank_last<'a>(call: &'a mut Incident, people: &str) -> &'a mut Incident {
+    (0..2).for_each(|_| _ = call.restart(people, "intact").advance(5_000));
+    call
+}
+
+#[test]
+fn one_person_expels_nobody_from_a_call_of_three() {
+    for yes in [false, true] {
+        let mut call = parted(3, "0,1", &[2]);
+        move_to_expel(&mut call, 2, 1);
+        assert!(!bars(rank_last(&mut call, "0,1").heal().advance(20_000), 0, 1), "it is expelled");
+        call.vote("0", yes).becomes_call_of(if yes { "0,2" } else { "0-2" }, 5_000);
+    }
+}
+
+#[test]
+fn nor_somebody_who_is_switched_off() {
+    let mut call = parted(5, "0-3", &[4]);
+    move_to_expel(call.make("3", "kill").advance(4_000), 4, 3);
+    assert!(!bars(rank_last(&mut call, "0-2").heal().advance(20_000), 0, 3), "it is expelled");
+    call.restart("3", "intact").within(10_000, |call| call.members(0).len() == 5);
+    call.advance(3_000).vote("0,1", false).becomes_call_of("0-4", 5_000);
+}
+
+#[test]
+fn nor_by_inviting_a_crowd_afterwards() {
+    let mut call = parted(4, "0-2", &[3]);
+    move_to_expel(&mut call, 3, 2);
+    let ticket = call.advance(1_000).invite(3);
+    call.join("4-8", &ticket).becomes_call_of("3-8", 5_000);
+    assert!(!bars(rank_last(&mut call, "0-2").heal().advance(20_000), 0, 2), "it is expelled");
+    call.vote("0,1,4,5", false).becomes_call_of("0-8", 5_000);
+}
+
+#[test]
+fn two_who_regroup_and_expel_are_two_yeses_in_the_merged_call() {
+    for yes in [false, true] {
+        let mut call = parted(7, "0-4", &[5, 6]);
+        move_to_expel(&mut call, 5, 4);
+        rank_last(call.vote("6", true), "0-4").heal().advance(30_000);
+        assert!(!bars(&mut call, 0, 4), "it is expelled");
+        assert!((0..4).all(|peer| polls(&mut call, peer)[0].mine.is_none()));
+        match yes {
+            true => call.vote("0,1", true).becomes_call_of("0-3,5,6", 5_000),
+            false => call.vote("0-2", false).becomes_call_of("0-6", 5_000),
+        };
+    }
+}
+
+/// Three of five expel peer 3 as the first step after a blackout, and two of them hang up.
+#[test]
+fn a_majority_s_bar_is_not_left_behind_by_its_last_voter() {
+    let mut call = parted(5, "0-3", &[4]);
+    rank_last(&mut call, "0-3").split(&["0-2", "3", "4-9"]);
+    move_to_expel(&mut call, 0, 3);
+    call.vote("1,2", true).becomes_call_of("0-2", 3_000);
+    for voter in [1, 2] {
+        call.advance(1_000).command(voter, Peer::leave).unwrap();
+    }
+    call.advance(3_000).split(&["0-2,4-9", "3"]).advance(20_000);
+    assert_eq!(call.members(0), [0], "it has moved past the bar");
+    call.vote("4", true).becomes_call_of("0,4", 5_000);
+    assert!(call.heal().advance(10_000).is_call_of("0,4"));
+}
+
+/// Peers 5 to 7 are shown the bar of peers 3 and 4. All five then hang up, and join peers 0 and 2.
+#[test]
+fn no_device_that_was_shown_a_bar_answers_for_a_person_who_is_asked() {
+    let mut call = parted(5, "0-2", &[3, 4]);
+    move_to_expel(&mut call, 3, 2);
+    let ticket = call.vote("4", true).advance(1_000).invite(3);
+    call.join("5-7", &ticket).becomes_call_of("3-7", 5_000);
+    for peer in [1, 7, 6, 5, 4, 3] {
+        call.advance(1_000).command(peer, Peer::leave).unwrap();
+    }
+    call.advance(3_000).heal();
+    for peer in ["5", "6", "7", "3", "4"] {
+        let ticket = call.advance(1_000).invite(0);
+        call.join(peer, &ticket);
+    }
+    assert!(!bars(call.advance(10_000), 0, 2), "it is expelled");
+    call.vote("0,5", true).becomes_call_of("0,3-7", 3_000);
+}
+
+#[test]
+fn a_refusal_that_waits_for_a_card_lifts_no_bar_that_is_certified_meanwhile() {
+    for seed in 0..12 {
+        let scenario = Scenario::parse(include_str!("late_pardon.toml"), Some(seed)).unwrap();
+        let report = Sim::new(scenario, Options::default()).run().check();
+        assert!(report.failures.is_empty(), "{report}");
+        assert!(
+            report.violations.iter().all(|it| it.promise != Promise::Secrecy),
+            "seed {seed}: {report}"
+        );
+    }
+}

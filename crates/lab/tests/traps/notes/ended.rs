@@ -1,0 +1,84 @@
+//! A cancel reaches the alerts that its sender's disk has lost, and those of calls that have ended.
+
+use muster_lab::sim::Incident;
+use muster_node::{Body, Peer};
+
+use super::{alerts, write};
+
+/// Only person 4 has the first alert of person 3, who has since raised and cancelled another.
+fn cancelled_on_an_empty_disk() -> Incident {
+    let mut call = Incident::with_members(5);
+    call.split(&["0-2", "3-4"]).make("3", "alert").advance(1_000).restart("3", "empty");
+    call.split(&["0-3", "4"]).becomes_call_of("0-3", 9_000).make("3", "alert").advance(1_000);
+    call.make("3", "cancel").advance(1_000);
+    call
+}
+
+#[test]
+fn a_cancel_ends_an_earlier_alert_that_its_senders_disk_has_lost() {
+    muster_known::issue(
+        "A cancel misses an alert that a disk has lost",
+        "left: [1, 1, 1, 1, 1]",
+        || {
+            for restarted in [None, Some("3"), Some("4"), Some("0-2")] {
+                let mut call = cancelled_on_an_empty_disk();
+                restarted
+                    .into_iter()
+                    .for_each(|who| _ = call.restart(who, "intact").advance(5_000));
+                call.heal().advance(12_000);
+                assert_eq!(
+                    [0, 1, 2, 3, 4].map(|it| alerts(&mut call, it)),
+                    [0; 5],
+                    "{restarted:?}"
+                );
+                call.finish();
+            }
+        },
+    );
+}
+
+#[test]
+fn a_cancel_on_an_old_disk_ends_no_later_alert() {
+    for is_emptied in [false, true] {
+        let mut call = Incident::with_members(5);
+        call.make("3", "alert")
+            .advance(1_500)
+            .make("3", "cancel")
+            .advance(100)
+            .make("3", "snapshot");
+        if is_emptied {
+            call.restart("3", "empty").advance(3_000);
+        }
+        call.make("3", "alert").advance(500).restart("3", "old").advance(12_000);
+        assert_eq!([0, 1, 2, 3, 4].map(|it| alerts(&mut call, it)), [1; 5]);
+        call.finish();
+    }
+}
+
+#[test]
+fn a_cancel_reaches_a_holder_in_a_later_call() {
+    muster_known::issue("A cancel misses an earlier rung call", "not within 2000 ms", || {
+        for is_early in [false, true] {
+            let mut site = Incident::by_hand(2);
+            let meet = |site: &mut Incident| {
+                let ticket = site.start(0, false);
+                site.join("1", &ticket).advance(2_000);
+                ticket.call()
+            };
+            let stands = |site: &mut Incident| {
+                site.operate(1, |peer, _| peer.board().all().any(|it| it.stands()))
+            };
+            let first = meet(&mut site);
+            write(&mut site, 0, Body::ALERT);
+            [0, 1].into_iter().for_each(|it| site.advance(1_000).command(it, Peer::leave).unwrap());
+            assert!(stands(site.advance(5_000)));
+            (!is_early).then(|| meet(&mut site));
+            site.operate(0, |peer, now| {
+                peer.write_outside(first, 0, |board, by| board.withdraw(now, by, &Body::ALERT))
+                    .unwrap()
+            });
+            is_early.then(|| meet(&mut site));
+            site.within(2_000, |site| !stands(site));
+        }
+    });
+}

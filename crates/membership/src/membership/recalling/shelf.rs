@@ -1,0 +1,101 @@
+//! Votes of which we cannot tell whether they are still open: after a restart, a move or an absence.
+//!
+//! Each waits on a shelf, until a member shows that it has the question open from the same occasion.
+
+use muster_base::Time;
+use muster_consensus::Question;
+use muster_net::Net;
+
+use super::{Membership, TRIES};
+use crate::membership::PollWord;
+use crate::message::Message;
+use crate::polls::{Asked, is_done};
+use crate::record::RecordItem;
+use crate::tuning::{POLL_REPEAT, REPEAT_EVERY};
+use crate::{Event, Poll, PollId, View};
+
+#[derive(Default)]
+pub(super) struct Shelf {
+    votes: Vec<Asked>,
+    tries: u32,
+    due: Time,
+}
+
+impl Membership {
+    pub(in crate::membership) fn shelve(&mut self, votes: Vec<Asked>) {
+        let shelf = &mut self.recall.shelf;
+        for vote in votes {
+            shelf.votes.retain(|it| it.question.id != vote.question.id);
+            shelf.votes.push(vote);
+            shelf.tries = 0;
+        }
+    }
+
+    /// The votes that are open here, or may be.
+    pub(super) fn all_asked(&self) -> Vec<Asked> {
+        let open = self.view().into_iter().flat_map(|view| self.polls.asked(view, &self.me.0));
+        let open =
+            open.map(|vote| match self.recall.brought.iter().find(|it| it.0 == vote.question.id) {
+                Some(&(_, yes, among)) if vote.ours.is_none() => {
+                    Asked { ours: Some(yes), among, ..vote }
+                }
+                _ => vote,
+            });
+        self.recall.shelf.votes.iter().cloned().chain(open).collect()
+    }
+
+    /// Takes a vote that has turned out to be open off the shelf.
+    pub(super) fn unshelve(&mut self, id: PollId) {
+        for vote in self.recall.shelf.votes.extract_if(.., |it| it.question.id == id) {
+            self.polls.note_asking(id, vote.asking);
+            self.recall.brought.extend(vote.ours.map(|yes| (id, yes, vote.among)));
+        }
+    }
+
+    pub(super) fn tend_shelf(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        for Asked { question, asking, .. } in self.recall.shelf.votes.clone() {
+            let id = question.id;
+            if asking.occasion.is_some_and(|it| self.polls.is_open_from(id, it)) {
+                self.unshelve(id);
+            } else if self.polls.has_failed(id) || is_done(&question, view) {
+                self.recall.shelf.votes.retain(|it| it.question.id != id);
+            }
+        }
+        let shelf = &mut self.recall.shelf;
+        if shelf.votes.is_empty() || view.seat_of(self.me).is_none() || now < shelf.due {
+            return;
+        } else if shelf.tries == TRIES {
+            return self.clear_shelf(view);
+        }
+        let turn = shelf.tries as usize;
+        shelf.tries += 1;
+        shelf.due = now + if turn == 0 { REPEAT_EVERY } else { POLL_REPEAT };
+        for Asked { question, asking, .. } in shelf.votes.clone() {
+            let others = self.others_in_touch().filter(|it| it.device != question.subject);
+            let others = Vec::from_iter(others.map(|it| it.voice));
+            if let Some((member, occasion)) = others.iter().cycle().nth(turn).zip(asking.occasion) {
+                self.send(now, net, *member, Message::Poll(question, PollWord::Whether(occasion)));
+            }
+        }
+    }
+
+    /// Tells the person of each vote that has not come back.
+    fn clear_shelf(&mut self, view: &View) {
+        for Asked { question, ours: mine, .. } in std::mem::take(&mut self.recall.shelf).votes {
+            let Question { id, motion, subject, name, .. } = question;
+            if !self.polls.knows(id) {
+                let (yes, no, needed, outcome) = (0, 0, view.majority(), Some(false));
+                let poll = Poll { id, motion, subject, name, yes, no, needed, mine, outcome };
+                self.emit(Event::Poll(poll));
+            }
+        }
+    }
+
+    pub(super) fn save_asked(&mut self) {
+        let asked = self.all_asked();
+        if self.notes.asked != asked {
+            self.notes.asked.clone_from(&asked);
+            self.save(RecordItem::Asked(asked), None);
+        }
+    }
+}

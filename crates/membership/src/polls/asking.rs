@@ -1,0 +1,56 @@
+//! What lasts of a vote when its signed answers do not.
+
+use std::collections::BTreeSet;
+
+use muster_base::DeviceId;
+use muster_consensus::Question;
+use serde::{Deserialize, Serialize};
+
+use crate::{View, ViewNumber};
+
+/// The view in which a question was put. Members who have restarted give a new question the id of a lost
+/// one, but never its occasion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Occasion(ViewNumber, [u8; 4]);
+
+impl Occasion {
+    pub fn of(view: &View) -> Self {
+        Self(view.number, *view.hash().0.first_chunk().expect("a digest is longer"))
+    }
+}
+
+/// One putting of a question. It is saved, and travels with each answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Asking {
+    /// The earliest, if several have asked at once.
+    pub occasion: Option<Occasion>,
+    /// Who has said no.
+    pub noes: BTreeSet<DeviceId>,
+    /// Who has dropped out, and could yet help to carry it.
+    pub awaited: BTreeSet<DeviceId>,
+}
+
+impl Asking {
+    pub fn merge(&mut self, other: Self) {
+        self.occasion = self.occasion.into_iter().chain(other.occasion).min();
+        self.noes.extend(other.noes);
+        self.awaited.extend(other.awaited);
+    }
+
+    /// With only the names that pass `test`.
+    pub fn only(mut self, test: impl Fn(&DeviceId) -> bool) -> Self {
+        self.noes.retain(&test);
+        self.awaited.retain(&test);
+        self
+    }
+}
+
+/// A person's question about an expulsion, and our answer to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Asked {
+    pub question: Question,
+    pub asking: Asking,
+    pub ours: Option<bool>,
+    /// The length of the last list in which that counted.
+    pub among: usize,
+}

@@ -1,0 +1,114 @@
+//! Who has got all of a message. A loss stands unless its words go out again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use muster_node::{CallId, Context, DeviceId, Time};
+
+use crate::session::notes::people::People;
+use crate::session::transmissions::Reach;
+
+#[derive(Default)]
+pub struct Delivery {
+    runs: Vec<Run>,
+    /// Those who have counted as listeners at any time.
+    listeners: BTreeSet<DeviceId>,
+}
+
+/// Frames that have gone out with no wait between.
+#[derive(Default)]
+struct Run {
+    frames: Range<u32>,
+    last_at: Time,
+    reach: Reach,
+    /// The first at which each listener may have lost words.
+    lost: BTreeMap<DeviceId, u32>,
+    is_over: bool,
+    is_settled: bool,
+}
+
+impl Delivery {
+    pub fn handle_sent(&mut self, now: Time, frame: u32) {
+        let run = self.runs.pop_if(|it| !it.is_over);
+        let frames = run.as_ref().map_or(frame, |it| it.frames.start)..frame.saturating_add(1);
+        self.runs.push(Run { frames, last_at: now, ..run.unwrap_or_default() });
+    }
+
+    pub fn pause(&mut self) {
+        self.runs.last_mut().into_iter().for_each(|it| it.is_over = true);
+    }
+
+    /// So many of the last frames are to go out `again`.
+    pub fn take_back(&mut self, mut again: u32) {
+        self.pause();
+        for Run { frames, reach, lost, .. } in self.runs.iter_mut().rev() {
+            let count = again.min(frames.len() as u32);
+            (frames.end, again) = (frames.end - count, again - count);
+            reach.excuse(|_| true);
+            lost.retain(|_, first| frames.contains(first));
+            if again == 0 {
+                return;
+            }
+        }
+    }
+
+    /// They are owed only what follows.
+    pub fn handle_newcomers(&mut self, is_new: impl Fn(&DeviceId) -> bool) {
+        self.listeners.retain(|it| !is_new(it));
+        for Run { reach, lost, .. } in &mut self.runs {
+            reach.excuse(&is_new);
+            lost.retain(|it, _| !is_new(it));
+        }
+    }
+
+    /// Takes the frames that listeners have `lost`, and those from which on gateways are `waiting` to air.
+    pub fn handle_word(
+        &mut self,
+        now: Time,
+        lost: &[(DeviceId, u32)],
+        waiting: &[(DeviceId, u32)],
+    ) {
+        for run in &mut self.runs {
+            for (device, frame) in lost.iter().filter(|(_, frame)| run.frames.contains(frame)) {
+                let first = run.lost.entry(*device).or_insert(*frame);
+                *first = *frame.min(first);
+            }
+            let waiting = waiting.iter().filter(|(_, frame)| *frame < run.frames.end);
+            waiting.for_each(|(gateway, _)| run.reach.handle_waiting(now, *gateway));
+        }
+    }
+
+    pub fn follow(&mut self, cx: &Context, call: CallId, people: &People) {
+        for Run { frames, last_at, reach, lost, is_settled, .. } in &mut self.runs {
+            *is_settled = reach.follow(cx, call, people, *last_at);
+            for (device, was_away) in reach.take_missed() {
+                // A gateway takes with it all that it has yet to air.
+                let at = if reach.waits_at(&device) {
+                    frames.clone().min()
+                } else {
+                    frames.clone().max()
+                };
+                if let Some(at) = at.filter(|_| was_away || self.listeners.contains(&device)) {
+                    lost.entry(device).or_insert(at);
+                }
+            }
+        }
+        if !self.runs.is_empty() {
+            self.listeners.extend(cx.peer.listeners(cx.now, call).into_keys());
+        }
+    }
+
+    /// Whether `listener` has got all that has gone out. None while it has yet to air some.
+    pub fn has_reached(&self, listener: &DeviceId) -> Option<bool> {
+        let is_whole = self.runs.iter().all(|it| !it.lost.contains_key(listener));
+        let waits = self.runs.iter().any(|it| it.reach.waits_at(listener));
+        (!(is_whole && waits)).then_some(is_whole)
+    }
+
+    /// Whether it is known by now that one of these has got it all, or that none has.
+    pub fn is_settled(&self, listeners: &[DeviceId]) -> bool {
+        let fates = Vec::from_iter(listeners.iter().map(|it| self.has_reached(it)));
+        self.runs.iter().all(|it| it.is_settled)
+            && (fates.contains(&Some(true)) || !fates.contains(&None))
+    }
+}

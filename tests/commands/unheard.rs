@@ -1,0 +1,112 @@
+//! A speaker is told of words that a listener has missed, or was never played.
+
+use std::net::UdpSocket;
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::page::{Page, scene};
+use crate::sound::{peer, save_tune};
+use crate::support::{Device, Process, enrolled, eventually};
+
+fn person(device: &Device, args: &[&str]) -> Process {
+    let mut command = peer(device, args);
+    command.env("ALSA_CONFIG_PATH", device.null_sound_card());
+    Process::spawn(command)
+}
+
+fn until(device: &Device, test: impl Fn(&Value) -> bool) {
+    eventually(|| test(&device.ask(&["status"])["calls"][0]).then_some(()));
+}
+
+fn hears_more(device: &Device) {
+    let frames = |call: &Value| call["speakers"][0]["frames"].as_u64().unwrap_or(0);
+    let before = frames(&device.ask(&["status"])["calls"][0]);
+    until(device, |call| frames(call) > before + 50);
+}
+
+/// Ann's and Bob's peers, and the command by which she talks to him.
+fn talking() -> ([Device; 2], [Process; 3]) {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut anns = person(&ann, &["call"]);
+    let mut bobs = Process::spawn(peer(&bob, &["join", &anns.ticket(), "--speaker", "out.wav"]));
+    bobs.next("view");
+    until(&ann, |call| call["listeners"].as_array().is_some_and(|it| it.len() == 1));
+    let talk = ann.run(&["talk"]);
+    hears_more(&bob);
+    ([ann, bob], [anns, bobs, talk])
+}
+
+#[test]
+fn a_press_that_follows_at_once_does_not_hide_who_missed_the_one_before() {
+    let ([ann, bob], [mut anns, _bobs, talk]) = talking();
+    let cy = Device::new("Cy");
+    let mut late = Process::spawn(peer(&cy, &["join", &ann.invite(&[]), "--speaker", "out.wav"]));
+    late.next("view");
+    hears_more(&cy);
+    drop(talk);
+    until(&bob, |call| call["last_spoke"]["seconds_ago"] != 0);
+    sleep(Duration::from_millis(200));
+    let over = ann.run(&["talk"]);
+    hears_more(&bob);
+    drop(over);
+    let number = anns.next("not_heard")["number"].to_string();
+    let page = Page::of(&ann);
+    let cards = || scene(&mut page.watch(), |_| true)["notes"]["cards"].clone();
+    muster_known::issue("A loss can go untold", "it never happened", || {
+        eventually(|| cards().as_array()?.iter().any(|it| it["id"] == number).then_some(()));
+    });
+}
+
+#[test]
+fn whoever_answers_an_urgent_press_is_told_of_a_listener_who_has_muted_the_channel() {
+    let [ann, bob, cy] =
+        enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Cy", "C1", "MED")]);
+    let mut anns = person(&ann, &["join", "MED", "--open", "--no-discovery"]);
+    let address = anns.next("started")["listen"].as_str().unwrap().to_owned();
+    let [_bobs, mut cys] = [&bob, &cy].map(|device| {
+        let mut process = person(device, &["up", "--no-discovery", "--via", &address]);
+        process.next("view");
+        process
+    });
+    let counts = |n| until(&cy, |call| call["listeners"].as_array().map(Vec::len) == Some(n));
+    counts(2);
+    bob.ask(&["listen", "MED", "--mute"]);
+    counts(1);
+    let _urgent = ann.run(&["talk", "--urgent"]);
+    counts(2);
+    let answer = cy.run(&["talk"]);
+    hears_more(&ann);
+    drop(answer);
+    muster_known::issue("A loss can go untold", "no not_heard", || {
+        let missed = cys.next("not_heard")["missed_by"].clone();
+        assert!(missed.as_array().unwrap().iter().any(|it| it["name"] == "Bob"), "{missed}");
+    });
+}
+
+#[test]
+fn a_gateways_message_is_said_to_another_only_if_that_one_airs_it() {
+    for (more, status) in [(&["--patch"][..], 0), (&[], 12)] {
+        let [ann, one, two] = ["Ann", "One", "Two"].map(Device::new);
+        let mut deaf = Process::spawn(peer(&ann, &["call"]));
+        let (ticket, far) = (deaf.ticket(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let to = far.local_addr().unwrap().to_string();
+        let args = ["gateway", &ticket, "--rtp", &to, "--rtp-listen", "127.0.0.1:0"];
+        let _gateways = [&one, &two].map(|device| {
+            let mut process = Process::spawn(peer(device, &[&args, more].concat()));
+            process.next("view");
+            process
+        });
+        until(&one, |call| call["listeners"] != json!([]));
+        let tune = one.home.with_file_name("in.wav");
+        save_tune(&tune);
+        let exit = one.run(&["say", tune.to_str().unwrap()]).exit();
+        match status {
+            0 => assert_eq!(exit, 0),
+            _ => {
+                muster_known::issue("A loss can go untold", "left: 0", || assert_eq!(exit, status))
+            }
+        }
+    }
+}
