@@ -251,13 +251,17 @@ fn a_serial_port_s_lines_key_the_radio_and_tell_its_squelch() {
     fs::write(line("dcd"), "").unwrap();
     gateway.becomes("receiving");
     anns.hears(&["Radio"]);
-    say_tune(&ann, "Ops");
+    let mut message = faults::begin_tune(&ann);
+    message.until("message", |it| it["state"] == "playing");
+    // The tune, and the 2 s in which any listener can be missed.
+    thread::sleep(Duration::from_millis(2_200 + 2_000));
     assert!(!line("rts").exists() && gateway.sounds().is_empty(), "the frequency is busy");
     fs::remove_file(line("dcd")).unwrap();
     gateway.becomes("transmitting");
     assert!(line("rts").exists());
     eventually(|| (!line("rts").exists()).then_some(()));
     assert_eq!(gateway.aired_notes(), TUNE);
+    assert_eq!(message.exit(), 0);
 }
 
 #[test]

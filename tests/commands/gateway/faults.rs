@@ -320,7 +320,7 @@ fn a_gateway_does_not_key_while_the_last_one_s_keyer_may_still_let_go() {
 }
 
 /// A `say` that is not waited for, since it waits for the gateway.
-fn begin_tune(device: &Device) -> Process {
+pub fn begin_tune(device: &Device) -> Process {
     let tune = device.home.with_file_name("in.wav");
     crate::sound::save_tune(&tune);
     let mut say = device.run(&["say", tune.to_str().unwrap()]);
