@@ -24,6 +24,8 @@ struct Run {
     /// The first at which each listener may have lost words.
     lost: BTreeMap<DeviceId, u32>,
     is_over: bool,
+    /// Its end has gone out again, so whoever is missed from then on has lost none of it.
+    is_repeated: bool,
     is_settled: bool,
 }
 
@@ -41,10 +43,10 @@ impl Delivery {
     /// So many of the last frames are to go out `again`.
     pub fn take_back(&mut self, mut again: u32) {
         self.pause();
-        for Run { frames, reach, lost, .. } in self.runs.iter_mut().rev() {
+        for Run { frames, lost, is_repeated, .. } in self.runs.iter_mut().rev() {
             let count = again.min(frames.len() as u32);
             (frames.end, again) = (frames.end - count, again - count);
-            reach.excuse(|_| true);
+            *is_repeated = true;
             lost.retain(|_, first| frames.contains(first));
             if again == 0 {
                 return;
@@ -79,14 +81,14 @@ impl Delivery {
     }
 
     pub fn follow(&mut self, cx: &Context, call: CallId, people: &People) {
-        for Run { frames, last_at, reach, lost, is_settled, .. } in &mut self.runs {
+        for Run { frames, last_at, reach, lost, is_repeated, is_settled, .. } in &mut self.runs {
             *is_settled = reach.follow(cx, call, people, *last_at);
             for (device, was_away) in reach.take_missed() {
                 // A gateway takes with it all that it has yet to air.
                 let at = if reach.waits_at(&device) {
                     frames.clone().min()
                 } else {
-                    frames.clone().max()
+                    frames.clone().max().filter(|_| !*is_repeated)
                 };
                 if let Some(at) = at.filter(|_| was_away || self.listeners.contains(&device)) {
                     lost.entry(device).or_insert(at);
