@@ -250,11 +250,9 @@ impl Queued {
         };
         let to = self.stretch.as_ref().map_or(self.said, |it| it.to);
         if let Some(before) = self.stretch.take_if(|it| has_newcomer(&it.view)) {
-            self.delivery.handle_newcomers(|it| {
-                view.seat(it).is_some()
-                    && before.view.seat(it).is_none()
-                    && !before.view.dropped(it)
-            });
+            let is_new = |it: &DeviceId| before.view.seat(it).is_none() && !before.view.dropped(it);
+            let new = view.seats.iter().map(|it| it.device).filter(is_new);
+            self.delivery.handle_newcomers(new.collect());
             self.said = to;
         }
         if let Some(Stretch { from, .. }) = self.stretch.take_if(|it| it.has_lost_listeners) {

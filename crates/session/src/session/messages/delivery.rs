@@ -23,6 +23,8 @@ struct Run {
     reach: Reach,
     /// The first at which each listener may have lost words.
     lost: BTreeMap<DeviceId, u32>,
+    /// Those who were seated only after it.
+    newcomers: BTreeSet<DeviceId>,
     is_over: bool,
     /// Its end has gone out again, so whoever is missed from then on has lost none of it.
     is_repeated: bool,
@@ -55,10 +57,13 @@ impl Delivery {
     }
 
     /// They are owed only what follows.
-    pub fn handle_newcomers(&mut self, is_new: impl Fn(&DeviceId) -> bool) {
+    pub fn handle_newcomers(&mut self, new: BTreeSet<DeviceId>) {
+        let is_new = |it: &DeviceId| new.contains(it);
+        self.pause();
         self.listeners.retain(|it| !is_new(it));
-        for Run { reach, lost, .. } in &mut self.runs {
-            reach.excuse(&is_new);
+        for Run { reach, lost, newcomers, .. } in &mut self.runs {
+            newcomers.extend(&new);
+            reach.excuse(is_new);
             lost.retain(|it, _| !is_new(it));
         }
     }
@@ -102,7 +107,10 @@ impl Delivery {
 
     /// Whether `listener` has got all that has gone out. None while it has yet to air some.
     pub fn has_reached(&self, listener: &DeviceId) -> Option<bool> {
-        let is_whole = self.runs.iter().all(|it| !it.lost.contains_key(listener));
+        let is_whole = self
+            .runs
+            .iter()
+            .all(|it| !it.lost.contains_key(listener) || it.newcomers.contains(listener));
         let waits = self.runs.iter().any(|it| it.reach.waits_at(listener));
         (!(is_whole && waits)).then_some(is_whole)
     }
