@@ -11,7 +11,7 @@ peer 2 presses, and the leader restarts. Peer 1 misses 740 to 780 ms on each of 
 
 **Fix.** None was tried.
 
-**Test.** `dropped_pair_is_cut` in `found`, marked. It is the seed's whole scenario, not cut down.
+**Test.** None yet. `muster lab search --seed 1000002015840 --toml` prints the scenario.
 
 **Other leads.** These seeds' scenarios also fail under most other dice, so they are good places to start. Neither is traced.
 
