@@ -269,7 +269,10 @@ fn a_handset_whose_process_is_stopped_can_be_removed() {
     let handset =
         nix::unistd::Pid::from_raw(children.find_map(|it| it.trim().parse().ok()).unwrap());
     nix::sys::signal::kill(handset, nix::sys::signal::Signal::SIGSTOP).unwrap();
-    assert_eq!(act(json!({"anyway": {"remove_handset": id}})), json!({"restarting": false}));
+    let remove = json!({"remove_handset": id});
+    let loss = act(remove.clone())["loss"].take();
+    assert!(loss.as_str().unwrap().contains("does not answer"), "{loss}");
+    assert_eq!(act(json!({"anyway": [remove, loss]})), json!({"restarting": false}));
     assert!(nix::sys::signal::kill(handset, None).is_err());
     assert!(!ann.home.join("handsets").join(id.as_str().unwrap()).exists());
 }
