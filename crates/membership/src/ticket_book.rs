@@ -92,6 +92,7 @@ impl TicketBook {
             self.withheld.retain(|(ticket, _)| view.tickets.contains(ticket));
             self.asking.take_if(|_| self.is_briefed);
             self.is_briefed = false;
+            self.forget_ages();
         }
         let is_open = |secret: &TicketSecret| view.tickets.contains(&secret.key().device());
         let drawn = std::mem::take(&mut self.proposed).into_iter().find(is_open)?;
@@ -135,6 +136,14 @@ impl TicketBook {
         for (ticket, age) in cancels.filter_map(|(ticket, age)| Some((*ticket, (*age)?))) {
             self.cancel_ages.entry(ticket).or_insert((now, ms(age.into())));
         }
+        self.forget_ages();
+    }
+
+    /// An age goes when its ticket does.
+    fn forget_ages(&mut self) {
+        let told = self.told_cancelled.iter().flatten().copied();
+        let known = BTreeSet::from_iter(self.cancelled.iter().map(start_of).chain(told));
+        self.cancel_ages.retain(|ticket, _| known.contains(ticket));
     }
 
     pub fn aged(&self, now: Time, tickets: impl Iterator<Item = TicketStart>) -> Cancels {
