@@ -1,6 +1,6 @@
 //! Who did not get what this device said. Its person sees that, and so does each once it is back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_node::{
@@ -104,9 +104,15 @@ impl Reach {
         let is_lately_lost = |it: &DeviceId| cx.now - people.lost_by(it) < KEPT_FOR;
         let dropped =
             view.absent.iter().filter(|it| it.dropped).map(|it| it.device).filter(is_lately_lost);
-        for device in
-            view.seats.iter().map(|seat| seat.device).chain(dropped).filter(|it| *it != me)
-        {
+        // A member listens before the view that seats it is saved and shown.
+        let newest = cx.peer.newest_views().find(|it| it.call() == call);
+        let newest = |it: &DeviceId| {
+            newest.as_ref().filter(|view| listeners.contains_key(it) && view.seat(it).is_some())
+        };
+        let early = listeners.keys().copied().filter(|it| newest(it).is_some());
+        let members = view.seats.iter().map(|seat| seat.device).chain(dropped).chain(early);
+        for device in BTreeSet::from_iter(members.filter(|it| *it != me)) {
+            let view = newest(&device).unwrap_or(view);
             let is_open = is_recent || self.waits_at.contains_key(&device);
             if !(is_talking || is_open && self.expected.contains_key(&device)) {
                 continue;
