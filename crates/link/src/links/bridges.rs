@@ -216,6 +216,20 @@ impl Links {
         self.common.bridge(now).is_some() && self.crosses(slot) && !self.pressure(now).filled
     }
 
+    /// A guess rests on its relay's word, and ends when that stops answering. Otherwise a talk would be lost
+    /// there, with the direct way open. Where packets are dear, a late reply is more likely in a queue.
+    pub(super) fn drop_guesses(&mut self, now: Time, relay: Slot) {
+        if !self.table[relay].is_failing(now) || !self.common.has_room(now) {
+            return;
+        }
+        let rests_on_it =
+            |link: &Link| link.paths.is_guessing() && link.paths.relay() == Some(relay);
+        for slot in Vec::from_iter(self.links().filter(|it| rests_on_it(it.1)).map(|it| it.0)) {
+            self.table[slot].paths.forget_relay(relay);
+            self.common.note_detour(now, self.table[slot].peer);
+        }
+    }
+
     /// The link in `slot` is closing, so no other should take it as its relay.
     pub(super) fn forget_bridge(&mut self, slot: Slot) {
         for known in [&mut self.common.bridge, &mut self.common.repeater] {

@@ -58,6 +58,9 @@ impl Links {
             lost.extend(link.poll_search(now, &self.common).map(|search| (slot, search)));
             self.settle(now, slot);
         }
+        for (slot, _) in &lost {
+            self.drop_guesses(now, *slot);
+        }
         self.search(now, lost);
     }
 }

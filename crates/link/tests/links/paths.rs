@@ -330,3 +330,25 @@ fn no_talk_moves_onto_a_bridge_whose_link_has_closed() {
     net.run(ms(400));
     assert!(net.health(0, 3).direct);
 }
+
+/// The speaker has moved meanwhile, so nothing that the listener sends can show it the way back.
+#[test]
+fn a_talk_leaves_a_guessed_relay_as_soon_as_that_stops_answering() {
+    let mut net = talking(3);
+    net.cut(0, 1);
+    for _ in 0..1_000 {
+        if net.health(0, 1).relay.is_none() {
+            net.peers[0].links.note_frame(net.now, false, 1);
+            net.run(ms(1));
+        }
+    }
+    assert_eq!(net.health(0, 1).relay, Some(net.id(2)));
+    [0, 1].into_iter().for_each(|peer| net.cut(2, peer));
+    net.peers[0].address = address(99);
+    net.probe(0, 2);
+    net.run(ms(100));
+    net.cuts.retain(|&pair| pair != (0, 1) && pair != (1, 0));
+    net.forget();
+    net.run(ms(150));
+    assert!(net.frames(1).count() > 0, "the talk still goes to the relay");
+}
