@@ -9,7 +9,7 @@ use muster_keys::Holder;
 use muster_net::Net;
 
 use super::Membership;
-use crate::message::{Flag, Message};
+use crate::message::{Flag, Message, TicketFact};
 use crate::presence::Reach;
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
@@ -194,12 +194,10 @@ impl Membership {
             && self.warning_of(&asker.0).is_none()
             && withheld.iter().all(|(_, device)| *device != asker.0);
         if let Some(secret) = self.tickets.open(view).filter(|_| may_invite) {
-            self.send(
-                now,
-                net,
-                asker.1,
-                Message::Ticket(secret.clone(), (withheld, self.cancels(now))),
-            );
+            let cancels = Some(self.cancels(now)).filter(|it| !it.is_empty());
+            let facts = withheld.into_iter().map(TicketFact::Withheld);
+            let facts = facts.chain(cancels.map(TicketFact::Cancelled)).collect();
+            self.send(now, net, asker.1, Message::Ticket(secret.clone(), facts));
         }
     }
 

@@ -8,6 +8,7 @@ use muster_base::{DeviceId, Retry, Time, ms};
 use muster_keys::Holder;
 
 use crate::membership::Membership;
+use crate::message::TicketFact;
 use crate::ticket::TicketSecret;
 use crate::ticket_book::{Cancels, Withheld};
 use crate::{Memento, TELL_BY, View};
@@ -68,8 +69,15 @@ impl Membership {
         view: &View,
         (giver, _): Holder,
         secret: TicketSecret,
-        (withheld, cancels): (Vec<Withheld>, Cancels),
+        facts: Vec<TicketFact>,
     ) {
+        let (mut withheld, mut cancels) = (Vec::new(), Cancels::new());
+        for fact in facts {
+            match fact {
+                TicketFact::Withheld(pair) => withheld.push(pair),
+                TicketFact::Cancelled(all) => cancels = all,
+            }
+        }
         let is_believed = view.seat(&giver).is_some() && !self.shuts_out(&giver);
         if self.tickets.learn_if_open(secret, view) && is_believed {
             self.tickets.is_briefed = true;
