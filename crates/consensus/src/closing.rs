@@ -247,11 +247,10 @@ impl Closing {
         let call = view.charter.root().origin().branch(fresh);
         let seats: Vec<_> = self.seats().collect();
         seats.first()?;
-        let mut first = Content {
-            leader: self.founder,
-            step: hash,
-            ..Legacy::of(view).first_view(call, seats)
-        };
+        let mut legacy = Legacy::of(view);
+        legacy.rump.shrink(view, seats.len());
+        let mut first =
+            Content { leader: self.founder, step: hash, ..legacy.first_view(call, seats) };
         let expelled = self.expelled();
         first.absent.retain(|gone| !expelled.contains(&gone.device));
         let left = self.roll.iter().filter(|entry| entry.place == SignerSeat::Left);

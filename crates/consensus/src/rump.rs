@@ -20,7 +20,18 @@ pub struct Rump {
 impl Rump {
     /// Notes that one member of `view` goes on alone.
     pub fn part_from(&mut self, view: &View) {
+        self.shrink(view, 1);
         self.lacks = self.lacks.max(view.majority() as u16 - 1);
+    }
+
+    /// Notes that a successor of `view` starts with so many `seats`. It lists all the rest alike, so those
+    /// who had come must follow once more, and count only then.
+    pub(crate) fn shrink(&mut self, view: &View, seats: usize) {
+        let dropped = view.absent.iter().filter(|it| it.dropped && it.since > ViewNumber(0));
+        if self.lacks > 0 {
+            let behind = (view.seats.len() + dropped.count()).saturating_sub(seats);
+            self.lacks = self.lacks.saturating_add(behind as u16);
+        }
     }
 
     /// Whether a rump of no more than so many `people` has barred `device`.

@@ -26,7 +26,7 @@ fn parted(members: usize, rest: &str, few: &[usize]) -> Incident {
 }
 
 /// Gives `people` two blackouts, after which their call gives way to a regroup of the same parent.
-fn rank_last<'a>(call: &'a mut Incident, people: &str) -> &'a mut Incident {
+pub(super) fn rank_last<'a>(call: &'a mut Incident, people: &str) -> &'a mut Incident {
     (0..2).for_each(|_| _ = call.restart(people, "intact").advance(5_000));
     call
 }
@@ -121,4 +121,15 @@ fn a_refusal_that_waits_for_a_card_lifts_no_bar_that_is_certified_meanwhile() {
             "seed {seed}: {report}"
         );
     }
+}
+
+#[test]
+fn a_follower_who_comes_back_after_a_closing_counts_once() {
+    let mut call = parted(7, "0-3", &[4, 5, 6]);
+    call.make("6", "kill").advance(4_000).restart("5", "intact").advance(5_000);
+    call.restart("6", "intact").becomes_call_of("4-6", 5_000);
+    move_to_expel(&mut call, 4, 6);
+    call.vote("5", true).becomes_call_of("4,5", 3_000);
+    rank_last(rank_last(&mut call, "0-3"), "0-3").heal().advance(30_000);
+    assert!(!bars(&mut call, 0, 6), "it is expelled");
 }
