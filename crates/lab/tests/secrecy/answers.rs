@@ -1,6 +1,7 @@
 //! Each person has one answer to a question, and a question has one end.
 
 mod merges;
+mod regroups;
 mod restarts;
 
 use muster_lab::sim::Incident;

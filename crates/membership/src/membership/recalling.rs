@@ -91,12 +91,17 @@ impl Membership {
     /// Gives again the answers to expulsions that are still open in the call that we come from.
     pub fn answer_again(&mut self, now: Time, earlier: &Self) {
         let Some(view) = earlier.view() else { return };
-        self.recall = Recall::new(earlier.open_expulsions(view), view);
+        let mut asked = earlier.open_expulsions(view);
+        asked.retain(|(question, _)| !self.may_have_ended(question.id, earlier));
+        self.recall = Recall::new(asked, view);
         let seats = earlier.presence.seats().iter();
         let running = seats.filter(|it| view.seat_of((it.device, it.voice)).is_some());
         self.recall.survivors = running.map(|it| it.device).collect();
         self.note_leavers(earlier);
         self.shelve(earlier.all_asked());
+        if self.has_witness_for(view) {
+            self.take_up_from(now, earlier);
+        }
         // That call went on without us, and those who saw how its votes ended have restarted.
         let has_missed = |(call, at): &(_, Parting)| {
             *call == earlier.call && at.number > earlier.polls.last_seated_in()
@@ -108,10 +113,27 @@ impl Membership {
         }
         for (question, answer) in earlier.polls.open_expulsions(&self.me.0) {
             let left = earlier.polls.time_left(now, question.id, view);
-            if let Some(yes) = answer.filter(|_| self.take_up(now, &question, left)) {
+            let is_sure = !self.may_have_ended(question.id, earlier);
+            if let Some(yes) = answer.filter(|_| is_sure && self.take_up(now, &question, left)) {
                 self.recall.brought.push((question.id, yes, view.seats.len()));
             }
         }
+    }
+
+    /// Whether a `rump` has taken this question away from people who are here, and nobody could tell us of its end.
+    fn may_have_ended(&self, id: PollId, rump: &Self) -> bool {
+        let Some(view) = rump.view().filter(|it| it.course.rump.lacks > 0) else { return false };
+        let left = view.charter.ancestors.iter().map(|(call, _)| *call);
+        let mut shared = left.filter(|it| *it == self.call || self.descends_from(*it));
+        shared.any(|call| rump.polls.was_put_in(id, call))
+            && !(self.has_witness_for(view) || self.descends_from(rump.call))
+    }
+
+    /// Whether a member has had its seat in this very call since `successor` parted from it.
+    fn has_witness_for(&self, successor: &View) -> bool {
+        let parting = successor.charter.ancestors.iter().find(|(call, _)| *call == self.call);
+        let both = self.view().zip(parting);
+        both.is_some_and(|(view, (_, at))| view.seats.iter().any(|it| it.since <= at.number))
     }
 
     /// A few who go on alone could not have decided for the call that they were asked in. So their

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_base::DeviceId;
+use muster_base::{CallId, DeviceId};
 use muster_consensus::Question;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,11 @@ pub(crate) struct Occasion(ViewNumber, [u8; 4]);
 
 impl Occasion {
     pub fn of(view: &View) -> Self {
-        Self(view.number, *view.hash().0.first_chunk().expect("a digest is longer"))
+        Self(view.number, *view.call().0.first_chunk().expect("an id is longer"))
+    }
+
+    pub fn is_in(self, call: CallId) -> bool {
+        call.0.starts_with(&self.1)
     }
 }
 

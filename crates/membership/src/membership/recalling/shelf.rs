@@ -17,6 +17,8 @@ use crate::{Event, Poll, PollId, View};
 #[derive(Default)]
 pub(super) struct Shelf {
     votes: Vec<Asked>,
+    /// When they lapse, if they were open as we put them aside.
+    lapses: Vec<(PollId, Time)>,
     tries: u32,
     due: Time,
 }
@@ -28,6 +30,26 @@ impl Membership {
             shelf.votes.retain(|it| it.question.id != vote.question.id);
             shelf.votes.push(vote);
             shelf.tries = 0;
+        }
+    }
+
+    /// Shelves the votes of the `parent` that we leave to found this call. Open here, they would decide
+    /// nothing, and outlast their end there.
+    pub(in crate::membership) fn put_aside(&mut self, now: Time, parent: &Self) {
+        let Some(view) = parent.view() else { return };
+        let open = parent.polls.asked(view, &self.me.0).map(|it| it.question.id);
+        self.recall.shelf.lapses =
+            open.map(|id| (id, now + parent.polls.time_left(now, id, view))).collect();
+        self.shelve(parent.all_asked());
+    }
+
+    /// Opens those that we had answered and put aside in `rump`, unless their time is up.
+    pub(super) fn take_up_from(&mut self, now: Time, rump: &Self) {
+        let Shelf { votes, lapses, .. } = &rump.recall.shelf;
+        for Asked { question, .. } in votes.iter().filter(|it| it.ours.is_some()) {
+            if let Some((_, at)) = lapses.iter().find(|(id, at)| *id == question.id && now < *at) {
+                self.take_up(now, question, *at - now);
+            }
         }
     }
 
@@ -62,7 +84,11 @@ impl Membership {
             }
         }
         let shelf = &mut self.recall.shelf;
-        if shelf.votes.is_empty() || view.seat_of(self.me).is_none() || now < shelf.due {
+        // A few cannot tell that a vote is over, so they keep some tries for the rest.
+        let is_short = view.course.rump.lacks > 0
+            && shelf.votes.iter().any(|it| 2 * view.seats.len() <= it.among);
+        let rests = now < shelf.due || is_short && shelf.tries >= TRIES / 2;
+        if shelf.votes.is_empty() || view.seat_of(self.me).is_none() || rests {
             return;
         } else if shelf.tries == TRIES {
             return self.clear_shelf(view);

@@ -1,0 +1,77 @@
+//! A few who regroup take a question along. They keep their answers, and undo no decision of the rest.
+
+use muster_lab::sim::Incident;
+use muster_node::Peer;
+
+use super::merges::rank_last;
+use super::polls;
+use crate::{call_of, move_to_expel};
+
+/// Peer 6 asks to expel peer 2, and regroups with the `few`. The `rest` vote that down, and have so many `blackouts`.
+fn lost_behind_a_regroup(rest: &str, few: &[usize], blackouts: usize) -> Incident {
+    let mut call = call_of(7, 7);
+    call.advance(1_000).restart("0-6", "intact").advance(5_000);
+    move_to_expel(&mut call, 6, 2);
+    call.split(&[rest, &format!("{}-6", few[0])]).advance(6_000);
+    few.iter().for_each(|peer| _ = call.advance(1_000).command(*peer, Peer::regroup).unwrap());
+    call.vote("0,1,3", false).advance(2_000);
+    assert_eq!(polls(&mut call, 0), []);
+    (0..blackouts).for_each(|_| _ = call.restart(rest, "intact").advance(5_000));
+    call
+}
+
+fn stays_lost(call: &mut Incident) {
+    call.heal().becomes_call_of("0-6", 20_000).advance(20_000);
+    assert!((0..7).all(|peer| polls(call, peer).is_empty()), "it is open again");
+}
+
+#[test]
+fn a_lost_vote_is_not_reopened_by_its_asker_who_has_regrouped_alone() {
+    (0..3).for_each(|blackouts| stays_lost(&mut lost_behind_a_regroup("0-5", &[6], blackouts)));
+}
+
+#[test]
+fn nor_by_a_few_who_come_back_after_a_blackout() {
+    let mut call = lost_behind_a_regroup("0-4", &[5, 6], 1);
+    stays_lost(rank_last(&mut call, "5,6"));
+}
+
+#[test]
+fn nor_by_a_merge_into_the_call_of_those_few() {
+    let mut call = lost_behind_a_regroup("0-4", &[5, 6], 2);
+    muster_known::issue("A lost vote can be asked again", "is open again", || {
+        stays_lost(&mut call)
+    });
+}
+
+#[test]
+fn the_yes_of_a_lone_regrouper_counts_whichever_call_gives_way() {
+    for (ours, theirs) in [(0, 0), (0, 1), (0, 2), (2, 1)] {
+        let mut call = call_of(5, 5);
+        call.advance(1_000).restart("0-4", "intact").advance(5_000);
+        move_to_expel(&mut call, 4, 2);
+        call.vote("0", true).split(&["0-3", "4"]).advance(6_000).command(4, Peer::regroup).unwrap();
+        (0..ours).for_each(|_| _ = call.advance(5_000).restart("4", "intact"));
+        (0..theirs).for_each(|_| _ = call.restart("0-3", "intact").advance(8_000));
+        call.advance(30_000).heal().becomes_call_of("0-4", 20_000).advance(5_000);
+        assert_eq!(polls(&mut call, 1)[0].yes, 2, "after {ours} and {theirs} blackouts");
+    }
+}
+
+#[test]
+fn a_question_that_only_a_few_have_heard_comes_along() {
+    for is_put_before in [false, true] {
+        let mut call = call_of(5, 5);
+        call.split(&["0-2", "3,4"]);
+        if is_put_before {
+            move_to_expel(&mut call, 3, 2);
+        }
+        call.advance(4_000);
+        (3..5).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+        if !is_put_before {
+            move_to_expel(call.restart("0-2", "intact").advance(5_000), 3, 2);
+        }
+        call.advance(20_000).heal().becomes_call_of("0-4", 20_000).advance(5_000);
+        assert_eq!(polls(&mut call, 1).first().map(|it| it.yes), Some(1), "{is_put_before}");
+    }
+}
