@@ -62,6 +62,10 @@ impl Doctor {
             // A reader that has gone still gets the exit status.
             let _ = output.print(&report);
         };
+        if crate::org::is_revoked(&home) {
+            let check = Check::ok("card", "This device's card is revoked.");
+            tell(Report::Check(check.fail(Reason::Revoked, "Ask the office for a new one.")));
+        }
         let mut given = Vec::from_iter(address);
         for via in self.network.via() {
             match via.addresses() {

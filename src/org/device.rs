@@ -14,6 +14,7 @@ use muster_session::report::Unsent;
 use muster_session::session::ControlRequest;
 
 use super::files;
+use super::office::Office;
 use crate::output::Printer;
 use crate::process::NAME;
 use crate::settings::Handsets;
@@ -102,10 +103,21 @@ fn last_name(home: &Path) -> Option<Name> {
 /// The card in `text`, unless the home at `path` knows it to be revoked.
 pub fn check_card(path: &Path, text: &str) -> Result<Card, Failure> {
     let card: Card = text.parse().map_err(bad_card)?;
-    match Home::peek_notices(path)?.iter().any(|it| it.device == card.credential().device) {
+    let device = card.credential().device;
+    let by_office = Office::peek(path)?.is_some_and(|it| it.notices().revokes(&device));
+    match by_office || holds_notice_of(path, &card)? {
         true => Err(muster_node::Refusal::Revoked.into()),
         false => Ok(card),
     }
+}
+
+/// Whether the home has been told that its own card is revoked.
+pub fn is_revoked(path: &Path) -> bool {
+    own_card(path).and_then(|card| holds_notice_of(path, &card)).unwrap_or(false)
+}
+
+fn holds_notice_of(path: &Path, card: &Card) -> Result<bool, Failure> {
+    Ok(Home::peek_notices(path)?.iter().any(|it| it.device == card.credential().device))
 }
 
 /// Makes a home nobody's.

@@ -36,7 +36,13 @@ struct Standing {
     finished: Option<String>,
 }
 
-pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport, Failure> {
+/// Whoever is owed a card stays so until `print` has said it.
+pub fn enrol(
+    office: &mut Office,
+    roster: &Path,
+    out: &Path,
+    print: impl FnOnce(OrgReport) -> Result<(), Failure>,
+) -> Result<(), Failure> {
     let text = files::read(roster, Reason::BadRoster)?;
     let (register, folder) = (&office.register, office.folder());
     let ((given, mut handed, drawn), people) = beside(
@@ -127,7 +133,6 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     try_in_parallel(&written, |path| files::sync_or_remove(path))?;
     files::sync(out)?;
     Drawn::save(office.folder(), finished.chain(&marks)).map_err(|error| office.unusable(error))?;
-    handed.give(those(|it| !it.is_handed)).map_err(|error| office.unusable(error))?;
     let report = EnrolReport {
         organisation: Organisation::of(&office.register),
         people: cards.len(),
@@ -145,9 +150,11 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
             .collect(),
         sheet: out.join(SHEET).display().to_string(),
     };
+    print(OrgReport::Enrolled(report))?;
+    handed.give(those(|it| !it.is_handed)).map_err(|error| office.unusable(error))?;
     // Freeing these takes a tenth of a large run, and nobody need wait for it.
     std::thread::spawn(move || drop((people, cards, given, handed, drawn)));
-    Ok(OrgReport::Enrolled(report))
+    Ok(())
 }
 
 /// Refuses a callsign that also rings somebody else, on the roster or with a good card, unless both

@@ -20,7 +20,7 @@ use muster_session::failure::{Failure, Reason};
 use muster_session::org::OrgReport;
 use muster_session::report::Report;
 
-pub use self::device::{check_card, end_shift, take_card};
+pub use self::device::{check_card, end_shift, is_revoked, take_card};
 use self::office::Office;
 use crate::args::HomeArgs;
 use crate::output::Printer;
@@ -130,13 +130,18 @@ impl EnrolmentCommand {
             | OrgCommand::Restore { common, .. },
         )) = &self;
         let home = common.home();
-        Printer::new(common.json, false)
-            .finish(|output| Ok(output.print(&Report::Enrolment(self.carry_out(home?)?))?))
+        Printer::new(common.json, false).finish(|output| {
+            self.carry_out(home?, |report| Ok(output.print(&Report::Enrolment(report))?))
+        })
     }
 
-    fn carry_out(self, home: PathBuf) -> Result<OrgReport, Failure> {
+    fn carry_out(
+        self,
+        home: PathBuf,
+        print: impl FnOnce(OrgReport) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         let told = |report| Office::tell_own_device(&home).map(|()| report);
-        match self {
+        let report = match self {
             Self::Init { card, replace, discard_notes, .. } => {
                 device::init(&home, &card, replace, discard_notes).and_then(told)
             }
@@ -151,15 +156,15 @@ impl EnrolmentCommand {
                 let channels = match file {
                     Some(file) => roster::plan(&files::read(&file, Reason::BadRoster)?),
                     None if clear || !names.is_empty() => roster::declared(&names),
-                    None => return Ok(office.channels()),
+                    None => return print(office.channels()),
                 };
                 office.declare(channels.map_err(|problem| {
                     Reason::BadRoster.because(format!("no channel was declared:\n  {problem}"))
                 })?)
             }
             Self::Org(OrgCommand::Enrol { roster, out, .. }) => {
-                let report = enrol::enrol(&mut Office::open(&home)?, &roster, &out)?;
-                told(report)
+                enrol::enrol(&mut Office::open(&home)?, &roster, &out, print)?;
+                return Office::tell_own_device(&home);
             }
             Self::Org(OrgCommand::Revoke { who, out, .. }) => {
                 Office::open(&home)?.revoke(&who.join(" "), out.as_deref())
@@ -171,6 +176,7 @@ impl EnrolmentCommand {
             Self::Org(OrgCommand::Restore { file, .. }) => {
                 Office::restore(&home, &file).and_then(told)
             }
-        }
+        };
+        print(report?)
     }
 }

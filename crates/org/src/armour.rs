@@ -29,6 +29,9 @@ pub enum PaperError {
     /// Made by an incompatible release.
     #[error("the {0} was made by another version of Muster")]
     Version(&'static str),
+    /// Nothing tells which is meant.
+    #[error("this holds more than one {0}: give only the one that is meant")]
+    Several(&'static str),
     /// It arrived whole, but is not what the organisation signed.
     #[error("the {0} is not signed by the organisation that it names")]
     Forged(&'static str),
@@ -77,15 +80,25 @@ impl Letters {
         (0..before.len()).any(|at| decode::<T>(kind, &before[at..]).is_some())
     }
 
-    /// The first whole paper of that kind.
-    pub fn read<T: DeserializeOwned>(&self, kind: &'static str) -> Result<T, PaperError> {
-        let first = self.read_all(kind).into_iter().min_by_key(Result::is_err);
-        first.unwrap_or(Err(PaperError::Missing(kind)))
+    /// The one whole paper of that kind, however often it stands here.
+    pub fn read<T: Serialize + DeserializeOwned>(
+        &self,
+        kind: &'static str,
+    ) -> Result<T, PaperError> {
+        let papers = self.read_all::<T>(kind);
+        let mut whole = papers.iter().flatten().map(|it| Zeroizing::new(wire::encode(it)));
+        if whole.next().is_some_and(|first| whole.any(|it| it != first)) {
+            return Err(PaperError::Several(kind));
+        }
+        papers.into_iter().min_by_key(Result::is_err).unwrap_or(Err(PaperError::Missing(kind)))
     }
 }
 
 /// The same, where `text` is read for one paper only.
-pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, PaperError> {
+pub(crate) fn read<T: Serialize + DeserializeOwned>(
+    kind: &'static str,
+    text: &str,
+) -> Result<T, PaperError> {
     Letters::of(text).read(kind)
 }
 

@@ -89,10 +89,12 @@ impl Register {
 
     /// Notes that a card was given out. The device's earlier cards still open their channels.
     pub fn record(&mut self, entry: &Entry) {
-        if self.has(entry) {
-            return;
+        if !self.has(entry) {
+            self.note(entry.clone());
         }
-        let mut entry = entry.clone();
+    }
+
+    fn note(&mut self, mut entry: Entry) {
         entry
             .channels
             .extend(self.issued.remove(&entry.device).into_iter().flat_map(|it| it.channels));
@@ -119,11 +121,7 @@ impl Register {
     pub fn merge(&mut self, other: &Self) -> Result<(), RegisterFull> {
         other.notices.iter().try_for_each(|notice| self.recall(notice))?;
         other.issued().for_each(|entry| self.record(entry));
-        match other.plan.edition.cmp(&self.plan.edition) {
-            Ordering::Greater => self.plan = other.plan.clone(),
-            Ordering::Equal => self.plan.channels.extend(other.plan.channels.iter().cloned()),
-            Ordering::Less => {}
-        }
+        self.plan.merge(&other.plan);
         Ok(())
     }
 
@@ -139,23 +137,38 @@ impl Register {
         )
     }
 
-    /// Reads all that [`Self::text`] wrote. Lists that are gone would bring revoked cards back.
+    /// Reads all that [`Self::text`] wrote, once or several times. Lists that are gone or damaged
+    /// would bring revoked cards back.
     pub fn read_whole(text: &str) -> Result<Self, PaperError> {
         let letters = armour::Letters::of(text);
-        let authority = Authority::read(&letters)?;
-        let (issued, notices): (Vec<Entry>, Vec<Notice>) = match letters.read(KIND) {
-            Err(PaperError::Missing(kind)) => return Err(PaperError::Damaged(kind)),
-            lists => lists?,
-        };
-        let issued = issued.into_iter().map(|entry| (entry.device, entry)).collect();
-        let plan = match letters.read(PLAN) {
-            Err(PaperError::Missing(kind)) if letters.has_body::<Plan>(PLAN, KIND) => {
-                return Err(PaperError::Damaged(kind));
-            }
-            Err(PaperError::Missing(_)) => Plan::default(),
-            plan => plan?,
-        };
-        Ok(Self { authority, issued, notices: notices.into_iter().collect(), plan })
+        let mut register = Self::new(Authority::read(&letters)?);
+        let copies = letters.read_all::<(Vec<Entry>, Vec<Notice>)>(KIND);
+        if copies.len() < Authority::count(&letters) {
+            return Err(PaperError::Damaged(KIND));
+        }
+        for copy in copies {
+            let (issued, notices) = copy?;
+            issued.into_iter().for_each(|entry| register.note(entry));
+            notices.into_iter().for_each(|notice| _ = register.notices.insert(notice));
+        }
+        let plans = letters.read_all::<Plan>(PLAN);
+        if plans.is_empty() && letters.has_body::<Plan>(PLAN, KIND) {
+            return Err(PaperError::Damaged(PLAN));
+        }
+        for plan in plans {
+            register.plan.merge(&plan?);
+        }
+        Ok(register)
+    }
+}
+
+impl Plan {
+    fn merge(&mut self, other: &Self) {
+        match other.edition.cmp(&self.edition) {
+            Ordering::Greater => *self = other.clone(),
+            Ordering::Equal => self.channels.extend(other.channels.iter().cloned()),
+            Ordering::Less => {}
+        }
     }
 }
 
