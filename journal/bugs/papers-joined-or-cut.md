@@ -15,3 +15,9 @@
 
 **Cost.** A mail that quotes an older card below the new one is now refused, and so is a whole backup beside a damaged copy. Each refusal names its cause.
 A backup that has lost its first line and all after its key still looks like the key alone.
+
+## Later: a card that is taken on the page
+
+Another tester (a model) ended a shift on the office's laptop, revoked a tablet, and took the next card on the page. The laptop then seated that tablet.
+Only `init` passed the register's revocations on to the device. Now every start of a peer does, so no way of taking a card can miss them, and no crash.
+If they cannot be saved the peer does not start. `an_office_s_peer_starts_with_every_revocation_of_its_register` was seen to fail.

@@ -15,3 +15,11 @@
 ## Still open: the log says that a scout left
 
 A view does not tell its leave from a hang-up. A second signed act, `StepOut`, was tried for a seat that is not the person's. The scout then no longer "left", but the test's control failed: a real hang-up had no `left` either. That was not traced, and the change was not kept. There is no marked test.
+
+## Later: a hang-up and then a closing
+
+A tester (a model) hung up, and the others expelled somebody and had a blackout. The returner's log marked no gap, and said that the new call had made the expulsion, with nobody's yes.
+A gap was only looked for after a `moved` row, which a device that has hung up never writes. Now it is looked for after any ancestor that the log has first.
+And an expulsion is put down to a closing only if the log has the parent's last list.
+
+`one_who_hung_up_before_a_blackout_has_a_gap_marked_and_no_second_expulsion` was seen to fail. The rows themselves are still not fetched, since such a device holds no view from which to follow a trail.

@@ -21,7 +21,7 @@ use muster_session::org::OrgReport;
 use muster_session::report::Report;
 
 pub use self::device::{check_card, end_shift, is_revoked, take_card};
-use self::office::Office;
+pub use self::office::Office;
 use crate::args::HomeArgs;
 use crate::output::Printer;
 

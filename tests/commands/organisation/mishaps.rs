@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 
+use muster_node::{Clearance, Home};
+
 use super::{Office, ROSTER, each};
 use crate::support::Device;
 
@@ -79,4 +81,15 @@ fn whoever_is_owed_a_card_is_named_until_a_report_has_been_printed() {
     assert!(!enrol.stdout(full).status().unwrap().success());
     assert_eq!(each(&office.enrol(&edited)["changed"], "callsign"), ["A1"]);
     assert!(each(&office.enrol(&edited)["changed"], "callsign").is_empty());
+}
+
+/// The page takes a card as `Home::hand_over` does here, and a crash can end `init` there too.
+#[test]
+fn an_office_s_peer_starts_with_every_revocation_of_its_register() {
+    let office = Office::new(ROSTER);
+    office.revoke("Z1");
+    let card = fs::read_to_string(office.card("A1")).unwrap().parse().unwrap();
+    Home::hand_over(&office.device.home, &card, Clearance::Everything).unwrap();
+    let _peer = office.device.up(&[]);
+    assert!(office.device.words(&["notice"]).contains("Z1"));
 }

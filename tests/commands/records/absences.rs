@@ -70,3 +70,24 @@ fn a_log_that_lacks_views_says_so_where_it_goes_on() {
         assert!(log.lines().skip(1).any(|it| it.contains(mark)), "{log}");
     }
 }
+
+#[test]
+fn one_who_hung_up_before_a_blackout_has_a_gap_marked_and_no_second_expulsion() {
+    let devices = ["Ann", "Bob", "Xen", "Cat"].map(Device::new);
+    let ([mut anns, mut bobs, mut xens, cats], [ann, bob, _, cat]) = (call_of(&devices), &devices);
+    hang_up(cats);
+    ann.ask(&["expel", "Xen"]);
+    bobs.next("poll");
+    bob.ask(&["vote", "yes"]);
+    xens.fails(15, "barred");
+    [&mut anns, &mut bobs].into_iter().for_each(|it| drop(it.view_of(&["Ann", "Bob"])));
+    visits("Dan", ann, 1);
+    drop((anns, bobs));
+    let mut rest = [ann, bob].map(|it| it.start(&["join"]));
+    rest.iter_mut().for_each(|it| it.phase("live"));
+    let _cats = cat.join(&ann.invite(&[]));
+    comes_to_have(cat, "Cat joined", 2);
+    let log = cat.words(&["log"]);
+    assert!(log.contains(GAP) && !log.contains("Xen was expelled"), "{log}");
+    assert!(ann.words(&["log"]).contains("Xen was expelled"));
+}

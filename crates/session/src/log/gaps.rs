@@ -18,16 +18,15 @@ pub fn mark(stories: &mut Stories) {
     }
 }
 
-/// Whether the device has moved here from an ancestor, and the log lacks views on the way.
+/// Whether the device was in an ancestor before it came here, and the log lacks views on the way.
 fn starts_after_a_gap(story: &Story, stories: &Stories) -> bool {
     let of = |call: &CallId| stories.get(&call.to_string());
-    let own = story.family.first().map(CallId::to_string);
-    let led_here = |call| of(call).is_some_and(|it| it.rows.iter().any(|row| row.successor == own));
-    let Some(from) = story.family.iter().position(led_here) else { return false };
+    let begins = |story: &Story| story.rows.iter().map(|row| row.line).min();
+    let came_first = |call| of(call).and_then(begins).is_some_and(|it| Some(it) < begins(story));
+    let Some(from) = story.family.iter().position(came_first) else { return false };
     story.family[..=from].windows(2).any(|pair| {
         of(&pair[0]).zip(of(&pair[1])).is_none_or(|(child, parent)| {
-            child.stretches.first().is_none_or(|it| it.first > 1)
-                || parent.stretches.last().map(|it| it.last) < child.parted_at.map(|it| it.0)
+            child.stretches.first().is_none_or(|it| it.first > 1) || !parent.leads_to(child)
         })
     })
 }

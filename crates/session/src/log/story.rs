@@ -345,9 +345,9 @@ impl Story {
             self.rows.push(Row { members, ..self.row(line, event) });
         }
         // A closing or a regroup carries out an expulsion that the frozen call could not.
-        let parent =
-            self.family[1..].iter().find_map(|call| others.get_key_value(&call.to_string()));
-        if let Some((id, parent)) = parent.filter(|_| last == 1) {
+        // Only the parent's last list shows that it had not.
+        let parent = self.family.get(1).and_then(|call| others.get_key_value(&call.to_string()));
+        if let Some((id, parent)) = parent.filter(|(_, it)| last == 1 && it.leads_to(self)) {
             for device in barred.iter().filter(|device| parent.still_lists(device)) {
                 let row = self.about(line, Happening::Expelled, device.to_string());
                 self.rows.push(Row { parent: Some(id.clone()), ..row });
@@ -414,6 +414,11 @@ impl Story {
             let lists = [&mut row.members, &mut row.approved_by, &mut row.upheld_by];
             lists.into_iter().flatten().for_each(|it| unmark(&mut it.marks.mark, &it.device));
         }
+    }
+
+    /// Whether the log has this call up to where `child` parted from it.
+    pub fn leads_to(&self, child: &Story) -> bool {
+        self.stretches.last().map(|it| it.last) >= child.parted_at.map(|it| it.0)
     }
 
     fn still_lists(&self, device: &DeviceId) -> bool {

@@ -38,13 +38,32 @@ impl Opening {
         Ok(())
     }
 
-    /// Follows a change of the label. Says whether its file is at `path`.
+    /// Follows a change of the label. Says whether a file at `path` is its own.
     pub fn move_to(&mut self, path: &Path) -> io::Result<bool> {
-        self.path.take_if(|it| !it.exists());
-        if let Some(old) = self.path.as_mut().filter(|old| *old != path) {
+        if let Some(old) = self.path.as_mut().filter(|old| *old != path && old.exists()) {
             fs::rename(&old, path)?;
             *old = path.to_owned();
         }
-        Ok(self.path.is_some())
+        Ok(self.path.as_deref() == Some(path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_node::now;
+
+    use super::*;
+
+    #[test]
+    fn a_first_moment_is_still_ours_after_its_disk_has_been_away() {
+        let top = tempfile::tempdir().unwrap();
+        let [stick, away] = ["stick", "away"].map(|it| top.path().join(it));
+        let path = stick.join("talk.opus");
+        let mut opening = Opening { unwritten: Some(b"OggS".to_vec()), ..Opening::default() };
+        opening.write(&path, now()).unwrap();
+        fs::rename(&stick, &away).unwrap();
+        opening.move_to(&path).unwrap();
+        fs::rename(&away, &stick).unwrap();
+        assert!(opening.move_to(&path).unwrap());
     }
 }
