@@ -1,31 +1,24 @@
-# Words that are lost outside the network go untold
+# Words that were lost outside the network went untold
 
-**Found by** a tester (a model), with real processes, on 0.6.0. **Still open.**
+**Found by** a tester (a model), with real processes, on 0.6.0. A speaker was told only of frames that had not reached a listener's peer.
 
-| How it shows | Cause | Marked test, in `tests/commands/unheard.rs` |
+| How it showed | Cause | Fix |
 | --- | --- | --- |
-| A press within 2 s hides who missed the one before | The screens look only at the last transmission | `a_press_that_follows_at_once_…` |
-| In an urgent press, a member who has muted the channel counts for every speaker | A device listens to a call, not to each speaker | `whoever_answers_an_urgent_press_…` |
-| `say` on a gateway exits with 0 though the other gateway airs none of it | The same | `a_gateways_message_…` |
-| A speaker's peer stalls, or its phone is out for 1.5 s, and all are said to have heard | `Reach` knows only the frames that were sent | None |
-| A gateway stalls for 1.1 s, and nobody is told | All frames come, and the jitter buffer drops them | None |
-| A listening phone is out for under 3 s, and nobody is told | Its link reports no shorter loss | None |
-| A phone that is back is not told who spoke | Its peer was deaf, never away | None |
+| A speaker's peer stalled, or its phone was out for 1.5 s, and all were said to have heard | `Reach` knew only the frames that were sent | A press whose microphone has a gap of 400 ms counts as missed by all |
+| A gateway stalled for 1.1 s, and nobody was told | All frames came, and the jitter buffer gave some up | It counts those, and their speaker is told of a word's worth |
+| A reader of `--speaker -` paused for up to 2 s | Blocks were dropped before the output counted as hung | Whoever is played meanwhile is told |
+| A listening phone was out for under 3 s | Its link reported no shorter loss | The same, once it has answered nothing for 1.1 s |
+| In an urgent press, a member who had muted the channel counted for every speaker. So did a gateway without `--patch` for another gateway, whose `say` exited with 0 | A device listens to a call, not to each speaker | It tells each speaker whom it passes over, twice a second, and is left out of that one's *Heard by* |
+| A press within 2 s hid who had missed the one before | The screens looked only at the last transmission | A press takes the place of another only 5 s after that one's end |
+| A phone that was back was not told who had spoken | Its peer was deaf, never away | A handset is away while its phone does not listen, as on a roll call |
 
-## An attempt, which is not in the release
+**What a review changed.** The first attempt took an output that stood still for 600 ms for a loss. That guessed at what the jitter buffer knows, and missed talk that began in the stall.
+It told a speaker at every tenth frame, so a short one could go untold and a long one cost five packets a second from each listener. It lowered the count of a press for what the one before had lost.
+And in an urgent press, the silence that stands in for a microphone hid the gap.
 
-- A live microphone of which nothing is sent for 400 ms marks its transmission as missed by all.
-- An output that stands still for 600 ms tells those whom it was playing, as a gateway does of unaired talk.
-- A device that counts as listening tells each speaker whom it does not play.
-- A press takes the place of an earlier one on the screens only 5 s after that one's end.
+**Cost.** Two small packets a second from a listener to each speaker whom it passes over. A handset whose answer is overdue is asked every 120 ms, so that one lost packet is not taken for an outage.
+A handset that unmutes a channel is told who spoke there.
 
-Five tests, one for each of the first five rows, failed without it and passed with it, in one run each. The tester's five scripts and their controls passed too.
-The script of the speaking phone could not set its scene. The attempt does nothing for the last two rows.
+**Still untold:** a phone's outage of under 1.1 s while it listens, and a microphone that is slow to give the first sound of a press.
 
-It was ready too late, and three things were left:
-
-- Of 104 nearby tests, run once under load, `a_serial_port_s_lines_key_the_radio_and_tell_its_squelch` failed. That is not traced. The page's tests were not run.
-- A stalled gateway was named, but `say` still exited with 0. It aired 6.7 s of a message of 6 s, so the words may have gone out again.
-- *Heard by* still counted a listener who passes the speaker over, for as long as the talk lasted.
-
-The two tests with stalls are not kept as marks. Load can stretch a stall until the peer counts as out of touch, which is told, so they might pass by chance.
+**Tests.** `tests/commands/unheard.rs`, of which three were marked, and failed. `a_burst_is_reported_only_if_a_word_of_it_is_given_up`. For the page, `words that a phone loses out of range…`, which failed on the earlier build.

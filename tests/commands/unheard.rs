@@ -1,9 +1,13 @@
-//! A speaker is told of words that a listener has missed, or was never played.
+//! A speaker is told of words that were lost outside the network, or were played to nobody.
 
+use std::io::Read;
 use std::net::UdpSocket;
-use std::thread::sleep;
+use std::process::Stdio;
+use std::sync::mpsc;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::page::{Page, scene};
@@ -26,6 +30,12 @@ fn hears_more(device: &Device) {
     until(device, |call| frames(call) > before + 50);
 }
 
+fn stall(process: &Process, millis: u64) {
+    process.signal(Signal::SIGSTOP);
+    sleep(Duration::from_millis(millis));
+    process.signal(Signal::SIGCONT);
+}
+
 /// Ann's and Bob's peers, and the command by which she talks to him.
 fn talking() -> ([Device; 2], [Process; 3]) {
     let [ann, bob] = ["Ann", "Bob"].map(Device::new);
@@ -36,6 +46,46 @@ fn talking() -> ([Device; 2], [Process; 3]) {
     let talk = ann.run(&["talk"]);
     hears_more(&bob);
     ([ann, bob], [anns, bobs, talk])
+}
+
+#[test]
+fn a_speaker_whose_peer_stalls_in_a_press_is_told() {
+    let ([_ann, bob], [mut anns, _bobs, talk]) = talking();
+    stall(&anns, 700);
+    hears_more(&bob);
+    drop(talk);
+    assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Bob");
+}
+
+#[test]
+fn a_listener_whose_peer_stalls_for_longer_than_it_can_catch_up_is_named() {
+    let ([_ann, bob], [mut anns, bobs, talk]) = talking();
+    stall(&bobs, 1_200);
+    hears_more(&bob);
+    drop(talk);
+    assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Bob");
+}
+
+#[test]
+fn a_listener_whose_pipe_is_not_read_for_a_while_is_named() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut anns = person(&ann, &["call"]);
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let mut command = peer(&bob, &["join", &anns.ticket(), "--speaker", "-", "--rate", "8000"]);
+    let _bobs = Process::adopt(command.stdout(writer).stderr(Stdio::null()).spawn().unwrap());
+    let (pause, paused) = mpsc::channel();
+    thread::spawn(move || {
+        while reader.read(&mut [0; 4_096]).is_ok_and(|count| count > 0) {
+            paused.try_iter().for_each(sleep);
+        }
+    });
+    until(&ann, |call| call["listeners"].as_array().is_some_and(|it| it.len() == 1));
+    let talk = ann.run(&["talk"]);
+    hears_more(&bob);
+    pause.send(Duration::from_millis(1_600)).unwrap();
+    (0..2).for_each(|_| hears_more(&bob));
+    drop(talk);
+    assert_eq!(anns.next("not_heard")["missed_by"][0]["name"], "Bob");
 }
 
 #[test]
@@ -54,9 +104,7 @@ fn a_press_that_follows_at_once_does_not_hide_who_missed_the_one_before() {
     let number = anns.next("not_heard")["number"].to_string();
     let page = Page::of(&ann);
     let cards = || scene(&mut page.watch(), |_| true)["notes"]["cards"].clone();
-    muster_known::issue("A loss can go untold", "it never happened", || {
-        eventually(|| cards().as_array()?.iter().any(|it| it["id"] == number).then_some(()));
-    });
+    eventually(|| cards().as_array()?.iter().any(|it| it["id"] == number).then_some(()));
 }
 
 #[test]
@@ -78,11 +126,10 @@ fn whoever_answers_an_urgent_press_is_told_of_a_listener_who_has_muted_the_chann
     counts(2);
     let answer = cy.run(&["talk"]);
     hears_more(&ann);
+    until(&cy, |call| call["heard_by"] == 1);
     drop(answer);
-    muster_known::issue("A loss can go untold", "no not_heard", || {
-        let missed = cys.next("not_heard")["missed_by"].clone();
-        assert!(missed.as_array().unwrap().iter().any(|it| it["name"] == "Bob"), "{missed}");
-    });
+    let missed = cys.next("not_heard")["missed_by"].clone();
+    assert!(missed.as_array().unwrap().iter().any(|it| it["name"] == "Bob"), "{missed}");
 }
 
 #[test]
@@ -101,12 +148,6 @@ fn a_gateways_message_is_said_to_another_only_if_that_one_airs_it() {
         until(&one, |call| call["listeners"] != json!([]));
         let tune = one.home.with_file_name("in.wav");
         save_tune(&tune);
-        let exit = one.run(&["say", tune.to_str().unwrap()]).exit();
-        match status {
-            0 => assert_eq!(exit, 0),
-            _ => {
-                muster_known::issue("A loss can go untold", "left: 0", || assert_eq!(exit, status))
-            }
-        }
+        assert_eq!(one.run(&["say", tune.to_str().unwrap()]).exit(), status);
     }
 }

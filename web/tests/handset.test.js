@@ -464,3 +464,37 @@ test("an older window that loses its line does not take the handset back", async
   await sees(newer, "Delivered to 1 of 1");
   await sees(older, "open in a newer window");
 });
+
+test("words that a phone loses out of range are told to their speaker, and to the phone", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await sees(phone, "Hal");
+  const ana = await new Peer(t, "Ana").start("call");
+  const anas = await ana.page();
+  await joinWith(phone, ana);
+  await eventually("Hal listens", () => ana.ask("status").calls[0].listeners.length);
+  for (const speaker of [anas, phone]) {
+    await hold(speaker);
+    await sees(speaker, "Heard by 1 of 1");
+    lan.lose(99);
+    await sleep(1500);
+    lan.lose(0);
+    await sleep(1500);
+    await speaker.mouse.up();
+    await sees(speaker, "Nobody heard that");
+    await sees(speaker, "may have missed what you said");
+  }
+  await sees(phone, "You missed talk");
+  await button(phone, "OK").press("Enter");
+  await phone.getByText("You missed talk").waitFor({ state: "detached" });
+  await setLocked(phone, true);
+  await eventually("Hal is deaf", () => !ana.ask("status").calls[0].listeners.length);
+  await hold(anas);
+  await sees(anas, "Nobody hears you");
+  await anas.mouse.up();
+  await sleep(2500);
+  await setLocked(phone, false);
+  await sees(phone, "You missed talk");
+});

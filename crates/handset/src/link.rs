@@ -20,8 +20,11 @@ use crate::capture_time::CaptureTime;
 use crate::speech::{Incoming, Outgoing, PERIOD};
 
 const STAMP_EVERY: Duration = ms(500);
-/// Until one has been answered, nothing that the handset says can be used.
-const FIRST_STAMPS_EVERY: Duration = ms(120);
+/// Until one has been answered, nothing that the handset says can be used. Later, these tell one that
+/// was lost from an outage.
+const UNANSWERED_EVERY: Duration = ms(120);
+/// A page that answers none for this long has lost words.
+const OUTAGE: Duration = ms(1_100);
 /// A page that answers none for this long is locked, hung or out of range.
 const PATIENCE: Duration = ms(3_000);
 /// How long the handshakes may take.
@@ -37,6 +40,8 @@ pub trait Earpiece {
     fn capture(&mut self, captured: Time, block: &Block);
     /// Takes a text of the page's. It may come twice, and it or the reply may be lost.
     fn answer(&mut self, text: &[u8]) -> Option<String>;
+    /// Says, twice a second, that what has been played `since` then may not have reached the handset.
+    fn doubt(&mut self, since: Time);
     /// The next block for its loudspeaker. None ends the link.
     fn play(&mut self) -> Option<Block>;
 }
@@ -56,6 +61,10 @@ pub struct Link {
     played: u64,
     /// When the link is given up.
     deadline: Instant,
+    /// When the last stamp was sent, and whether any has been answered since.
+    stamped: (Instant, bool),
+    /// When the page last answered, and when that is next too long ago.
+    answered: (Time, Time),
     is_playing: bool,
 }
 
@@ -80,6 +89,8 @@ impl Link {
             pending: Default::default(),
             played: 0,
             deadline: Instant::now() + SETTING_UP,
+            stamped: (Instant::now(), false),
+            answered: Default::default(),
             is_playing: false,
         };
         Ok((link, answer))
@@ -87,11 +98,12 @@ impl Link {
 
     /// Carries sound until either side ends the link, or the page stops answering.
     pub fn run(mut self, peer: &mut impl Earpiece) -> Result<(), RtcError> {
-        let (mut frame_at, mut stamp_at, mut datagram) =
-            (Instant::now(), Instant::now(), [0; 1_500]);
+        let (mut frame_at, mut datagram) = (Instant::now(), [0; 1_500]);
         loop {
             let timer = self.carry_out(peer)?;
             let now = Instant::now();
+            let is_calm = self.stamped.1 && self.clock.is_known();
+            let stamp_at = self.stamped.0 + if is_calm { STAMP_EVERY } else { UNANSWERED_EVERY };
             if now >= self.deadline || !self.rtc.is_alive() {
                 return Ok(());
             } else if now >= frame_at {
@@ -100,8 +112,7 @@ impl Link {
             } else if let Some(mut channel) =
                 self.channel.filter(|_| now >= stamp_at).and_then(|id| self.rtc.channel(id))
             {
-                stamp_at =
-                    now + if self.clock.is_known() { STAMP_EVERY } else { FIRST_STAMPS_EVERY };
+                self.stamped = (now, false);
                 channel.write(true, &peer.now().as_micros().to_le_bytes())?;
             } else if now >= timer {
                 self.rtc.handle_input(Input::Timeout(now))?;
@@ -154,6 +165,7 @@ impl Link {
         let stamp = Time::from_micros(u64::from_le_bytes(*stamp)).min(now);
         self.clock.handle_answer(stamp, u32::from_le_bytes([a, b, c, d]).into());
         (self.deadline, self.is_playing) = (Instant::now() + PATIENCE, plays == 1);
+        (self.stamped.1, self.answered) = (true, (now, now + OUTAGE));
     }
 
     fn handle_packet(&mut self, peer: &mut impl Earpiece, packet: &MediaData) {
@@ -185,6 +197,10 @@ impl Link {
             return Ok(());
         };
         self.played += 1;
+        if peer.now() >= self.answered.1 {
+            self.answered.1 = peer.now() + STAMP_EVERY;
+            peer.doubt(self.answered.0);
+        }
         if let Some((packet, is_first)) = self.outgoing.encode(&[first, second].concat())
             && let Some(writer) = self.rtc.writer(audio)
             && let Some(opus) = { writer.payload_params().next().map(|it| it.pt()) }

@@ -85,6 +85,12 @@ impl Ears {
         self.replayed.pop_front()
     }
 
+    /// Those of whom a word has come and been given up, as after a stall, each with its first frame.
+    pub fn take_lost_words(&mut self) -> Vec<(DeviceId, u32)> {
+        let speakers = self.speakers.iter_mut();
+        speakers.filter_map(|(id, (buffer, _))| Some((*id, buffer.lost_word.take()?))).collect()
+    }
+
     /// Plays `tone` after those already waiting, unless they would take a second. An urgent press's
     /// takes their place.
     pub fn sound(&mut self, tone: Tone) {

@@ -46,6 +46,8 @@ const UNPROVEN: usize = 15;
 const CLOSE_CALLS: usize = 75;
 /// So many frames bring a new decoder to much the same state as all before them did.
 const WARM_UP: usize = 12;
+/// So many frames can hold a word.
+const WORD: usize = 15;
 
 pub struct JitterBuffer {
     frames: BTreeMap<u32, Vec<u8>>,
@@ -60,6 +62,10 @@ pub struct JitterBuffer {
     ready: VecDeque<f32>,
     /// Bytes that are not voice can look like it by chance, so all are ignored until this time.
     foreign_until: Samples,
+    /// Frames that have lately given way unplayed: the first, how many, and when the last did.
+    discarded: Option<(u32, usize, Samples)>,
+    /// The first frame of a word's worth of those.
+    pub lost_word: Option<u32>,
     pub arrived_at: Samples,
     pub audible_at: Option<Samples>,
     pub reception: Reception,
@@ -101,6 +107,8 @@ impl JitterBuffer {
             playing: None,
             ready: VecDeque::new(),
             foreign_until: now,
+            discarded: None,
+            lost_word: None,
             arrived_at: now,
             audible_at: None,
             reception: Reception::default(),
@@ -120,7 +128,7 @@ impl JitterBuffer {
         if self.transits.back().is_some_and(|(_, last)| (transit - last).abs() > SECOND) {
             // The speaker has restarted, and counts from another origin.
             self.transits.clear();
-            self.frames.clear();
+            self.discard(now, self.frames.len());
             self.playing = None;
         }
         // A frame whose copy came first is not worth waiting for. Most that are sent again are such.
@@ -136,9 +144,21 @@ impl JitterBuffer {
             self.frames.insert(frame.sequence, frame.payload);
         }
         if self.frames.len() > MAX_FRAMES {
-            self.frames.pop_first();
+            self.discard(now, 1);
             // What is left may be far ahead: start again from there.
             self.playing = None;
+        }
+    }
+
+    /// Gives up so many of the oldest frames.
+    fn discard(&mut self, now: Samples, count: usize) {
+        for (sequence, _) in std::iter::from_fn(|| self.frames.pop_first()).take(count) {
+            let lately = self.discarded.take().filter(|(.., at)| now - at < SECOND);
+            let (first, count) = lately.map_or((sequence, 1), |(first, it, _)| (first, it + 1));
+            match count < WORD {
+                true => self.discarded = Some((first, count, now)),
+                false => self.lost_word = self.lost_word.or(Some(first)),
+            }
         }
     }
 

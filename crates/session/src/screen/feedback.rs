@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use muster_node::Time;
 
-use crate::report::{CallState, Heard};
+use crate::report::{CallState, Heard, TransmissionReport};
 
 /// How long listeners have to report, before their silence means that nobody hears.
 const GRACE: Duration = Duration::from_secs(1);
@@ -18,6 +18,9 @@ pub struct Feedback {
     unheard_since: Option<Time>,
     alarmed: bool,
     last: Option<(Time, Heard)>,
+    /// This device's last transmission before the latest press, and while there was none.
+    before: Option<u32>,
+    at_rest: Option<u32>,
 }
 
 impl Feedback {
@@ -29,13 +32,17 @@ impl Feedback {
         talking: bool,
     ) -> (Option<Heard>, bool) {
         let heard = state.and_then(CallState::heard).unwrap_or(Heard { by: 0, of: 0 });
+        match talking {
+            true => self.before = self.at_rest,
+            false => self.at_rest = state.and_then(|it| own(it).next()).map(|it| it.number),
+        }
         if talking && state.is_some_and(|call| call.held) {
             // The busy tone has said so, and listeners get their time to report once it is over.
             (self.unheard_since, self.last) = (None, Some((now, Heard { by: 0, ..heard })));
             return (self.last.map(|(_, heard)| heard), false);
         }
         if let Some(((_, last), call)) = self.last.as_mut().zip(state) {
-            last.by = last.by.min(last.of.saturating_sub(members_who_missed(call)));
+            last.by = last.by.min(last.of.saturating_sub(members_who_missed(call, self.before)));
         }
         self.follow(now, talking.then_some(heard))
     }
@@ -53,11 +60,16 @@ impl Feedback {
     }
 }
 
-/// How many have turned out to have missed this device's last transmission.
-fn members_who_missed(call: &CallState) -> usize {
-    let last = call.notes.transmissions.iter().rfind(|talk| talk.mine);
-    let missed = last.into_iter().flat_map(|talk| &talk.missed_by);
-    missed.filter(|it| call.view.devices.contains(&it.device)).count()
+/// This device's transmissions, the latest first.
+fn own(call: &CallState) -> impl Iterator<Item = &TransmissionReport> {
+    call.notes.transmissions.iter().rev().filter(|talk| talk.mine)
+}
+
+/// How many have turned out to have missed the last of those, or any since the one `before`.
+fn members_who_missed(call: &CallState, before: Option<u32>) -> usize {
+    let press = || own(call).take(1).chain(own(call).take_while(|it| Some(it.number) > before));
+    let has_missed = |device| press().flat_map(|it| &it.missed_by).any(|it| it.device == device);
+    call.view.devices.iter().filter(|device| has_missed(device.as_str())).count()
 }
 
 #[cfg(test)]

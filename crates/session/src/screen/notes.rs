@@ -192,9 +192,7 @@ fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card
             choices,
         );
     }
-    // A later press has taken the place of the one before.
-    let last = transmissions.iter().rfind(|talk| talk.mine);
-    if let Some(talk) = last.filter(|talk| !talk.missed_by.is_empty()) {
+    for talk in last_words(transmissions).filter(|talk| !talk.missed_by.is_empty()) {
         let choices = vec![
             ("Say it again", NoteRequest::SayAgain(Some(talk.number))),
             ("No need", NoteRequest::LetBe(talk.number)),
@@ -213,6 +211,19 @@ fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card
         );
     }
     cards
+}
+
+/// This device's last transmission, and those that it has followed too closely to take their place.
+fn last_words(all: &[TransmissionReport]) -> impl Iterator<Item = &TransmissionReport> {
+    /// For so many seconds after a press, its speaker may not have seen who missed it.
+    const UNSEEN: f64 = 5.0;
+    let own = all.iter().rev().filter(|talk| talk.mine);
+    let last = own.clone().next();
+    own.take_while(move |talk| {
+        last.is_some_and(|it| {
+            it.time.duration_since(talk.time).as_secs_f64() < talk.seconds + UNSEEN
+        })
+    })
 }
 
 fn board(call: &CallState) -> BoardScene {

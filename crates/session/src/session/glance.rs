@@ -110,7 +110,15 @@ impl Session {
 
     fn state(&self, cx: &Context, call: &ShownCall, status: &CallStatus) -> CallState {
         let notes = self.notes_state(cx, status.call);
-        CallState { notes, ..call.state(cx, status, &self.questions) }
+        let mut state = CallState { notes, ..call.state(cx, status, &self.questions) };
+        let losers = self.transmissions.losers(cx.now, status.call, self.device);
+        let losers = losers.map(ToString::to_string).filter(|it| state.listeners.contains(it));
+        if let Some(count) = &mut state.heard_by {
+            let losers = Vec::from_iter(losers);
+            *count = count.saturating_sub(losers.len());
+            state.not_following.extend(losers);
+        }
+        state
     }
 
     pub(super) fn open_calls(&self, cx: &mut Context) -> Vec<CallStatus> {

@@ -263,7 +263,9 @@ impl App for Session {
                         view.as_deref().into_iter().chain(cx.peer.heard_through(id, &speaker));
                     views.filter_map(|view| Some(view.seat(&speaker)?.kind)).next()
                 };
-                if let Some(sound) = self.sound.as_ref().filter(|_| call.is_played())
+                let sound = self.sound.as_ref().filter(|_| call.is_played());
+                let (sequence, mut is_passed_over) = (frame.sequence, sound.is_some());
+                if let Some(sound) = sound
                     && let Some(gain) = sound.gain_for(kind)
                 {
                     route.gains = route.gains.map(|it| it * gain);
@@ -271,8 +273,12 @@ impl App for Session {
                     if is_pressed {
                         sound.handle_urgent(speaker);
                     }
+                    is_passed_over = !is_pressed && route.gains == [0.0; 2];
                     self.transmissions.hear(cx.now, id, speaker, &frame, is_pressed);
                     sound.handle_frame(speaker, frame, route);
+                }
+                if is_passed_over && !self.is_silenced(cx, id) {
+                    self.pass_over(cx, id, speaker, sequence);
                 }
                 if is_urgent {
                     self.raise_alarm(cx, id, speaker);

@@ -3,6 +3,7 @@
 //! It is in memory only, and nothing of it ever leaves the device unless its speaker says it again.
 
 mod missed;
+mod unplayed;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -41,6 +42,8 @@ pub struct Transmissions {
     /// Those that the ears have been given, in order, each with the command that waits.
     replays: VecDeque<(u32, CallId, Subscriber)>,
     debts: Debts,
+    /// When each speaker was last told that it is not played.
+    passed_over: BTreeMap<(Origin, DeviceId), Time>,
 }
 
 struct Transmission {

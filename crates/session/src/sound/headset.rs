@@ -87,6 +87,13 @@ impl Headset {
         }
     }
 
+    /// What it has been given `since` then may not have reached it.
+    pub fn doubt(&self, since: Time) {
+        if self.sound.options.plays_aloud() {
+            self.sound.doubt_output(since);
+        }
+    }
+
     /// The next block for its loudspeaker. It must [`Self::hold`] the sound.
     pub fn play(&self) -> Mix {
         if self.sound.options.plays_aloud() { self.sound.play_mix() } else { Mix::SILENT }

@@ -2,6 +2,7 @@
 //! both. The peer's thread only queues frames, so no codec or device can hold up the network.
 
 mod headset;
+mod holes;
 mod listening;
 mod message;
 mod need;
@@ -65,6 +66,7 @@ pub struct Sound {
     mark: AtomicU64,
     /// For [`Mouth::set_rung`]: the last frame that was sent, and the lowest rung of its calls.
     rung: Mutex<(u32, usize)>,
+    sent: Mutex<Option<holes::Sent>>,
     /// When the microphone last gave a block, in microseconds.
     captured_at: AtomicU64,
     /// Set while a thread stands in for the microphone.
@@ -141,6 +143,8 @@ impl Drop for TalkGuard<'_> {
             self.0.to_say.renew();
             // The echo canceller has to find its delay again whenever either device starts.
             self.0.inbox.need.renew();
+        } else {
+            self.0.follow_press(None);
         }
     }
 }
@@ -166,6 +170,7 @@ impl Sound {
             also: Mutex::default(),
             mark: AtomicU64::new(0),
             rung: Mutex::new((0, muster_voice::FRAME_BYTES)),
+            sent: Mutex::default(),
             fills_until: Mutex::default(),
             blocked_since: Mutex::default(),
             captured_at: AtomicU64::new(0),
@@ -418,6 +423,10 @@ impl Sound {
     /// Takes a block of which nothing is from before `captured`.
     fn capture(&self, captured: Time, block: &Block) {
         self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
+        if self.options.has_button() {
+            let talk = self.talk();
+            talk.target_of(captured).inspect(|call| self.follow_press(Some((*call, captured))));
+        }
         let (captured, block, is_wanted) = match &self.radio {
             Some(radio) => radio.hear(self, Some((captured, block))),
             None => (captured, *block, true),
@@ -482,6 +491,7 @@ impl Sound {
         }
         let mix = ears.play_mix();
         self.tell_of_replays(ears);
+        self.tell_of_lost_words(ears);
         if mix.mono != [0.0; BLOCK] || ears.is_replaying() {
             self.inbox.need.renew();
         }

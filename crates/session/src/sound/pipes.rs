@@ -24,6 +24,8 @@ use crate::report::{Condition, SoundPart};
 const MAX_UNREAD: usize = 70;
 /// A reader that has had no room for this many blocks on end has hung.
 const HUNG: u128 = super::HUNG.as_millis() / BLOCK_TIME.as_millis();
+/// So many blocks can hold a word.
+const WORD: u32 = 30;
 const NOT_LIVE: &str = "Standard input comes faster than it plays, so some of it may not be heard. \
     --mic - is for live sound: check --rate, and send messages with `muster say`.";
 
@@ -138,6 +140,10 @@ pub fn play(sound: &Sound) -> io::Result<()> {
             sound.report(SoundPart::Speaker, Condition::Working, "Standard output is read again.");
         }
         refused = if is_blocked { refused + 1 } else { 0 };
+        // From then on it counts as no listener.
+        if (1..=HUNG).contains(&refused) && refused % u128::from(WORD) == 0 {
+            sound.doubt_output(earlier(now(), BLOCK_TIME * WORD));
+        }
         // A reader that has gone is found out by writing.
         if is_gone || !(backlog.drops(&block) || is_blocked) {
             writer.write(&block)?;

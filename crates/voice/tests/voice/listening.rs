@@ -337,3 +337,18 @@ fn a_new_encoder_for_a_newcomer_leaves_the_others_no_hole() {
     let heard = hear(&Vec::from_iter(frames.into_iter().map(|it| it.frame)), steady);
     assert_eq!((heard.reception.played, holes(&heard.samples)), (200, 0));
 }
+
+#[test]
+fn a_burst_is_reported_only_if_a_word_of_it_is_given_up() {
+    let frames = encode(&vowel(2));
+    for (burst, is_lost) in [(30, false), (40, false), (50, true)] {
+        let mut ears = Ears::default();
+        for (at, frame) in frames.iter().enumerate() {
+            ears.handle_frame(ANN, frame.clone());
+            (0..2).filter(|_| !(20..20 + burst).contains(&at)).for_each(|_| _ = ears.play());
+        }
+        let lost = ears.take_lost_words();
+        assert_eq!(lost.len(), usize::from(is_lost), "{burst}");
+        assert!(lost.iter().all(|(_, it)| it.abs_diff(frames[20].sequence) < 5), "{lost:?}");
+    }
+}

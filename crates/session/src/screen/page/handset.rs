@@ -48,6 +48,10 @@ impl Earpiece for Remote<'_> {
         self.headset.capture(captured, block);
     }
 
+    fn doubt(&mut self, since: Time) {
+        self.headset.doubt(since);
+    }
+
     fn answer(&mut self, text: &[u8]) -> Option<String> {
         let (socket, acts): (_, Vec<_>) =
             serde_json::from_slice(text).ok().filter(|_| (self.is_paired)())?;

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_node::{
-    Body, CallId, CallStatus, Context, DeviceId, FRAME_PERIOD, Frame, Incarnation, Origin, Time,
+    Body, CallId, CallStatus, Context, DeviceId, Frame, Incarnation, Kind, Origin, Time,
 };
 
-use super::{KEPT_FOR, Transmission, Transmissions};
+use super::unplayed::TOLD_EVERY;
+use super::{KEPT_FOR, Transmissions};
 use crate::failure::Failure;
 use crate::report::Report;
 use crate::session::notes::people::People;
@@ -19,9 +20,9 @@ pub(in crate::session) const LOOK: Duration = Duration::from_millis(250);
 /// A member is found to be out of touch up to this long after it is.
 const HINDSIGHT: Duration = Duration::from_millis(1_500);
 /// By then one whose outage was shorter has been asked twice what it has lost, and has answered.
-const SETTLED: Duration = Duration::from_secs(2);
+pub const SETTLED: Duration = Duration::from_secs(2);
 /// In a large call they are asked in turns, for so long.
-const ASKED_FOR: Duration = Duration::from_secs(5);
+pub const ASKED_FOR: Duration = Duration::from_secs(5);
 
 /// How far one transmission of our own has got.
 #[derive(Default)]
@@ -32,10 +33,14 @@ pub(in crate::session) struct Reach {
     missed: BTreeMap<DeviceId, bool>,
     /// When each gateway last said that it has yet to air it.
     waits_at: BTreeMap<DeviceId, Time>,
+    /// When each listener last said that it has lost some.
+    lost_at: BTreeMap<DeviceId, Time>,
     /// The first look, and the last.
     since: Option<Time>,
     looked_at: Option<Time>,
     is_held: bool,
+    /// Some of it never left this device.
+    has_hole: bool,
     is_settled: bool,
     /// The person has said it again, or will not.
     is_let_be: bool,
@@ -68,7 +73,8 @@ impl Reach {
         self.expected.retain(|it, _| !is_excused(it) || self.waits_at.contains_key(it));
     }
 
-    fn handle_lost(&mut self, device: DeviceId) {
+    fn handle_lost(&mut self, now: Time, device: DeviceId) {
+        self.lost_at.insert(device, now);
         self.missed.extend(self.expected.contains_key(&device).then_some((device, true)));
     }
 
@@ -126,7 +132,7 @@ impl Reach {
                     .flatten()
                     .zip(seat)
                     .is_some_and(|(old, new)| old.0 == new.0 && old != new);
-            let is_away = !people.is_in_touch(&device) && !listeners.contains_key(&device);
+            let is_away = !people.is_present(&device) && !listeners.contains_key(&device);
             let is_deaf = is_recent && (!listeners.contains_key(&device) || self.is_held);
             if is_late || is_deaf || is_away || has_restarted {
                 *self.missed.entry(device).or_default() |= is_away || has_restarted;
@@ -135,14 +141,14 @@ impl Reach {
     }
 }
 
-impl Transmission {
-    fn frame_at(&self, at: Time) -> Option<u32> {
-        let first = self.clip.numbers().next()?;
-        self.clip.numbers().take_while(|it| FRAME_PERIOD * (it - first) <= at - self.began).last()
-    }
-}
-
 impl Transmissions {
+    /// Those who say that they are losing the latest talk of `me`, though they get its frames.
+    pub fn losers(&self, now: Time, call: CallId, me: DeviceId) -> impl Iterator<Item = &DeviceId> {
+        let own = self.last.get(&(call.origin(), me)).and_then(|it| self.all.get(it));
+        let told = own.into_iter().flat_map(|it| &it.reach).flat_map(|it| &it.lost_at);
+        told.filter(move |(_, at)| now - **at < 3 * TOLD_EVERY).map(|(device, _)| device)
+    }
+
     pub fn let_be(&mut self, number: u32) {
         let reach = self.all.get_mut(&number).and_then(|it| it.reach.as_mut());
         reach.into_iter().for_each(|reach| reach.is_let_be = true);
@@ -174,6 +180,19 @@ impl Session {
         transmission.reach.get_or_insert_default().is_held |= !is_on_air;
     }
 
+    /// Words of a press were lost after its latest frame, which went to `call` and perhaps to others.
+    pub fn handle_unsent(&mut self, cx: &Context, call: CallId) {
+        let Transmissions { all, last, .. } = &mut self.transmissions;
+        let own = last.get(&(call.origin(), self.device)).and_then(|it| all.get(it));
+        let Some(frame) = own.and_then(|it| it.clip.numbers().last()) else { return };
+        for it in all.values_mut() {
+            if let Some(reach) = &mut it.reach {
+                reach.has_hole |= it.clip.numbers().last() == Some(frame);
+            }
+        }
+        self.next_review = self.next_review.map(|_| cx.now);
+    }
+
     /// Gives when it is next due.
     pub(in crate::session) fn review_transmissions(
         &mut self,
@@ -192,9 +211,12 @@ impl Session {
                 let length = it.length();
                 let Some(reach) = it.reach.as_mut() else { continue };
                 let known = reach.missed_by().count();
+                for device in reach.expected.keys().filter(|_| reach.has_hole) {
+                    reach.missed.entry(*device).or_default();
+                }
                 for (device, frame) in lost.iter().flatten() {
                     if it.clip.numbers().any(|it| it == *frame) {
-                        reach.handle_lost(*device);
+                        reach.handle_lost(cx.now, *device);
                     }
                 }
                 let waiting =
@@ -212,7 +234,12 @@ impl Session {
                     continue;
                 }
                 missed.extend(reach.missed_by().next().map(|_| *number));
-                for (device, _) in reach.missed.iter().filter(|(_, was_away)| **was_away) {
+                // Radios pass each other over as a rule, which is not worth a note each time.
+                let is_radio = |it: &DeviceId| {
+                    people.view().and_then(|view| Some(view.seat(it)?.kind)) == Some(Kind::Radio)
+                };
+                let away = reach.missed.iter().filter(|(_, was_away)| **was_away).map(|it| it.0);
+                for device in away.filter(|device| !(is_radio(device) && is_radio(&it.speaker))) {
                     let (times, all, at) = debts.entry((it.origin, *device)).or_default();
                     (*times, *all, *at) = (*times + 1, *all + length, cx.now);
                 }
@@ -231,43 +258,12 @@ impl Session {
         due.into_iter().chain(waits).min()
     }
 
-    /// Tells those who were played at these `times` that the radio has not aired them.
-    pub fn tell_of_unaired(&mut self, cx: &mut Context, times: &[Time]) {
-        for at in times {
-            self.tell_speakers(cx, *at, true, |it| (it.began..=it.last + LOOK).contains(at));
-        }
-    }
-
-    /// Tells those who were played `since` then that the radio has yet to air them, unless they talk on
-    /// and it keeps up. They then know of the loss if this gateway goes.
-    pub fn tell_of_waiting(&mut self, cx: &mut Context, since: Time) {
-        let now = cx.now;
-        self.tell_speakers(cx, since, false, |it| {
-            since <= it.last + LOOK && (it.last + LOOK <= now || now - since > SETTLED / 2)
-        });
-    }
-
-    /// Each is told its frame that was played `at` that time, or else the nearest.
-    fn tell_speakers(
-        &self,
-        cx: &mut Context,
-        at: Time,
-        is_lost: bool,
-        is_meant: impl Fn(&Transmission) -> bool,
-    ) {
-        for it in self.transmissions.all.values().filter(|it| it.reach.is_none() && is_meant(it)) {
-            if let Some((call, frame)) = self.call_of(it.origin).zip(it.frame_at(at)) {
-                cx.peer.tell_unaired(cx.now, call, &it.speaker, frame, is_lost);
-            }
-        }
-    }
-
     /// Those who have missed the same share one note. It says only that we spoke.
     fn tell_returners(&mut self, cx: &mut Context, call: CallId) {
         let Some(people) = self.notes.people.get(&call.origin()) else { return };
         let is_back = |(origin, device): &(Origin, DeviceId)| {
             *origin == call.origin()
-                && people.is_in_touch(device)
+                && people.is_present(device)
                 && people.view().is_some_and(|view| view.seat(device).is_some())
         };
         let mut groups = BTreeMap::<_, Vec<_>>::new();
