@@ -124,15 +124,13 @@ fn an_alert_is_renewed_on_the_map_after_its_call_has_ended() {
 
 #[test]
 fn a_first_fix_that_has_waited_on_the_link_is_not_new() {
-    muster_known::issue("A first fix can look newer than it is", "its age is", || {
-        let ann = Device::new("Ann");
-        let _anns = ann.call(&[]);
-        let mut gpsd = gpsd(&ann);
-        // Its greeting, and the reply to the first request. Then the link stands still.
-        gpsd.write_all("{\"class\":\"VERSION\"}\n".repeat(2).as_bytes()).unwrap();
-        thread::sleep(Duration::from_millis(4_500));
-        fix(&mut gpsd, 48.5, 0);
-        let age = eventually(|| ann.ask(&["position"])["position"]["age"].as_u64());
-        assert!((3..100).contains(&age), "its age is {age}");
-    });
+    let ann = Device::new("Ann");
+    let _anns = ann.call(&[]);
+    let mut gpsd = gpsd(&ann);
+    // Its greeting, and the reply to the first request. Then the link stands still.
+    gpsd.write_all("{\"class\":\"VERSION\"}\n".repeat(2).as_bytes()).unwrap();
+    thread::sleep(Duration::from_millis(4_500));
+    fix(&mut gpsd, 48.5, 0);
+    let age = eventually(|| ann.ask(&["position"])["position"]["age"].as_u64());
+    assert!((3..100).contains(&age), "its age is {age}");
 }

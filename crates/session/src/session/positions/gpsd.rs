@@ -15,7 +15,10 @@ use super::map::connect;
 use crate::sound::lock;
 
 const WATCH: &[u8] = b"?WATCH={\"enable\":true,\"json\":true};\n";
-/// How often gpsd is tried again, and how soon it is let go.
+/// Its reply shows that the link held nothing older. gpsd also greets with one.
+const PROBE: &[u8] = b"?VERSION;\n";
+const PROBE_EVERY: Duration = Duration::from_millis(400);
+/// How often gpsd is tried again.
 const RETRY: Duration = Duration::from_secs(2);
 const MAX_LINE: u64 = 64 * 1024;
 /// Our clock gains on a receiver's by less than one part in so many.
@@ -30,6 +33,8 @@ struct State {
     trouble: Option<String>,
     /// When each receiver took its last fix, by its clock and by ours.
     clocks: BTreeMap<Option<String>, (Timestamp, Time)>,
+    /// When the last probe that has been answered was sent. What follows its reply is newer.
+    probed_at: Option<Time>,
 }
 
 /// The report of time, position and velocity.
@@ -87,8 +92,9 @@ impl State {
             let passed = Duration::try_from(date.duration_since(*last)).ok()?;
             Some(*at + (passed + passed / DRIFT))
         });
-        // Unless this process was stopped, the socket was looked at by then.
-        let at = now.min(reckoned.unwrap_or(empty_at + RETRY));
+        // Unless this process or the link stood still, the socket was looked at by then, and a later probe answered.
+        let latest = self.probed_at.map_or(now, |it| it + 2 * PROBE_EVERY).min(empty_at + RETRY);
+        let at = now.min(reckoned.unwrap_or(latest));
         if let Some(date) = date.filter(|_| reckoned.is_some() || at == now) {
             self.clocks.insert(report.device, (date, at));
         }
@@ -111,11 +117,16 @@ fn follow(address: &str, state: &Weak<Mutex<State>>) -> io::Result<()> {
         return Ok(());
     }
     let (mut stream, mut empty_at) = (connect(address)?, now());
-    stream.set_read_timeout(Some(RETRY))?;
+    stream.set_read_timeout(Some(PROBE_EVERY / 2))?;
     stream.write_all(WATCH)?;
     let (mut lines, mut line) = (BufReader::new(stream), Vec::new());
+    let (mut probes, mut replies, mut asked_at) = (0_u64, 0, empty_at);
     loop {
         let before = now();
+        if probes == 0 || replies > probes && before - asked_at >= PROBE_EVERY {
+            lines.get_mut().write_all(PROBE)?;
+            (probes, asked_at) = (probes + 1, before);
+        }
         if lines.buffer().is_empty() && is_empty(lines.get_ref())? {
             empty_at = before;
         }
@@ -125,6 +136,11 @@ fn follow(address: &str, state: &Weak<Mutex<State>>) -> io::Result<()> {
         match read {
             Ok(0) => return Err(io::Error::other("it has hung up, or is no gpsd")),
             Ok(_) if line.ends_with(b"\n") => {
+                let report = serde_json::from_slice::<serde_json::Value>(&line).unwrap_or_default();
+                if report["class"] == "VERSION" {
+                    replies += 1;
+                    lock(&state).probed_at = (replies > 1).then_some(asked_at);
+                }
                 lock(&state).take(&std::mem::take(&mut line), empty_at, now());
             }
             Err(error) if !matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
