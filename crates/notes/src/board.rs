@@ -1,5 +1,6 @@
 //! The notes that a device holds, of all its calls, and who has yet to get each.
 
+mod cancels;
 mod lore;
 mod order;
 mod roll;
@@ -43,6 +44,8 @@ pub struct Board {
     places: BTreeMap<NoteId, u64>,
     /// Oldest first.
     gone: VecDeque<NoteId>,
+    /// Our own notes that members have just given back.
+    pub(crate) given_back: Vec<NoteId>,
     /// How often the notes of each call have changed.
     revisions: BTreeMap<Origin, u64>,
     companies: BTreeMap<Origin, Company>,
@@ -158,6 +161,7 @@ impl Board {
             held,
             places,
             gone,
+            given_back: Vec::new(),
             revisions,
             companies,
             lore,
@@ -409,9 +413,12 @@ impl Board {
     /// Whoever was given a text or a roll call outside its readers passes it to nobody.
     fn first_marks(&self, note: &Note) -> Marks {
         let is_ours = note.author == self.me;
-        let passes = is_ours || note.names(&self.me) || note.body.is_urgent();
+        // Those whom a roll call lists as missing are owed it only once they have seats.
+        let is_roll = note.body == Body::RollCall;
+        let reads = if is_roll { note.is_for(&self.me) } else { note.names(&self.me) };
+        let passes = is_ours || reads || note.body.is_urgent();
         let owed = note.readers().filter(|device| passes && **device != self.me);
-        let owed = owed.chain(note.withheld().filter(|_| is_ours));
+        let owed = owed.chain(note.withheld().filter(|_| is_ours && !is_roll));
         Marks { owed: owed.copied().collect(), ..Marks::default() }
     }
 

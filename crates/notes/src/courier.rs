@@ -34,6 +34,8 @@ const MAX_WAITING: usize = 256 * 1024;
 const MAX_ENVELOPE: usize = 32 * 1024;
 /// A text that has waited for more views goes to each reader apart.
 const MAX_AUDIENCES: usize = 128;
+/// A text that has waited for more views cannot be dated.
+const MAX_DATED: usize = 8_192;
 /// For how long a link may go on repeating an envelope, and how often we look whether it still should.
 const REPEATING: [Duration; 2] = [ms(120_000), ms(20)];
 
@@ -49,6 +51,8 @@ pub struct Courier {
     keys: Vec<(ViewKey, Option<Time>)>,
     /// Those of the last views whose keys we have had, oldest first.
     audiences: VecDeque<Audience>,
+    /// When we got each key, oldest first.
+    keyed_at: VecDeque<(Time, ViewNumber)>,
     sealed: u64,
     inbox: VecDeque<Arrival>,
     contacts: BTreeMap<DeviceId, Contact>,
@@ -169,6 +173,7 @@ impl Courier {
             newest,
             keys,
             audiences: VecDeque::new(),
+            keyed_at: VecDeque::new(),
             sealed,
             inbox,
             contacts,
@@ -202,6 +207,8 @@ impl Courier {
             let key = ViewKey { view: view.clone(), secret: secret.clone(), seat };
             self.audiences.drain(..(self.audiences.len() + 1).saturating_sub(MAX_AUDIENCES));
             self.audiences.push_back(Audience::of(now, &key));
+            self.keyed_at.drain(..(self.keyed_at.len() + 1).saturating_sub(MAX_DATED));
+            self.keyed_at.push_back((now, view.number));
             self.keys.push((key, until));
             self.stirred = true;
         }

@@ -42,8 +42,8 @@ pub(crate) enum Word {
     Offers(NoteId),
     /// This text was written in that view, between these two times ago. Who had a seat then?
     Dates(NoteId, ViewNumber, [Duration; 2]),
-    /// The reply, with those who had hung up. It holds if the text is not yet older than `age`.
-    Dated { id: NoteId, age: Duration, seated: Packed, left: Packed },
+    /// The reply, with those who had hung up, and those of whom it cannot be said. It holds if the text is not yet older than `age`.
+    Dated { id: NoteId, age: Duration, seated: Packed, left: Packed, doubtful: Packed },
     /// As [`Self::Dates`], from somebody who has lost the text's age. The reply names only those who had hung up.
     Recalls(NoteId, ViewNumber, Moment),
     /// The sender has shown this text, which it cannot save, and its person has read it or not.

@@ -1,6 +1,6 @@
 //! What the members of a call hand on to whoever comes, so that it outlives all who saw it happen:
 //! which alerts and roll calls have been ended, which of the dropped are no people, and who is missing
-//! though no view says so.
+//! though no view says so, or is on a roll call that does not name them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -163,6 +163,23 @@ impl Board {
         self.note(call, Fact::missing(call, Missing { device, name, since: ViewNumber(0) }));
     }
 
+    /// Notes that somebody is on the roll of our `note`, unless that names them.
+    pub(super) fn note_listed(&mut self, note: &Note, device: DeviceId, name: Name) {
+        let about = line_id(note.id(), device);
+        if !note.names(&device) && !self.knows(about) {
+            let missing = Some(Missing { device, name, since: ViewNumber(0) });
+            self.keep(note.origin, Fact { missing, ..Fact::bare(about) });
+        }
+    }
+
+    /// Those who have been noted so.
+    pub(super) fn listed(&self, note: &Note) -> Vec<(DeviceId, Name)> {
+        let listed = self.facts(note.origin).filter_map(|fact| {
+            fact.missing.clone().filter(|who| fact.about == line_id(note.id(), who.device))
+        });
+        listed.map(|who| (who.device, who.name)).collect()
+    }
+
     /// Who is said to be missing from the call of `view`. It notes those whom that has found, since
     /// later views will forget them.
     pub(super) fn review_missing(&mut self, view: &View) -> Vec<(DeviceId, Name)> {
@@ -196,7 +213,7 @@ impl Board {
         self.facts(origin).map(|it| it.rank).max().unwrap_or(0).saturating_add(1)
     }
 
-    fn keep(&mut self, origin: Origin, mut fact: Fact) {
+    pub(super) fn keep(&mut self, origin: Origin, mut fact: Fact) {
         if fact.rank == 0 {
             fact.rank = self.next_rank(origin);
         }
@@ -205,6 +222,10 @@ impl Board {
             self.saving.note_fact(origin, fact);
         }
     }
+}
+
+fn line_id(roll_call: NoteId, device: DeviceId) -> NoteId {
+    NoteId::of(Digest::of("muster roll's line", &(roll_call, device)))
 }
 
 /// It names one seat, since a device may come back, and with or without a person.

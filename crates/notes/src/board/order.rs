@@ -10,7 +10,8 @@ use super::{Board, Held};
 use crate::note::NoteId;
 
 /// When a text was written: so long after its author got the key of a view. That needs no wall clock,
-/// and means the same to every member and after any restart.
+/// and means the same to every member and after any restart. A cancel has one too. That of an alert or
+/// a roll call may be later than its writing.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Moment {
     pub view: ViewNumber,
@@ -35,9 +36,11 @@ impl Board {
                 one.1.view > two.1.view
             }
             _ => {
-                // Across a restart only dates can tell, and they yield to the order of coming.
-                let is_of_one_life = it.note.salt.0 == late.note.salt.0;
-                (is_of_one_life || !late.is_for(&self.me)) && it.note.follows(&late.note)
+                // Across a restart or a move only dates can tell, so their ages must bear them out.
+                let ages = it.age(late.came_at).zip(late.age_at_coming);
+                let is_sure =
+                    it.note.salt.0 == late.note.salt.0 || ages.is_some_and(|it| it.0 < it.1);
+                (is_sure || !late.is_for(&self.me)) && it.note.follows(&late.note)
             }
         };
         let (&place, _) = self.held.range(..self.places[&id]).find(|(_, it)| is_later(it))?;

@@ -41,7 +41,7 @@ pub struct Sighting {
 
 /// The people of one call, through all its moves.
 pub(super) struct Company {
-    view: Arc<View>,
+    pub view: Arc<View>,
     /// Those of an earlier branch, whom this one has never listed.
     left_behind: BTreeMap<DeviceId, Name>,
     /// When those of them who may yet follow are told of.
@@ -92,6 +92,7 @@ impl Board {
         }
         self.companies.insert(origin, company);
         self.heed_lore(now, origin);
+        self.carry_cancels();
     }
 
     /// Brings the rolls of our standing notes into line with the newest view, and with the call's lore.
@@ -103,9 +104,17 @@ impl Board {
         for id in Vec::from_iter(self.standing(origin, &Body::ALERT).map(|it| it.note.id())) {
             self.mark(now, id, |marks| company.note_leavers(&mut marks.more.roll));
         }
-        for id in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.id())) {
-            let me = self.me;
-            self.mark(now, id, |marks| company.call_over(&mut marks.more.roll, me));
+        for note in Vec::from_iter(self.standing(origin, &Body::RollCall).map(|it| it.note.clone()))
+        {
+            let (me, id, listed, mut lines) = (self.me, note.id(), self.listed(&note), Roll::new());
+            self.mark(now, id, |marks| {
+                for (device, name) in listed {
+                    marks.more.roll.entry(device).or_insert(RollLine::new(&name));
+                }
+                company.call_over(&mut marks.more.roll, me);
+                lines.clone_from(&marks.more.roll);
+            });
+            lines.into_iter().for_each(|(device, line)| self.note_listed(&note, device, line.name));
             self.tell_roll(id);
         }
         self.companies.insert(origin, company);
@@ -156,7 +165,7 @@ impl Board {
         let fill = |held: &Held| {
             let (mut roll, company) =
                 (self.first_roll(&held.note), self.companies.get(&held.note.origin));
-            for device in held.got().iter().chain(held.owed()) {
+            for device in held.got().iter().chain(held.owed()).chain(held.note.withheld()) {
                 let listed =
                     company.and_then(|it| it.view.absentee(device)).map(|it| it.name.clone());
                 if let Some(name) = listed.or(format!("{device:.8}").parse().ok())
@@ -206,7 +215,7 @@ impl Board {
         self.companies.get(&origin).map(|it| (it.view.call(), it.view.number))
     }
 
-    /// The roll of a note that we have just signed. A roll call that is called again keeps its missing.
+    /// The roll of a note that we have just signed.
     pub(super) fn first_roll(&self, note: &Note) -> Roll {
         let Some(company) = self.companies.get(&note.origin) else { return Roll::new() };
         let dropped = company.dropped().filter(|(device, _)| *device != self.me);
@@ -215,15 +224,18 @@ impl Board {
             Body::Alert(_) => {
                 dropped.chain(company.people().filter(|it| note.names(&it.0))).collect()
             }
-            Body::RollCall => {
-                let earlier = note.ends.first().and_then(|id| self.get(*id));
-                let missing = earlier.into_iter().flat_map(Held::roll).filter(|it| !it.1.has_left);
-                let mut roll = missing.map(|(device, line)| (*device, line.clone())).collect();
-                company.call_over(&mut roll, self.me);
-                roll
-            }
+            Body::RollCall => self.next_roll(note.origin, &note.ends),
             _ => Roll::new(),
         }
+    }
+
+    /// The roll of a roll call that `ends` these. One that is called again keeps its missing.
+    pub(super) fn next_roll(&self, origin: Origin, ends: &[NoteId]) -> Roll {
+        let earlier = ends.first().and_then(|id| self.get(*id));
+        let missing = earlier.into_iter().flat_map(Held::roll).filter(|it| !it.1.has_left);
+        let mut roll = missing.map(|(device, line)| (*device, line.clone())).collect();
+        self.companies.get(&origin).inspect(|it| it.call_over(&mut roll, self.me));
+        roll
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{Buckets, DeviceId, Identity, Incarnation, Name, Origin, Time};
+use muster_consensus::MAX_MEMBERS;
 
 use super::{Board, Held, MAX_HELD};
 use crate::note::{Body, Content, Devices, MAX_ENDED, MAX_READERS, MAX_TEXT, Note, NoteId};
@@ -83,7 +84,12 @@ impl Allowance {
 impl Board {
     /// Signs a note. An alert or a roll call takes the place of our last, and is answered afresh.
     /// An alert is never refused: in a flood, the one that stands is given again.
-    pub fn write(&mut self, now: Time, writer: Writer, body: Body) -> Result<Arc<Note>, NoteError> {
+    pub fn write(
+        &mut self,
+        now: Time,
+        mut writer: Writer,
+        body: Body,
+    ) -> Result<Arc<Note>, NoteError> {
         match &body {
             Body::Text(text) if text.trim().is_empty() => return Err(NoteError::Empty),
             Body::Text(text) if text.chars().count() > MAX_TEXT => {
@@ -113,6 +119,12 @@ impl Board {
             let over = Vec::from_iter(over.map(|it| it.note.id()).filter(|id| !ends.contains(id)));
             ends.extend(over);
             ends.truncate(MAX_ENDED);
+        } else if body == Body::RollCall {
+            // So its missing outlast our disk.
+            let roll = self.next_roll(writer.origin, &ends).into_keys();
+            writer
+                .withheld
+                .extend(roll.filter(|it| !writer.readers.contains(it)).take(MAX_MEMBERS));
         }
         Ok(self.sign(now, writer, ends, body))
     }
@@ -138,10 +150,12 @@ impl Board {
         for id in Vec::from_iter(all.map(|it| it.note.id()).chain(ends.iter().copied())) {
             self.cancel(writer.identity, writer.origin, writer.stamp, id);
         }
-        match ends.is_empty() {
-            true => Err(NoteError::NoSuchNote),
-            false => Ok(self.sign(now, writer, ends, Body::End)),
+        if ends.is_empty() {
+            return Err(NoteError::NoSuchNote);
         }
+        let end = self.sign(now, writer, ends, Body::End);
+        self.carry_cancels();
+        Ok(end)
     }
 
     /// Lets our own text go to those of the writer's readers whom it was not for. Gives them.

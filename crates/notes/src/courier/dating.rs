@@ -14,7 +14,7 @@ use super::{Courier, Scope};
 use crate::board::Moment;
 use crate::envelope::{Packed, Word, in_call};
 use crate::note::Devices;
-use crate::{Held, NoteId};
+use crate::{Body, Held, NoteId};
 
 /// A reply counts only if it comes within a time, and only what held throughout that is told. An author
 /// first tries the shorter one, besides two round trips.
@@ -26,16 +26,18 @@ const TRIES: u32 = 4;
 const SKEW: [Duration; 2] = [ms(300), ms(2_500)];
 
 impl Courier {
-    /// Gives the texts that we have just written their moments, which are saved with them.
+    /// Gives our notes their moments, which are saved with them.
     pub(super) fn fix_moments(&self, cx: &mut Scope) {
         let Some(last) = self.audiences.back().filter(|_| cx.gives) else { return };
         let own =
             cx.board.all().filter(|it| (it.note.origin, it.note.author) == (cx.origin, self.me.0));
         let is_new = |it: &&Held| {
-            !it.is_told && !it.is_second_hand && it.moment().is_none() && last.since <= it.came_at
+            let is_fresh = !it.is_told || it.note.body == Body::End && it.note.is_by(&self.me.1);
+            is_fresh && !it.is_second_hand && it.moment().is_none() && last.since <= it.came_at
+                || it.stands() && in_call(&last.view, it.moment()).is_none()
         };
         for (id, at) in Vec::from_iter(own.filter(is_new).map(|it| (it.note.id(), it.came_at))) {
-            let moment = Moment { view: last.view.number, after: at - last.since };
+            let moment = Moment { view: last.view.number, after: at.max(last.since) - last.since };
             cx.board.mark(cx.now, id, |it| it.memory.moment = Some((last.view.call(), moment)));
         }
     }
@@ -102,7 +104,7 @@ impl Courier {
 
     /// Who had a seat from `age` ago until `least` ago, and who had hung up. It names nobody unless we
     /// have kept our own since, and were ahead of the view `known` to the author. We too may have been
-    /// behind, so a member counts only if every view since has seated it.
+    /// behind, so a member counts only if every view since has seated it, up to one that we surely got later.
     pub(super) fn tell_date(
         &self,
         cx: &Scope,
@@ -116,17 +118,25 @@ impl Courier {
             let view = &self.audiences.iter().rfind(|it| cx.now - it.since >= ago)?.view;
             (own(view) == own(newest) && view.number > known).then_some(view)
         };
-        let (mut seated, mut left) = (Devices::new(), Devices::new());
+        let then = self.keyed_at.iter().rfind(|(at, _)| cx.now - *at >= age).map(|it| it.1);
+        let then = then.filter(|it| own(newest) <= Some(*it));
+        let seats = newest.seats.iter().map(|it| (it.device, it.since));
+        let lasted = seats.clone().filter(|it| Some(it.1) <= then && Some(known) < then);
+        let (mut seated, mut left) = (Devices::from_iter(lasted.map(|it| it.0)), Devices::new());
+        let dropped = newest.absent.iter().filter(|it| it.dropped).map(|it| (it.device, it.since));
+        let new =
+            seats.chain(dropped).filter(|it| it.1 > known && then.is_none_or(|it| it > known));
+        let mut doubtful = Devices::from_iter(new.map(|it| it.0));
         if let Some((first, last)) = view_at(age).zip(view_at(least)) {
             let has_left =
                 |view: &View, it: &DeviceId| view.absentee(it).is_some_and(|it| !it.dropped);
             let later = self.audiences.iter().filter(|it| it.view.number > first.number);
             let has_all = later.clone().count() == (newest.number.0 - first.number.0) as usize;
-            let stays = first.seats.iter().filter(|seat| {
-                newest.seat(&seat.device).is_some_and(|it| it.since == seat.since)
-                    || has_all && later.clone().all(|it| it.view.seat(&seat.device).is_some())
-            });
-            seated.extend(stays.map(|seat| seat.device));
+            let was_abreast = self.has_had_majority(cx, first, age);
+            let near = later.filter(|it| !was_abreast || cx.now - it.since + SKEW[1] >= least);
+            doubtful = first.seats.iter().map(|seat| seat.device).collect();
+            let stays = |who: &&DeviceId| near.clone().all(|it| it.view.seat(who).is_some());
+            seated.extend(doubtful.iter().filter(stays).filter(|_| has_all));
             let named = self.audience(known);
             left.extend(first.absent.iter().map(|it| it.device));
             left.retain(|it| has_left(first, it) && has_left(last, it));
@@ -139,7 +149,15 @@ impl Courier {
             age,
             seated: Packed::new(newest, &seated),
             left: Packed::new(newest, &left),
+            doubtful: Packed::new(newest, &(&doubtful - &seated)),
         })
+    }
+
+    /// Whether most of `view` have been in touch with us for so long.
+    fn has_had_majority(&self, cx: &Scope, view: &View, time: Duration) -> bool {
+        let others = view.seats.iter().filter(|it| it.device != self.me.0);
+        let since = others.filter_map(|it| cx.net.health(&it.incarnation)?.present_since);
+        2 * (since.filter(|it| cx.now - *it >= time).count() + 1) > view.seats.len()
     }
 
     /// We may have got the moment's view late, and would then take a newcomer to have been there.
@@ -153,33 +171,34 @@ impl Courier {
         let since = self.audience(view).map_or(Duration::MAX, |it| cx.now - it.since);
         let age = since.saturating_sub(after);
         let ages = [age.saturating_sub(SKEW[0]), age.saturating_add(SKEW[1])];
-        let Word::Dated { left, .. } = self.tell_date(cx, id, known, ages)? else { return None };
-        Some(Word::Dated { id, age, seated: Packed::new(&self.key()?.view, &Devices::new()), left })
+        let Word::Dated { seated, left, doubtful, .. } = self.tell_date(cx, id, known, ages)?
+        else {
+            return None;
+        };
+        let view = &self.key()?.view;
+        let doubtful = Packed::new(view, &(&seated.unpack(view) | &doubtful.unpack(view)));
+        Some(Word::Dated { id, age, seated: Packed::new(view, &Devices::new()), left, doubtful })
     }
 
     pub(super) fn take_date(
         &mut self,
         cx: &mut Scope,
         (id, age): (NoteId, Duration),
-        mut seated: Devices,
-        left: &Devices,
+        [mut seated, left, doubtful]: [Devices; 3],
     ) {
         let is_timely = |held: &&Held| held.age(cx.now) <= Some(age);
         let Some(held) = cx.board.get(id).filter(is_timely) else { return };
         if held.marks.memory.written_in.is_some() {
             let is_ours = held.note.author == self.me.0;
-            seated.retain(|it| {
-                is_ours
-                    && cx.repeats
-                    && *it != self.me.0
-                    && !held.is_meant_for(it)
-                    && (cx.may_hear)(it)
-            });
-            let left = &(held.owed() & left);
-            let is_news = !seated.is_empty() || !left.is_empty();
+            let mut unsent = &seated | &doubtful;
+            unsent.retain(|it| is_ours && *it != self.me.0 && !held.is_meant_for(it));
+            seated.retain(|it| cx.repeats && (cx.may_hear)(it) && unsent.remove(it));
+            let left = &(held.owed() & &left);
             // A moment is less sure than an age, so our person is asked to decide.
-            if let Some(key) = self.key().filter(|_| is_ours && held.age(cx.now).is_none()) {
-                cx.board.count_in(cx.now, id, &key.view, left);
+            unsent.extend(left.iter().filter(|_| is_ours && held.age(cx.now).is_none()));
+            let is_news = [&seated, left, &unsent].iter().any(|it| !it.is_empty());
+            if let Some(key) = self.key() {
+                cx.board.count_in(cx.now, id, &key.view, &unsent);
             }
             cx.board.strike(cx.now, id, left);
             cx.board.mark(cx.now, id, |marks| {

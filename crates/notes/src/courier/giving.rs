@@ -490,7 +490,7 @@ pub(super) fn lane_of(note: &Note) -> usize {
 }
 
 fn weight(note: &Note) -> usize {
-    NOTE_BYTES + note.body.length()
+    NOTE_BYTES + note.body.length() + note.withheld().count() * size_of::<DeviceId>()
 }
 
 pub(super) fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {

@@ -123,13 +123,9 @@ impl Courier {
             }
             Word::Lore(facts) => return letter.replies.push(self.take_lore(cx, from, &facts)),
             Word::Learnt(some, all) => return self.take_learnt(cx, from, &some, all),
-            Word::Dated { id, age, seated, left } => {
-                return self.take_date(
-                    cx,
-                    (id, age),
-                    seated.unpack(letter.view),
-                    &left.unpack(letter.view),
-                );
+            Word::Dated { id, age, seated, left, doubtful } => {
+                let sets = [seated, left, doubtful].map(|it| it.unpack(letter.view));
+                return self.take_date(cx, (id, age), sets);
             }
             Word::Has { id, .. }
             | Word::Stands(id, _)
@@ -295,6 +291,8 @@ impl Courier {
                 }
                 if author == me {
                     cx.board.fill_lost_rolls(cx.now);
+                    cx.board.heed_lore(cx.now, cx.origin);
+                    cx.board.given_back.push(id);
                 }
                 cx.board.strike(cx.now, id, &gloss.struck);
                 cx.board.put_in_order(id);

@@ -16,25 +16,13 @@ fn cancelled_on_an_empty_disk() -> Incident {
 
 #[test]
 fn a_cancel_ends_an_earlier_alert_that_its_senders_disk_has_lost() {
-    muster_known::issue(
-        "A cancel misses an alert that a disk has lost",
-        "left: [1, 1, 1, 1, 1]",
-        || {
-            for restarted in [None, Some("3"), Some("4"), Some("0-2")] {
-                let mut call = cancelled_on_an_empty_disk();
-                restarted
-                    .into_iter()
-                    .for_each(|who| _ = call.restart(who, "intact").advance(5_000));
-                call.heal().advance(12_000);
-                assert_eq!(
-                    [0, 1, 2, 3, 4].map(|it| alerts(&mut call, it)),
-                    [0; 5],
-                    "{restarted:?}"
-                );
-                call.finish();
-            }
-        },
-    );
+    for restarted in [None, Some("3"), Some("4"), Some("0-2")] {
+        let mut call = cancelled_on_an_empty_disk();
+        restarted.into_iter().for_each(|who| _ = call.restart(who, "intact").advance(5_000));
+        call.heal().advance(12_000);
+        assert_eq!([0, 1, 2, 3, 4].map(|it| alerts(&mut call, it)), [0; 5], "{restarted:?}");
+        call.finish();
+    }
 }
 
 #[test]
@@ -57,28 +45,25 @@ fn a_cancel_on_an_old_disk_ends_no_later_alert() {
 
 #[test]
 fn a_cancel_reaches_a_holder_in_a_later_call() {
-    muster_known::issue("A cancel misses an earlier rung call", "not within 2000 ms", || {
-        for is_early in [false, true] {
-            let mut site = Incident::by_hand(2);
-            let meet = |site: &mut Incident| {
-                let ticket = site.start(0, false);
-                site.join("1", &ticket).advance(2_000);
-                ticket.call()
-            };
-            let stands = |site: &mut Incident| {
-                site.operate(1, |peer, _| peer.board().all().any(|it| it.stands()))
-            };
-            let first = meet(&mut site);
-            write(&mut site, 0, Body::ALERT);
-            [0, 1].into_iter().for_each(|it| site.advance(1_000).command(it, Peer::leave).unwrap());
-            assert!(stands(site.advance(5_000)));
-            (!is_early).then(|| meet(&mut site));
-            site.operate(0, |peer, now| {
-                peer.write_outside(first, 0, |board, by| board.withdraw(now, by, &Body::ALERT))
-                    .unwrap()
-            });
-            is_early.then(|| meet(&mut site));
-            site.within(2_000, |site| !stands(site));
-        }
-    });
+    for is_early in [false, true] {
+        let mut site = Incident::by_hand(2);
+        let meet = |site: &mut Incident| {
+            let ticket = site.start(0, false);
+            site.join("1", &ticket).advance(2_000);
+            ticket.call()
+        };
+        let stands = |site: &mut Incident| {
+            site.operate(1, |peer, _| peer.board().all().any(|it| it.stands()))
+        };
+        let first = meet(&mut site);
+        write(&mut site, 0, Body::ALERT);
+        [0, 1].into_iter().for_each(|it| site.advance(1_000).command(it, Peer::leave).unwrap());
+        assert!(stands(site.advance(5_000)));
+        (!is_early).then(|| meet(&mut site));
+        site.operate(0, |peer, now| {
+            peer.write_outside(first, 0, |board, by| board.withdraw(now, by, &Body::ALERT)).unwrap()
+        });
+        is_early.then(|| meet(&mut site));
+        site.within(2_000, |site| !stands(site));
+    }
 }

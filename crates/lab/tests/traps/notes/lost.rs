@@ -415,59 +415,41 @@ fn written_beside_a_newcomer() -> Incident {
 
 #[test]
 fn a_text_from_a_dead_spot_finds_a_newcomer_who_has_since_dropped_out() {
-    muster_known::issue(
-        "A text from a dead spot can go to an old list",
-        "not within 9000 ms",
-        || {
-            for last in ["3", "5"] {
-                let mut call = written_beside_a_newcomer();
-                call.advance(2_000).split(&["3", "5", "0-2,4"]).advance(4_000);
-                call.split(&[last, if last == "3" { "0-2,4-5" } else { "0-4" }])
-                    .advance(4_000)
-                    .heal();
-                call.within(9_000, |call| texts(call, 5).len() == 1);
-                call.finish();
-            }
-        },
-    );
+    for last in ["3", "5"] {
+        let mut call = written_beside_a_newcomer();
+        call.advance(2_000).split(&["3", "5", "0-2,4"]).advance(4_000);
+        call.split(&[last, if last == "3" { "0-2,4-5" } else { "0-4" }]).advance(4_000).heal();
+        call.within(9_000, |call| texts(call, 5).len() == 1);
+        call.finish();
+    }
 }
 
 #[test]
 fn a_text_from_a_dead_spot_counts_a_newcomer_who_hung_up_at_about_that_time() {
-    muster_known::issue("A text from a dead spot can go to an old list", "left: [0]", || {
-        let mut call = written_beside_a_newcomer();
-        call.advance(200).make("5", "leave").advance(4_000).make("5", "join").heal().advance(9_000);
-        assert_eq!(held(&mut call, 3, |it| Some(it.absent().count())), [1]);
-        assert_eq!(texts(&mut call, 5), [""; 0]);
-        call.finish();
-    });
+    let mut call = written_beside_a_newcomer();
+    call.advance(200).make("5", "leave").advance(4_000).make("5", "join").heal().advance(9_000);
+    assert_eq!(held(&mut call, 3, |it| Some(it.absent().count())), [1]);
+    assert_eq!(texts(&mut call, 5), [""; 0]);
+    call.finish();
 }
 
 #[test]
 fn a_text_from_a_dead_spot_finds_a_newcomer_after_many_views() {
-    muster_known::issue(
-        "A text from a dead spot can go to an old list",
-        "not within 15000 ms",
-        || {
-            let mut call = written_beside_a_newcomer();
-            (0..140).for_each(|_| _ = call.advance(500).restart("4", "intact"));
-            call.heal().within(15_000, |call| texts(call, 5).len() == 1);
-        },
-    );
+    let mut call = written_beside_a_newcomer();
+    (0..140).for_each(|_| _ = call.advance(500).restart("4", "intact"));
+    call.heal().within(15_000, |call| texts(call, 5).len() == 1);
 }
 
 #[test]
 fn an_old_disks_texts_keep_their_order_through_a_closing() {
-    muster_known::issue("A late text can be listed last", "left == right", || {
-        let mut call = Incident::with_members(5);
-        let write = |call: &mut Incident, words: &str, date| {
-            let text = (Body::Text(words.into()), date);
-            call.command(1, |peer, now, id| peer.write_note(now, id, text, None)).unwrap();
-        };
-        write(call.split(&["0-1", "2-4"]).make("1", "snapshot").advance(10), "open", 100);
-        call.advance(300).make("0", "kill").restart("1", "old").restart("2-4", "intact").heal();
-        write(call.advance(9_000), "closed", 109);
-        call.advance(500).restart("0", "intact").within(15_000, |call| texts(call, 2).len() == 2);
-        assert_eq!(texts(&mut call, 2), ["open", "closed"]);
-    });
+    let mut call = Incident::with_members(5);
+    let write = |call: &mut Incident, words: &str, date| {
+        let text = (Body::Text(words.into()), date);
+        call.command(1, |peer, now, id| peer.write_note(now, id, text, None)).unwrap();
+    };
+    write(call.split(&["0-1", "2-4"]).make("1", "snapshot").advance(10), "open", 100);
+    call.advance(300).make("0", "kill").restart("1", "old").restart("2-4", "intact").heal();
+    write(call.advance(9_000), "closed", 109);
+    call.advance(500).restart("0", "intact").within(15_000, |call| texts(call, 2).len() == 2);
+    assert_eq!(texts(&mut call, 2), ["open", "closed"]);
 }

@@ -117,27 +117,20 @@ fn a_recorder_stays_one_through_a_blackout_unless_a_person_has_had_its_device() 
 
 #[test]
 fn a_roll_call_that_is_given_back_names_somebody_who_was_missing_and_is_since_expelled() {
-    muster_known::issue("A lost disk can take a name off a roll call", "a name is gone", || {
-        let mut call = Incident::with_members(5);
-        call.make("4", "kill").advance(4_000).make("0", "roll_call").advance(1_000);
-        call.make("4", "expel").advance(3_000).restart("0", "empty").advance(8_000);
-        assert_eq!(super::held(&mut call, 0, |it| Some(it.roll().len()))[0], 4, "a name is gone");
-    });
+    let mut call = Incident::with_members(5);
+    call.make("4", "kill").advance(4_000).make("0", "roll_call").advance(1_000);
+    call.make("4", "expel").advance(3_000).restart("0", "empty").advance(8_000);
+    assert_eq!(super::held(&mut call, 0, |it| Some(it.roll().len()))[0], 4, "a name is gone");
 }
 
 #[test]
 fn a_roll_call_that_is_given_back_names_somebody_who_came_and_went_while_it_stood() {
-    muster_known::issue("A lost disk can take a name off a roll call", "left: []", || {
-        for disk in ["old", "empty"] {
-            let mut call = Incident::with_members(4);
-            call.make("0", "roll_call").advance(1_000).make("0", "snapshot").make("4", "join");
-            call.advance(3_000).make("4", "leave").advance(3_000).restart("0", disk).advance(8_000);
-            let leaver = call.device(4);
-            assert_eq!(
-                super::held(&mut call, 0, |it| Some(it.roll().get(&leaver)?.has_left)),
-                [true]
-            );
-            call.finish();
-        }
-    });
+    for disk in ["old", "empty"] {
+        let mut call = Incident::with_members(4);
+        call.make("0", "roll_call").advance(1_000).make("0", "snapshot").make("4", "join");
+        call.advance(3_000).make("4", "leave").advance(3_000).restart("0", disk).advance(8_000);
+        let leaver = call.device(4);
+        assert_eq!(super::held(&mut call, 0, |it| Some(it.roll().get(&leaver)?.has_left)), [true]);
+        call.finish();
+    }
 }
