@@ -42,9 +42,10 @@ pub(crate) enum Word {
     Offers(NoteId),
     /// This text was written in that view, between these two times ago. Who had a seat then?
     Dates(NoteId, ViewNumber, [Duration; 2]),
-    /// The reply, with those who had hung up, and those of whom it cannot be said. It holds if the text is not yet older than `age`.
+    /// The reply, with those who had hung up, and those of whom it cannot be said. It holds if the text is
+    /// not yet older than `age`.
     Dated { id: NoteId, age: Duration, seated: Packed, left: Packed, doubtful: Packed },
-    /// As [`Self::Dates`], from somebody who has lost the text's age. The reply names only those who had hung up.
+    /// As [`Self::Dates`], from somebody who has lost the text's age. The reply names nobody as seated.
     Recalls(NoteId, ViewNumber, Moment),
     /// The sender has shown this text, which it cannot save, and its person has read it or not.
     Shown(NoteId, bool),
@@ -64,11 +65,19 @@ pub(crate) struct Gloss {
     /// The view of this call that named a text's readers, if that may have been out of date.
     pub written: Option<ViewNumber>,
     pub age: Option<Duration>,
-    /// If it was written in this call.
-    pub moment: Option<Moment>,
+    pub moment: When,
     /// See [`crate::board::Memory`].
     pub shown: BTreeMap<DeviceId, bool>,
     pub cancels: Vec<Fact>,
+}
+
+/// A note's moment, and its call if that is not the envelope's.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) enum When {
+    #[default]
+    Unknown,
+    Here(Moment),
+    Elsewhere(CallId, Moment),
 }
 
 /// A set of devices. Those that the envelope's view seats take a bit each.
@@ -128,7 +137,7 @@ impl Word {
             struck: it.marks.more.struck.clone(),
             written: in_call(view, it.marks.memory.written_in),
             age: it.age(now),
-            moment: in_call(view, it.moment()),
+            moment: When::new(view, it.moment()),
             shown: it.marks.memory.shown.clone(),
             cancels: board.cancels_in(note),
         });
@@ -143,6 +152,24 @@ impl Word {
 /// What belongs to a call, if that is the one of `view`.
 pub(crate) fn in_call<T>(view: &View, it: Option<(CallId, T)>) -> Option<T> {
     it.filter(|(call, _)| *call == view.call()).map(|(_, it)| it)
+}
+
+impl When {
+    fn new(view: &View, moment: Option<(CallId, Moment)>) -> Self {
+        match moment {
+            None => Self::Unknown,
+            Some((call, moment)) if call == view.call() => Self::Here(moment),
+            Some((call, moment)) => Self::Elsewhere(call, moment),
+        }
+    }
+
+    pub fn unpack(&self, view: &View) -> Option<(CallId, Moment)> {
+        match *self {
+            Self::Unknown => None,
+            Self::Here(moment) => Some((view.call(), moment)),
+            Self::Elsewhere(call, moment) => Some((call, moment)),
+        }
+    }
 }
 
 impl Packed {

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use muster_base::CallId;
-use muster_consensus::ViewNumber;
+use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Held};
 use crate::note::NoteId;
 
 /// When a text was written: so long after its author got the key of a view. That needs no wall clock,
-/// and means the same to every member and after any restart. A cancel has one too. That of an alert or
-/// a roll call may be later than its writing.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// and means the same to every member and after any restart. A cancel has one too. A text that was
+/// written with no key, an alert and a roll call get that of the next key, and so may be older.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub(crate) struct Moment {
     pub view: ViewNumber,
     pub after: Duration,
@@ -29,19 +29,12 @@ impl Board {
 
     pub(crate) fn put_in_order(&mut self, id: NoteId) -> Option<()> {
         let late = self.get(id).filter(|it| it.note.body.length() > 0)?;
-        let is_later = |it: &Held| match it.moment().zip(late.moment()) {
-            _ if !it.is_like(late.note.origin, late.note.author, &late.note.body) => false,
-            // A disk that has lost a text may have lost the date too.
-            Some((one, two)) if one.0 == two.0 && one.1.view != two.1.view => {
-                one.1.view > two.1.view
-            }
-            _ => {
-                // Across a restart or a move only dates can tell, so their ages must bear them out.
-                let ages = it.age(late.came_at).zip(late.age_at_coming);
-                let is_sure =
-                    it.note.salt.0 == late.note.salt.0 || ages.is_some_and(|it| it.0 < it.1);
-                (is_sure || !late.is_for(&self.me)) && it.note.follows(&late.note)
-            }
+        let is_later = |it: &Held| {
+            it.is_like(late.note.origin, late.note.author, &late.note.body)
+                && self.is_before(late, it).unwrap_or_else(|| {
+                    // Only dates are left, and they yield to the order of coming.
+                    !late.is_for(&self.me) && it.note.follows(&late.note)
+                })
         };
         let (&place, _) = self.held.range(..self.places[&id]).find(|(_, it)| is_later(it))?;
         let late = self.held.remove(&self.places[&id]);
@@ -51,6 +44,30 @@ impl Board {
         self.saving.start_afresh();
         Some(())
     }
+
+    /// Which of an author's two texts was written first, if that can be told without its clock.
+    fn is_before(&self, one: &Held, two: &Held) -> Option<bool> {
+        if one.note.salt.0 == two.note.salt.0 {
+            return Some(two.note.follows(&one.note));
+        }
+        let view = self.companies.get(&one.note.origin).map(|it| &*it.view);
+        let by_moments =
+            one.moment().zip(two.moment()).and_then(|(one, two)| match one.0 == two.0 {
+                true => Some(one.1 < two.1).filter(|_| one.1 != two.1),
+                false => Some(moves_since(view?, one)? > moves_since(view?, two)?),
+            });
+        by_moments.or_else(|| {
+            let life = &view?.seat(&one.note.author)?.incarnation;
+            [two, one].iter().position(|it| it.note.is_by(life)).map(|it| it == 0)
+        })
+    }
+}
+
+/// How often the call has moved between a moment and `view`, if the one has led to the other.
+fn moves_since(view: &View, (call, moment): (CallId, Moment)) -> Option<usize> {
+    let earlier = view.charter.ancestors.iter().map(|(call, parting)| (*call, parting.number));
+    let mut line = [(view.call(), view.number)].into_iter().chain(earlier);
+    line.position(|(it, last)| it == call && moment.view <= last)
 }
 
 impl Held {

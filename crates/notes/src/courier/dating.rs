@@ -32,9 +32,13 @@ impl Courier {
         let own =
             cx.board.all().filter(|it| (it.note.origin, it.note.author) == (cx.origin, self.me.0));
         let is_new = |it: &&Held| {
-            let is_fresh = !it.is_told || it.note.body == Body::End && it.note.is_by(&self.me.1);
-            is_fresh && !it.is_second_hand && it.moment().is_none() && last.since <= it.came_at
-                || it.stands() && in_call(&last.view, it.moment()).is_none()
+            let is_fresh = !it.is_second_hand && it.age(cx.now).is_some() && it.moment().is_none();
+            match it.note.body {
+                Body::Text(_) => is_fresh,
+                // A cancel must never pass for later than it is.
+                Body::End => is_fresh && it.note.is_by(&self.me.1) && last.since <= it.came_at,
+                _ => it.stands() && in_call(&last.view, it.moment()).is_none(),
+            }
         };
         for (id, at) in Vec::from_iter(own.filter(is_new).map(|it| (it.note.id(), it.came_at))) {
             let moment = Moment { view: last.view.number, after: at.max(last.since) - last.since };
@@ -62,7 +66,8 @@ impl Courier {
                 None => is_ours && !view.dropped(it),
             });
             waiting.extend((is_ours && may_overtake).then_some(id));
-            let recalled = in_call(view, held.moment()).filter(|_| may_have_left);
+            let recalled =
+                in_call(view, held.moment()).filter(|it| may_have_left && it.view <= number);
             let Some(age) = held.age(cx.now).map(Ok).or(recalled.map(Err)) else { continue };
             // Only its author adds a reader, so nobody else need ask before it would pass it on.
             let was_dropped = number < own.since && (is_ours || may_have_left);

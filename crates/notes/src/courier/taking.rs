@@ -283,7 +283,7 @@ impl Courier {
                     held.age_at_coming = gloss.age.filter(|_| !letter.is_old);
                     let (call, memory) = (letter.view.call(), &mut held.marks.memory);
                     memory.written_in = gloss.written.map(|view| (call, view));
-                    memory.moment = gloss.moment.map(|moment| (call, moment));
+                    memory.moment = gloss.moment.unpack(letter.view);
                     if held.note.body.length() > 0 {
                         memory.shown.clone_from(&gloss.shown);
                         held.marks.answered = gloss.shown.get(&me) == Some(&true);

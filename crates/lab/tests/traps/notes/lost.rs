@@ -453,3 +453,35 @@ fn an_old_disks_texts_keep_their_order_through_a_closing() {
     call.advance(500).restart("0", "intact").within(15_000, |call| texts(call, 2).len() == 2);
     assert_eq!(texts(&mut call, 2), ["open", "closed"]);
 }
+
+/// Person 1's clock is set back at each restart.
+fn write_dated(call: &mut Incident, words: &str, date: i64) {
+    let text = (Body::Text(words.into()), date);
+    call.command(1, |peer, now, id| peer.write_note(now, id, text, None)).unwrap();
+}
+
+#[test]
+fn a_late_text_finds_its_place_through_a_closing_though_its_sender_has_gone() {
+    let mut call = Incident::with_members(5);
+    write_dated(call.split(&["0-1", "2-4"]).make("1", "snapshot").advance(10), "one", 300);
+    call.advance(300).make("0", "kill").restart("1", "old").heal().becomes_call_of("1-4", 9_000);
+    write_dated(call.advance(1_000), "two", 200);
+    write_dated(call.advance(1_000).restart("1-4", "intact").advance(9_000), "three", 100);
+    call.advance(500).make("1", "leave").advance(2_000).restart("0", "intact");
+    call.within(15_000, |call| texts(call, 2).len() == 3);
+    assert_eq!(texts(&mut call, 2), ["one", "two", "three"]);
+    call.advance(500).restart("2", "intact").advance(500);
+    assert_eq!(texts(&mut call, 2), ["one", "two", "three"]);
+}
+
+#[test]
+fn a_late_text_finds_its_place_through_a_merge() {
+    let mut call = Incident::with_members(9);
+    call.split(&["0-3", "4-8"]).advance(4_000).make("0", "regroup").becomes_call_of("0-3", 9_000);
+    call.advance(1_000).split(&["0-1", "2-3", "4-8"]).make("1", "snapshot");
+    write_dated(call.advance(10), "one", 300);
+    call.advance(300).make("0", "kill").restart("1", "old").heal().becomes_call_of("1-8", 20_000);
+    write_dated(call.advance(1_000), "two", 200);
+    call.advance(500).restart("0", "intact").within(20_000, |call| texts(call, 2).len() == 2);
+    assert_eq!(texts(&mut call, 2), ["one", "two"]);
+}
