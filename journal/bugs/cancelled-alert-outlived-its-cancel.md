@@ -18,15 +18,9 @@ Letting an alert lapse with age, or with a holder's Clear, would silence somebod
 **What cannot be mended.** If nobody in reach has been told of the cancel, at any remove, the holder sees exactly what it would if the sender were lost and still needed help. It passes the alert on.
 One tester's story begins so, and that half of it still alarms.
 
-**Still open.** A tester also showed that a cancel ends only the alerts that its author holds, and not one that an empty disk has lost.
-`a_cancel_ends_an_earlier_alert_that_its_senders_disk_has_lost` is marked.
-
 **Tests.** `a_returner_alarms_no_new_shift_with_a_cancelled_alert`, `a_cancel_among_many_outlives_two_shifts_and_their_restarts` and `a_cancel_outlives_the_shift_of_its_sender`.
 
 **Cost.** About 80 bytes on each cancel. Once a call has had one, a change of its list costs a few small envelopes, and a newcomer gets 80 bytes for each fact, at 32 kbit/s.
 A device keeps the newest 1,000. The wire and the file of notes changed, and cancels from before the upgrade are not handed on.
 
-A tester (a model) found that a cancel also misses the holder in a rung call that has ended, since nobody goes back to one. `a_cancel_reaches_a_holder_in_a_later_call` is marked.
-
-**A try that passed both tests.** The author cancels an alert that it is given back, if its age or its view shows it to be older than a cancel. And it puts each cancel's fact into any call that seats somebody who lacks it.
-`a_cancel_on_an_old_disk_ends_no_later_alert` guards the other side. It came too late to be searched or tried with real processes, and is not in this release.
+Two more ways to miss a holder are in [cancel-missed-lost-and-ended](cancel-missed-lost-and-ended.md).

@@ -10,11 +10,8 @@
 
 **Test.** `a_roll_call_that_is_given_back_to_an_empty_disk_has_its_names`.
 
-**Still open.** The note does not name those who had dropped out before it. If the present view no longer has them as dropped, they are gone, as in seed 30000000002773.
-`a_roll_call_that_is_given_back_names_somebody_who_was_missing_and_is_since_expelled` is marked.
-
 **Cost.** A reader whom no view names any more is listed by device.
 
-Whoever came and went while it stood is lost too, as another marked test shows.
-
-**A try that passed both tests.** The note names its missing among those from whom it is withheld, and each latecomer becomes a fact of the call's lore. It came too late to be searched or tried with real processes, and is not in this release.
+**More.** The note did not name those who had dropped out before it, as in seed 30000000002773, nor those who came while it stood. If they had since hung up or been expelled, they were gone.
+Now it names its missing among those from whom it is withheld, and each latecomer becomes a fact of the call's lore. That costs 32 bytes on each copy for each who is missing, and one fact for each latecomer.
+`a_roll_call_that_is_given_back_names_somebody_who_was_missing_and_is_since_expelled` and `a_roll_call_that_is_given_back_names_somebody_who_came_and_went_while_it_stood` were seen to fail.

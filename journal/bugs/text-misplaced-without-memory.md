@@ -24,8 +24,4 @@ Withholding it from everybody whose seat is new would lose it for every restarte
 **A regression.** The first try allowed 300 ms for that. A tester stalled the member who dates texts for 1.4 s, and a seated reader lost one. Now a reader is left out only if it had hung up 2.5 s before,
 and it stays in the sender's count, with the offer to send it. So somebody who hung up within those 2.5 s still gets it. `a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text` shows it.
 
-**More, from a tester (a model).** A text from a dead spot misses a newcomer who was dropped later, or after 128 views, and its count is whole: `tell_date` wants every view since.
-A late text is listed last if a closing lies between, since moments do not cross one. Four tests in `crates/lab/tests/traps/notes/lost.rs` are marked.
-
-**A try.** A member who has kept a majority in touch looks only 2.5 s past the text, keeps the times of more views, and names those of whom it cannot tell, to be counted. That passed the first three tests. It came too late to be searched or tried with real processes, and is not in this release.
-Sorting by branch failed the fourth, as a moment does not travel in another branch. Sorting by age and date together was not run.
+A tester (a model) found two more: [a newcomer who was missed](text-missed-a-dropped-newcomer.md), and [a late text that was listed last](late-text-listed-last.md).

@@ -13,6 +13,8 @@ A first fix, or one with no date or an earlier one, is dated at most 2 s after t
 
 **Not traced.** Against 0.5.0 the first test failed 49 times on the age, and once because no peer answered at its home. That was not seen in 51 runs with the fix.
 
-**Cost.** Fixes from a longer outage are lost, so an alert may bear an earlier one, with its true age. A source that repeats one date for ever now gives one fix, which ages. A first or undated fix can still look newer by an outage that the connection survives.
+**Cost.** Fixes from a longer outage are lost, so an alert may bear an earlier one, with its true age. A source that repeats one date for ever now gives one fix, which ages.
 
-**Still open.** `a_first_fix_that_has_waited_on_the_link_is_not_new` is marked for that. A probe with `?VERSION;`, whose reply bounds the wait, was written but never run, and is not in this release.
+**The first fix.** One with no earlier fix to reckon from, or with no date, still looked newer by any outage that the connection survived. Now gpsd is asked `?VERSION;` every 400 ms, and
+such a fix is dated at most 800 ms after the last request that has been answered. An imitation of gpsd that does not answer is treated as before.
+`a_first_fix_that_has_waited_on_the_link_is_not_new` was seen to fail.
