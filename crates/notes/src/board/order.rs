@@ -12,7 +12,7 @@ use crate::note::NoteId;
 /// When a text was written: so long after its author got the key of a view. That needs no wall clock,
 /// and means the same to every member and after any restart. A cancel has one too. A text that was
 /// written with no key, an alert and a roll call get that of the next key, and so may be older.
-#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Moment {
     pub view: ViewNumber,
     pub after: Duration,
@@ -50,24 +50,35 @@ impl Board {
         if one.note.salt.0 == two.note.salt.0 {
             return Some(two.note.follows(&one.note));
         }
-        let view = self.companies.get(&one.note.origin).map(|it| &*it.view);
-        let by_moments =
-            one.moment().zip(two.moment()).and_then(|(one, two)| match one.0 == two.0 {
-                true => Some(one.1 < two.1).filter(|_| one.1 != two.1),
-                false => Some(moves_since(view?, one)? > moves_since(view?, two)?),
-            });
-        by_moments.or_else(|| {
-            let life = &view?.seat(&one.note.author)?.incarnation;
+        let in_one_view = || {
+            let (one, two) = one.moment().zip(two.moment())?;
+            (one.0 == two.0 && one.1 != two.1).then_some(one.1.after < two.1.after)
+        };
+        self.has_earlier_key(one, two).or_else(in_one_view).or_else(|| {
+            let life =
+                &self.companies.get(&one.note.origin)?.view.seat(&one.note.author)?.incarnation;
             [two, one].iter().position(|it| it.note.is_by(life)).map(|it| it == 0)
         })
     }
+
+    /// Which of two notes has the moment of the earlier view, if one of those has led to the other.
+    pub(super) fn has_earlier_key(&self, one: &Held, two: &Held) -> Option<bool> {
+        let view = self.companies.get(&one.note.origin).map(|it| &*it.view);
+        let ((one, first), (two, second)) = one.moment().zip(two.moment())?;
+        match one == two {
+            true => (first.view != second.view).then_some(first.view < second.view),
+            false => {
+                Some(moves_since(view?, one, first.view)? > moves_since(view?, two, second.view)?)
+            }
+        }
+    }
 }
 
-/// How often the call has moved between a moment and `view`, if the one has led to the other.
-fn moves_since(view: &View, (call, moment): (CallId, Moment)) -> Option<usize> {
+/// How often the call has moved since that view of that branch, if it has led to `view`.
+pub(super) fn moves_since(view: &View, call: CallId, number: ViewNumber) -> Option<usize> {
     let earlier = view.charter.ancestors.iter().map(|(call, parting)| (*call, parting.number));
     let mut line = [(view.call(), view.number)].into_iter().chain(earlier);
-    line.position(|(it, last)| it == call && moment.view <= last)
+    line.position(|(it, last)| it == call && number <= last)
 }
 
 impl Held {

@@ -9,6 +9,7 @@ use muster_base::{CallId, DeviceId, Name, Origin, Time, ms};
 use muster_consensus::{Absentee, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
+use super::order::moves_since;
 use super::{Board, Held, News};
 use crate::note::{Body, Devices, Note, NoteId, Position};
 
@@ -211,7 +212,7 @@ impl Board {
         }
     }
 
-    pub(super) fn newest_view(&self, origin: Origin) -> Option<(CallId, ViewNumber)> {
+    pub(crate) fn newest_view(&self, origin: Origin) -> Option<(CallId, ViewNumber)> {
         self.companies.get(&origin).map(|it| (it.view.call(), it.view.number))
     }
 
@@ -265,7 +266,8 @@ impl Company {
                 machines.extend(before.machines.get(&device));
             }
             if before.view.call() != view.call() {
-                left_behind.extend(before.people().map(|(device, line)| (device, line.name)));
+                let people = before.people().filter(|it| !before.is_outdated_by(view, &it.0));
+                left_behind.extend(people.map(|(device, line)| (device, line.name)));
             }
             left_behind.extend(before.left_behind);
             left_behind.retain(|it, _| view.seat(it).is_none() && view.absentee(it).is_none());
@@ -280,6 +282,18 @@ impl Company {
             machines,
             seen,
         }
+    }
+
+    /// Whether another branch's `view` stems from the list that we know somebody from, or from a later
+    /// one. If it lacks them, they have then hung up.
+    fn is_outdated_by(&self, view: &View, device: &DeviceId) -> bool {
+        let is_inherited = self.view.absentee(device).is_some_and(|it| it.since == ViewNumber(0));
+        let parent =
+            self.view.charter.ancestors.first().filter(|it| is_inherited && it.1.print.is_some());
+        let lists = [(self.view.call(), self.view.number)].into_iter();
+        let mut lists = lists.chain(parent.map(|(call, parting)| (*call, parting.number)));
+        !self.said_missing.contains_key(device)
+            && lists.any(|(call, number)| moves_since(view, call, number).is_some())
     }
 
     /// Whether somebody who is absent from a `later` view has had no seat since the one that we know of.

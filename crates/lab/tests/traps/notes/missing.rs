@@ -134,3 +134,17 @@ fn a_roll_call_that_is_given_back_names_somebody_who_came_and_went_while_it_stoo
         call.finish();
     }
 }
+
+#[test]
+fn a_returner_does_not_report_as_missing_somebody_who_hung_up_before_a_closing() {
+    for way in ["split", "kill", "regroup"] {
+        let mut call = Incident::with_members(7);
+        call.split(&["6", "0-5"]).advance(4_000);
+        (way != "split").then(|| call.make("6", way).advance(1_000));
+        call.make("4", "leave").advance(1_000).make("5", "kill").advance(4_000);
+        call.restart("0-3", "intact").becomes_call_of("0-3", 9_000).heal();
+        (way == "kill").then(|| call.restart("6", "intact"));
+        call.becomes_call_of("0-3,6", 20_000).advance(12_000);
+        assert_eq!([0, 6].map(|it| missed(&mut call, it, [4, 5])), [[false, true]; 2], "{way}");
+    }
+}
