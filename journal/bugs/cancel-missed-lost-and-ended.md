@@ -13,5 +13,8 @@ And it puts the fact of a cancel into any call that seats somebody who lacks it.
 **Tests.** `a_cancel_ends_an_earlier_alert_that_its_senders_disk_has_lost` and `a_cancel_reaches_a_holder_in_a_later_call` were seen to fail.
 `a_cancel_on_an_old_disk_ends_no_later_alert` guards the other side.
 
-**Cost.** A few bytes on each copy of an alert. The old alert can sound until its author has it back. If neither age nor view can tell, as when its holder has restarted and the call has moved, it stands, since it may be the later.
+**Cost.** A few bytes on each copy of an alert. The old alert can sound until its author has it back. If neither age nor view can tell, as when its holder has restarted and its branch has lost a merge, it stands, since it may be the later.
 The order of views takes a device's lives to follow each other, which two running copies of one home do not.
+
+**A first try hung.** It gave a standing note a new moment in each branch. A device that hangs up and joins again has two branches of one call for a moment, and they rewrote it without end. The search with roll calls showed that on two seeds of 183.
+Now a moment is given once, by the branch that the person is in, and `a_cancel_after_a_closing_ends_the_lost_alert_of_a_holder_who_has_restarted` shows that it outlasts a move.

@@ -3,6 +3,7 @@
 mod ended;
 mod lost;
 mod missing;
+mod replaced;
 mod withheld;
 
 use std::cell::Cell;

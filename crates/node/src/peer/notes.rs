@@ -139,7 +139,7 @@ impl Peer {
                 }
             }
         }
-        self.board.cancel_outdated(now, &self.who.identity);
+        self.board.end_outdated(now, &self.who.identity);
         let tell = |(origin, news): (Origin, _)| Action::Note(origin, news);
         self.actions.extend(std::iter::from_fn(|| self.board.poll_news()).map(tell));
         if let Some(Page { entry, replaces }) = self.board.poll_page(now) {

@@ -1,14 +1,16 @@
-//! A cancel that its own note cannot bring: that of an alert which the disk had lost, or whose call has ended.
+//! An end that no note can bring: that of an alert which the disk had lost, or whose call has ended.
+
+use std::collections::BTreeSet;
 
 use muster_base::{DeviceId, Identity, Origin, Time};
 
 use super::{Board, Held};
-use crate::note::Body;
+use crate::note::{Body, NoteId};
 
 impl Board {
-    /// Cancels the alerts and roll calls that members have given back to us, if our person has ended
-    /// such a note there since. Call it after the couriers have worked.
-    pub fn cancel_outdated(&mut self, now: Time, identity: &Identity) {
+    /// Ends the alerts and roll calls that members have given back to us, if our person has since
+    /// ended such a note there, or written another. Call it after the couriers have worked.
+    pub fn end_outdated(&mut self, now: Time, identity: &Identity) {
         for id in std::mem::take(&mut self.given_back) {
             let Some(lost) = self.get(id).filter(|it| it.stands()) else { continue };
             let (origin, body) = (lost.note.origin, &lost.note.body);
@@ -16,15 +18,32 @@ impl Board {
                 let ended = end.note.ends.first().and_then(|id| self.get(*id));
                 end.is_like(origin, self.me, &Body::End)
                     && ended.is_some_and(|it| it.is_like(origin, self.me, body))
-                    && lost.is_surely_before(end, now)
+                    && self.is_surely_before(now, lost, end)
             };
             let stamp = self.all().find(covers_it).map(|end| end.note.stamp);
-            if let Some(stamp) = stamp {
-                self.cancel(identity, origin, stamp, id);
+            let is_replaced = self.standing(origin, body).any(|it| it.is_written_after(lost, now));
+            stamp.inspect(|stamp| self.cancel(identity, origin, *stamp, id));
+            if stamp.is_some() || is_replaced {
                 self.end(now, id);
                 self.save_by(now, id);
             }
         }
+    }
+
+    /// A note is at least as old as its givers say, so the age of the `end` must be first-hand.
+    /// And a life that follows the end's gets only the keys of later views.
+    fn is_surely_before(&self, now: Time, lost: &Held, end: &Held) -> bool {
+        let ages = lost.age(now).zip(end.age(now)).filter(|_| !end.is_second_hand);
+        ages.is_some_and(|(lost, end)| lost > end) || self.has_earlier_key(lost, end) == Some(true)
+    }
+
+    /// Whether a member who `shows` these may be told that `held` is over. Without the one that has
+    /// taken its place, it would take that word for a cancel.
+    pub(crate) fn may_tell_over(&self, held: &Held, shows: &BTreeSet<NoteId>) -> bool {
+        let Held { note, .. } = held;
+        let mut later =
+            self.all().filter(|it| it.stands() && it.is_like(note.origin, note.author, &note.body));
+        self.cancel_of(note.id()).is_some() || later.all(|it| shows.contains(&it.note.id()))
     }
 
     /// Puts each of our cancels into the lore of any call that seats somebody who lacks it, and whom
@@ -46,12 +65,9 @@ impl Board {
 }
 
 impl Held {
-    /// A note is at least as old as its givers say, so the age of the `end` must be first-hand.
-    /// And a life that follows the end's gets only the keys of later views.
-    fn is_surely_before(&self, end: &Self, now: Time) -> bool {
-        let ages = self.age(now).zip(end.age(now)).filter(|_| !end.is_second_hand);
-        let moments = self.moment().zip(end.moment());
-        ages.is_some_and(|(own, end)| own > end)
-            || moments.is_some_and(|(own, end)| own.0 == end.0 && own.1.view < end.1.view)
+    /// What this process has written follows what it had to be given, unless its home has been copied.
+    fn is_written_after(&self, lost: &Self, now: Time) -> bool {
+        let age = self.age(now).filter(|_| !self.is_second_hand);
+        age.is_some_and(|age| lost.age(now).is_none_or(|lost| lost > age))
     }
 }

@@ -77,12 +77,13 @@ impl Courier {
     }
 
     /// Whoever shows an alert or a roll call that is over is owed what ended it, however they came by it.
-    /// Without that, it is told the fact. If that is in another call, its author says so instead.
+    /// Without that, it is told the fact. If that is in another call, or another has taken its place, its author says so instead.
     pub(super) fn owe_endings(&mut self, cx: &mut Scope, members: &Members) {
         let mut bare = Vec::new();
         for (device, contact) in &mut self.contacts {
             let is_over = |id: &_| cx.board.get(*id).is_none_or(|held| !held.stands());
-            for held in contact.shows.extract_if(.., is_over).filter_map(|id| cx.board.get(id)) {
+            let over = Vec::from_iter(contact.shows.extract_if(.., is_over));
+            for held in over.into_iter().filter_map(|id| cx.board.get(id)) {
                 let id = held.note.id();
                 let word = match (cx.board.ending_of(held, device), cx.board.cancel_of(id)) {
                     (Some(ending), _) => {
@@ -90,7 +91,14 @@ impl Courier {
                         None
                     }
                     (None, Some(fact)) => Some(Word::Lore(vec![fact])),
-                    (None, None) => (held.note.author == self.me.0).then_some(Word::Over(id)),
+                    (None, None) if held.note.author != self.me.0 => None,
+                    (None, None) if cx.board.may_tell_over(held, &contact.shows) => {
+                        Some(Word::Over(id))
+                    }
+                    (None, None) => {
+                        contact.shows.insert(id);
+                        None
+                    }
                 };
                 bare.extend(members.get(device).map(|it| it.0).zip(word));
             }

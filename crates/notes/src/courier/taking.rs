@@ -183,7 +183,7 @@ impl Courier {
                 }
                 letter.replies.extend(match (stands, cx.board.has_had(id)) {
                     (true, _) => Some(Word::Noted(id, answered)),
-                    (false, true) => over(cx, id),
+                    (false, true) => self.contact(from).over(cx, id),
                     // Our disk has lost it. Only once we have it back can our person cancel it.
                     (false, false) => Some(Word::Wants(id)),
                 });
@@ -315,7 +315,7 @@ impl Courier {
             }
             // Its disk may be older than its own cancelling.
             Some(held) if is_first_hand && held.note.body.can_stand() => {
-                letter.replies.extend(over(cx, id));
+                letter.replies.extend(contact.over(cx, id));
             }
             Some(_) if !is_first_hand && author != me => {
                 _ = cx.board.credit(cx.now, id, from.device)
@@ -370,17 +370,17 @@ impl Courier {
 }
 
 impl super::Contact {
+    /// The word that a note is over, unless that would mislead it.
+    fn over(&self, cx: &Scope, id: NoteId) -> Option<Word> {
+        let may_tell = |held| cx.board.may_tell_over(held, &self.shows);
+        cx.board.get(id).is_none_or(may_tell).then_some(Word::Over(id))
+    }
+
     /// It has this note, and so none stands there that this ends.
     fn note_has(&mut self, note: &Note, stands: bool) {
         self.shows.retain(|id| *id != note.id() && !note.ends.contains(id));
         self.shows.extend(stands.then(|| note.id()));
     }
-}
-
-/// Whoever lacks the one that has taken its place would take this word for a cancelling.
-fn over(cx: &Scope, id: NoteId) -> Option<Word> {
-    let is_replaced = cx.board.notes(cx.origin).any(|it| it.stands() && it.note.ends.contains(&id));
-    (!is_replaced).then_some(Word::Over(id))
 }
 
 fn take_answer(cx: &mut Scope, id: NoteId, from: &Seat) {
