@@ -36,6 +36,8 @@ pub(crate) enum PollWord {
     Whether(Occasion),
     /// It is.
     Still(Standing),
+    /// As `Whether`, from one who has kept it through a rump.
+    Kept(Occasion),
 }
 
 /// How an open question stands at a member.
@@ -90,7 +92,10 @@ impl Membership {
                     self.polls.note_asker(id, sender.0, true);
                 }
             }
-            PollWord::Whether(occasion) => {
+            PollWord::Whether(occasion) | PollWord::Kept(occasion) => {
+                if matches!(word, PollWord::Kept(_)) {
+                    self.handle_kept(now, id, occasion);
+                }
                 if self.polls.is_open_from(id, occasion) {
                     let word = PollWord::Still(self.standing(now, view, question));
                     self.send(now, net, sender.1, Message::Poll(question.clone(), word));

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{DeviceId, Digest, Time};
+use muster_base::{DeviceId, Digest, Time, ms};
 use muster_consensus::{Change, Mandate, Parting, Question, Step};
 use muster_keys::Holder;
 use muster_net::Net;
@@ -22,10 +22,12 @@ use crate::message::Message;
 use crate::polls::{Asked, is_done};
 use crate::record::Expulsions;
 use crate::tuning::{POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
-use crate::{PollId, SeatKey, View};
+use crate::{PollId, SeatKey, View, ViewNumber};
 
 /// How often a peer that has its seat asks about the votes that it recalls, before it forgets them.
 const TRIES: u32 = 10;
+/// For so long after it has seated somebody, a call may be in the middle of a merge.
+const SETTLES_IN: Duration = ms(5_000);
 
 /// The votes that were open before this life in the call began.
 #[derive(Default)]
@@ -43,6 +45,8 @@ pub(super) struct Recall {
     survivors: Vec<DeviceId>,
     /// The answers that we have brought along, each with [`Asked::among`], until enough members are here.
     brought: Vec<(PollId, bool, usize)>,
+    /// The last view that gave a seat, and since when we have waited in it to give those.
+    grown: (Option<ViewNumber>, Time),
     /// Who recalls each in each view, as far as they have told us, and whether they could still say yes.
     recalled_by: BTreeMap<(PollId, Digest), BTreeMap<DeviceId, bool>>,
     tries: u32,
@@ -99,6 +103,8 @@ impl Membership {
         self.recall.survivors = running.map(|it| it.device).collect();
         self.note_leavers(earlier);
         self.shelve(earlier.all_asked());
+        let is_merge = !self.closings.is_heir && !self.descends_from(earlier.call);
+        self.recall.shelf.is_from_rump = is_merge && view.course.rump.lacks > 0;
         if self.has_witness_for(view) {
             self.take_up_from(now, earlier);
         }
@@ -110,12 +116,17 @@ impl Membership {
             self.view().and_then(|it| it.seat(&self.me.0)).is_some_and(|it| it.since.0 == 1);
         if !has_signed && self.ancestors().any(has_missed) {
             return;
+        } else if !is_merge {
+            self.note_lapses(now, earlier);
         }
         for (question, answer) in earlier.polls.open_expulsions(&self.me.0) {
             let left = earlier.polls.time_left(now, question.id, view);
-            let is_sure = !self.may_have_ended(question.id, earlier);
-            if let Some(yes) = answer.filter(|_| is_sure && self.take_up(now, &question, left)) {
-                self.recall.brought.push((question.id, yes, view.seats.len()));
+            let waits = earlier.recall.brought.iter().any(|(id, ..)| *id == question.id);
+            if (answer.is_some() || waits)
+                && !self.may_have_ended(question.id, earlier)
+                && self.take_up(now, &question, left)
+            {
+                self.recall.brought.extend(answer.map(|yes| (question.id, yes, view.seats.len())));
             }
         }
     }
@@ -136,10 +147,22 @@ impl Membership {
         both.is_some_and(|(view, (_, at))| view.seats.iter().any(|it| it.since <= at.number))
     }
 
-    /// A few who go on alone could not have decided for the call that they were asked in. So their
-    /// answers count again only in a list that is as long as a majority of that one.
-    fn give_brought_answers(&mut self, view: &View) {
-        let due = self.recall.brought.extract_if(.., |(.., among)| 2 * view.seats.len() > *among);
+    /// A move must not make fewer yeses do. So answers count again at once only in a list that needs as many as
+    /// the one that they were given in. A shorter one must hold most of that, and have stopped growing.
+    fn give_brought_answers(&mut self, now: Time, view: &View) {
+        if self.recall.brought.is_empty() {
+            return;
+        }
+        let newest = view.seats.iter().map(|it| it.since).max();
+        if std::mem::replace(&mut self.recall.grown.0, newest) != newest {
+            self.recall.grown.1 = now;
+        }
+        let is_settled = now - self.recall.grown.1 >= SETTLES_IN;
+        let due = self.recall.brought.extract_if(.., |(id, _, among)| {
+            let has_most = 2 * view.seats.len() > *among
+                && (view.course.rump.lacks == 0 || self.polls.was_put_in(*id, self.call));
+            2 * view.majority() > *among || has_most && is_settled
+        });
         for (id, yes, _) in Vec::from_iter(due) {
             // An error only says that we have answered here before.
             _ = self.answer_poll(id, yes);
@@ -150,7 +173,7 @@ impl Membership {
         self.tend_shelf(now, net, view);
         // A later question can have the id of one that is over.
         self.recall.brought.retain(|(id, ..)| self.polls.unanswered(*id, &self.me.0).is_some());
-        self.give_brought_answers(view);
+        self.give_brought_answers(now, view);
         let recall = &mut self.recall;
         recall.asked.retain(|(question, _)| {
             !self.polls.has_failed(question.id) && !view.barred.contains(&question.subject)

@@ -75,3 +75,53 @@ fn a_question_that_only_a_few_have_heard_comes_along() {
         assert_eq!(polls(&mut call, 1).first().map(|it| it.yes), Some(1), "{is_put_before}");
     }
 }
+
+/// Of six, peer `asker` and the `yeses` would expel peer 5. Both halves of a split regroup, and then merge.
+/// Blackouts beforehand decide nothing, but deal the calls other ids.
+fn halves(asker: usize, yeses: &str, blackouts: usize) -> Incident {
+    let mut call = call_of(6, 6);
+    (0..blackouts).for_each(|_| _ = call.advance(1_000).restart("0-5", "intact").advance(5_000));
+    move_to_expel(&mut call, asker, 5);
+    call.vote(yeses, true).advance(1_000).split(&["0-2", "3-5"]).advance(4_000);
+    (0..6).for_each(|peer| _ = call.advance(400).command(peer, Peer::regroup).unwrap());
+    call.advance(20_000).heal().advance(30_000);
+    call
+}
+
+#[test]
+fn half_expel_nobody_while_a_merge_has_seated_only_some() {
+    for (blackouts, (asker, yeses)) in (0..3).flat_map(|it| [(it, (0, "1,2")), (it, (0, "1,3"))]) {
+        let mut call = halves(asker, yeses, blackouts);
+        assert!(call.is_call_of("0-5"), "it is expelled");
+        call.vote("4", true).becomes_call_of("0-4", 3_000);
+    }
+}
+
+#[test]
+fn a_vote_outlasts_the_regroup_of_both_halves() {
+    for (asker, yeses) in [(0, "1"), (3, "4"), (0, "3"), (1, "2")] {
+        let polls = polls(&mut halves(asker, yeses, 0), 2);
+        assert_eq!(polls.first().map(|it| it.yes), Some(2), "of {asker} and {yeses}");
+    }
+}
+
+#[test]
+fn a_newcomer_does_not_make_the_yeses_of_a_few_count() {
+    let mut call = call_of(5, 6);
+    move_to_expel(&mut call, 3, 2);
+    call.vote("4", true).advance(500).split(&["0-2", "3-5"]).advance(4_000);
+    (3..5).for_each(|peer| _ = call.advance(400).command(peer, Peer::regroup).unwrap());
+    let ticket = call.advance(1_000).invite(3);
+    call.join("5", &ticket).becomes_call_of("3-5", 3_000).advance(20_000);
+    assert_eq!(*call.status(3).unwrap().view.unwrap().barred, []);
+}
+
+#[test]
+fn the_yeses_count_in_a_regroup_that_most_have_followed() {
+    let mut call = call_of(6, 6);
+    move_to_expel(&mut call, 0, 3);
+    call.vote("1,2", true).advance(500).split(&["0-2", "3", "4", "5"]).advance(4_000);
+    (0..3).for_each(|peer| _ = call.advance(400).command(peer, Peer::regroup).unwrap());
+    call.split(&["0-2,4", "3", "5"]).advance(4_000).command(4, Peer::regroup).unwrap();
+    assert_eq!(call.advance(10_000).status(4).unwrap().view.unwrap().barred.len(), 1);
+}

@@ -2,6 +2,9 @@
 //!
 //! Each waits on a shelf, until a member shows that it has the question open from the same occasion.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use muster_base::Time;
 use muster_consensus::Question;
 use muster_net::Net;
@@ -9,7 +12,7 @@ use muster_net::Net;
 use super::{Membership, TRIES};
 use crate::membership::PollWord;
 use crate::message::Message;
-use crate::polls::{Asked, is_done};
+use crate::polls::{Asked, Occasion, is_done};
 use crate::record::RecordItem;
 use crate::tuning::{POLL_REPEAT, REPEAT_EVERY};
 use crate::{Event, Poll, PollId, View};
@@ -18,9 +21,20 @@ use crate::{Event, Poll, PollId, View};
 pub(super) struct Shelf {
     votes: Vec<Asked>,
     /// When they lapse, if they were open as we put them aside.
-    lapses: Vec<(PollId, Time)>,
+    lapses: BTreeMap<PollId, Time>,
+    /// Whether we have brought them from a rump, by a merge.
+    pub is_from_rump: bool,
     tries: u32,
     due: Time,
+}
+
+impl Shelf {
+    /// Those that were open as we put them aside, each with the time that it has left.
+    fn unlapsed(&self, now: Time) -> impl Iterator<Item = (&Asked, Duration)> {
+        self.votes.iter().filter_map(move |vote| {
+            Some((vote, *self.lapses.get(&vote.question.id).filter(|at| now < **at)? - now))
+        })
+    }
 }
 
 impl Membership {
@@ -36,20 +50,33 @@ impl Membership {
     /// Shelves the votes of the `parent` that we leave to found this call. Open here, they would decide
     /// nothing, and outlast their end there.
     pub(in crate::membership) fn put_aside(&mut self, now: Time, parent: &Self) {
-        let Some(view) = parent.view() else { return };
-        let open = parent.polls.asked(view, &self.me.0).map(|it| it.question.id);
-        self.recall.shelf.lapses =
-            open.map(|id| (id, now + parent.polls.time_left(now, id, view))).collect();
         self.shelve(parent.all_asked());
+        self.note_lapses(now, parent);
     }
 
-    /// Opens those that we had answered and put aside in `rump`, unless their time is up.
+    /// Notes which votes were open as we left `parent` for this successor.
+    pub(super) fn note_lapses(&mut self, now: Time, parent: &Self) {
+        let Some(view) = parent.view() else { return };
+        let open = parent.polls.asked(view, &self.me.0).map(|it| it.question.id);
+        let open = open.map(|id| (id, now + parent.polls.time_left(now, id, view)));
+        let aside =
+            parent.recall.shelf.unlapsed(now).map(|(it, left)| (it.question.id, now + left));
+        self.recall.shelf.lapses = aside.chain(open).collect();
+    }
+
+    /// Opens those that we had answered and put aside in `rump`.
     pub(super) fn take_up_from(&mut self, now: Time, rump: &Self) {
-        let Shelf { votes, lapses, .. } = &rump.recall.shelf;
-        for Asked { question, .. } in votes.iter().filter(|it| it.ours.is_some()) {
-            if let Some((_, at)) = lapses.iter().find(|(id, at)| *id == question.id && now < *at) {
-                self.take_up(now, question, *at - now);
-            }
+        for (vote, left) in rump.recall.shelf.unlapsed(now).filter(|(it, _)| it.ours.is_some()) {
+            self.take_up(now, &vote.question, left);
+        }
+    }
+
+    /// Opens a vote that we have put aside, since another rump has too. Neither side has seen it end.
+    pub(in crate::membership) fn handle_kept(&mut self, now: Time, id: PollId, occasion: Occasion) {
+        let is_same = |it: &Asked| it.question.id == id && it.asking.occasion == Some(occasion);
+        let ours = self.recall.shelf.unlapsed(now).find(|(it, _)| is_same(it));
+        if let Some((question, left)) = ours.map(|(it, left)| (it.question.clone(), left)) {
+            self.take_up(now, &question, left);
         }
     }
 
@@ -96,11 +123,12 @@ impl Membership {
         let turn = shelf.tries as usize;
         shelf.tries += 1;
         shelf.due = now + if turn == 0 { REPEAT_EVERY } else { POLL_REPEAT };
+        let word = if shelf.is_from_rump { PollWord::Kept } else { PollWord::Whether };
         for Asked { question, asking, .. } in shelf.votes.clone() {
             let others = self.others_in_touch().filter(|it| it.device != question.subject);
             let others = Vec::from_iter(others.map(|it| it.voice));
             if let Some((member, occasion)) = others.iter().cycle().nth(turn).zip(asking.occasion) {
-                self.send(now, net, *member, Message::Poll(question, PollWord::Whether(occasion)));
+                self.send(now, net, *member, Message::Poll(question, word(occasion)));
             }
         }
     }
