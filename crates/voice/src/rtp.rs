@@ -10,6 +10,7 @@ use opus_pure::OpusDecoder;
 use rtp_types::{RtpPacket, RtpPacketBuilder};
 
 use crate::codec::Encoder;
+use crate::squelch::Squelch;
 use crate::{BLOCK, BLOCK_TIME, Block, FRAME, RATE, Resampler, earlier, from_pcm, to_pcm};
 
 const NARROW: u32 = 8_000;
@@ -22,6 +23,10 @@ const SURPLUS: Duration = ms(1_000);
 const STALE: Duration = ms(10_000);
 /// A talker who has sent nothing for so long is forgotten.
 const GONE: Duration = ms(2_000);
+/// With more than this waiting behind it, a packet has been held up on its way.
+const PILED_UP: Duration = ms(160);
+/// Timestamps that are further apart say nothing of each other.
+const RELATED: Duration = ms(60_000);
 /// A packet that comes twice within this time was copied by the network.
 const COPIED_WITHIN: Duration = ms(500);
 /// So many senders are followed. Some send silence all day.
@@ -56,8 +61,17 @@ impl Payload {
 
     /// How far its timestamps move in `length` samples at [`RATE`].
     fn ticks(self, length: usize) -> u32 {
-        let clock = if matches!(self, Self::Opus(_)) { 48_000 } else { NARROW };
-        (length as u64 * u64::from(clock) / u64::from(RATE)) as u32
+        (length as u64 * u64::from(self.clock()) / u64::from(RATE)) as u32
+    }
+
+    /// The time `from` one timestamp `to` a later one.
+    fn span(self, from: u32, to: u32) -> Option<Duration> {
+        let span = Duration::from_secs(to.wrapping_sub(from).into()) / self.clock();
+        (span < RELATED).then_some(span)
+    }
+
+    fn clock(self) -> u32 {
+        if matches!(self, Self::Opus(_)) { 48_000 } else { NARROW }
     }
 }
 
@@ -133,6 +147,8 @@ pub struct Receiver {
     /// Multicast brings our own packets back.
     own: u32,
     talkers: BTreeMap<u32, Talker>,
+    /// The last dates of those who are forgotten. A stall may be the cause.
+    dates: VecDeque<(u32, (u32, Time))>,
 }
 
 struct Talker {
@@ -148,6 +164,9 @@ struct Talker {
     is_flowing: bool,
     decoder: Box<OpusDecoder>,
     resampler: Resampler,
+    squelch: Squelch,
+    /// The timestamp of the last packet that was played, and when that was sent at the latest.
+    dated: Option<(u32, Time)>,
     ready: VecDeque<f32>,
     /// None of `ready` was captured before this.
     captured: Time,
@@ -174,7 +193,7 @@ struct Played {
 impl Receiver {
     /// For a gateway whose [`Sender`] has the id `own`.
     pub fn new(opus: u8, own: u32) -> Self {
-        Self { opus, own, talkers: BTreeMap::new() }
+        Self { opus, own, talkers: BTreeMap::new(), dates: VecDeque::new() }
     }
 
     /// Takes any datagram. The error is the payload type of RTP that is not understood.
@@ -198,8 +217,10 @@ impl Receiver {
         }
         if is_known || self.talkers.len() < MAX_TALKERS {
             let (sequence, timestamp) = (packet.sequence_number(), packet.timestamp());
-            let talker =
-                self.talkers.entry(packet.ssrc()).or_insert_with(|| Talker::new(now, sequence));
+            let talker = self.talkers.entry(packet.ssrc()).or_insert_with(|| {
+                let dated = self.dates.iter().rfind(|it| it.0 == packet.ssrc()).map(|it| it.1);
+                Talker { dated, ..Talker::new(now, sequence) }
+            });
             let bytes = packet.payload().to_vec();
             talker.handle(Packet { arrived: now, sequence, timestamp, payload, bytes });
         }
@@ -209,15 +230,18 @@ impl Receiver {
     /// The next 10 ms, and a time before which none of it was captured.
     pub fn play(&mut self, now: Time) -> (Time, Block) {
         let (mut captured, mut blocks) = (now, Vec::<Block>::new());
-        self.talkers.retain(|_, talker| {
+        self.talkers.retain(|id, talker| {
             while talker.ready.len() < BLOCK && talker.decode(now).is_some() {}
             if !talker.ready.is_empty() {
                 captured = captured.min(talker.captured);
                 talker.captured = talker.captured + BLOCK_TIME;
                 blocks.push(array::from_fn(|_| talker.ready.pop_front().unwrap_or(0.0)));
             }
-            now - talker.newest.2 < GONE || talker.has_sound()
+            let stays = now - talker.newest.2 < GONE || talker.has_sound();
+            self.dates.extend(talker.dated.filter(|_| !stays).map(|it| (*id, it)));
+            stays
         });
+        self.dates.drain(..self.dates.len().saturating_sub(MAX_TALKERS));
         let power = |block: &Block| block.iter().map(|it| it * it).sum::<f32>();
         blocks.sort_by(|a, b| power(b).total_cmp(&power(a)));
         (captured, array::from_fn(|at| blocks.iter().take(MAX_MIXED).map(|it| it[at]).sum()))
@@ -235,6 +259,8 @@ impl Talker {
             is_flowing: false,
             decoder: Box::new(OpusDecoder::new(RATE as i32, 1).expect("an Opus rate")),
             resampler: Resampler::new(NARROW, RATE),
+            squelch: Squelch::default(),
+            dated: None,
             ready: VecDeque::new(),
             captured: now,
         }
@@ -330,10 +356,28 @@ impl Talker {
         let end = start.wrapping_add(payload.ticks(length));
         self.played = Some(Played { number, length, end });
         self.is_flowing = true;
-        if now - arrived <= SURPLUS || crate::power(&samples) > crate::AUDIBLE {
+        if self.squelch.passes(&samples) || now - arrived <= SURPLUS {
             self.ready.extend(samples);
         }
-        self.captured = earlier(arrived, BLOCK_TIME * (self.ready.len() / BLOCK + 2) as u32);
+        let sent = self.date(payload, start, arrived);
+        self.captured = earlier(sent, BLOCK_TIME * (self.ready.len() / BLOCK + 2) as u32);
         Some(())
+    }
+
+    /// When the sound at `timestamp` was sent. Some senders' timestamps stand still through a pause,
+    /// so they count only where a pile shows that the network has held sound back.
+    fn date(&mut self, payload: Payload, timestamp: u32, arrived: Time) -> Time {
+        let pile = self
+            .waiting
+            .values()
+            .last()
+            .and_then(|last| Some((payload.span(timestamp, last.timestamp)?, last.arrived)));
+        let pile = pile.filter(|(length, _)| *length > PILED_UP);
+        let by_earlier =
+            pile.and(self.dated).and_then(|(last, at)| Some(at + payload.span(last, timestamp)?));
+        let by_later = pile.filter(|it| it.0 > SURPLUS).map(|(length, at)| earlier(at, length));
+        let sent = by_earlier.into_iter().chain(by_later).fold(arrived, Time::min);
+        self.dated = Some((timestamp, sent));
+        sent
     }
 }

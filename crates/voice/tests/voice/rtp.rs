@@ -1,5 +1,9 @@
 //! RTP from one gateway's sender to another's receiver. `ffmpeg` judges both in the commands' tests.
 
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use muster_base::Time;
 use muster_voice::rtp::{Payload, Receiver, Sender};
 use muster_voice::{BLOCK, RATE};
 use rand::{RngExt, SeedableRng};
@@ -145,4 +149,40 @@ fn a_stall_of_the_network_loses_no_sound_and_its_delay_goes_in_the_next_silence(
             assert!(stalled.last().unwrap() - steady.last().unwrap() <= blocks(1));
         }
     }
+}
+
+/// What is played in each block, with its date, if the network holds `said` back through the blocks of a `stall`.
+fn through_a_stall(said: &[f32], stall: Range<usize>) -> Vec<(Time, f32)> {
+    let (mut sender, mut receiver) = (Sender::new(Payload::Pcmu, 7), Receiver::new(96, 1));
+    let (mut said, mut held) = (said.as_chunks::<BLOCK>().0.iter(), VecDeque::new());
+    Vec::from_iter((0..2_500).map(|block| {
+        let now = at(1_000 + block * 10);
+        held.extend(sender.pack(said.next()));
+        let count = if stall.contains(&block) { 0 } else { held.len().min(3) };
+        held.drain(..count).for_each(|packet| receiver.handle(now, &packet).unwrap());
+        let (captured, block) = receiver.play(now);
+        (captured, level(&block))
+    }))
+}
+
+#[test]
+fn sound_that_a_stall_has_held_back_is_as_old_as_it_is() {
+    for stall in [0..0, 100..150, 100..900] {
+        let played = through_a_stall(&vowel(12), stall.clone());
+        let dates = played.iter().filter(|(_, level)| *level > 0.02).map(|(date, _)| *date);
+        for (block, date) in dates.enumerate() {
+            let said_at = 1_000 + block * 10;
+            assert!((at(said_at - 300)..at(said_at + 50)).contains(&date), "{stall:?} {block}");
+        }
+    }
+}
+
+#[test]
+fn a_faint_talker_is_not_dropped_as_silence_after_a_stall() {
+    let mut said = vowel(6);
+    let gain = 0.003 / level(&vowel(1));
+    let is_word = |at: usize| at / BLOCK % 50 >= 10;
+    said.iter_mut().enumerate().for_each(|(at, it)| *it *= if is_word(at) { gain } else { 0.0 });
+    let heard = |stall| through_a_stall(&said, stall).iter().filter(|it| it.1 > 0.001).count();
+    assert!(heard(0..0) > 400 && heard(100..400) + 1 >= heard(0..0));
 }
