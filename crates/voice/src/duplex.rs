@@ -20,6 +20,8 @@ const TAIL: Duration = ms(300);
 const RECOVERY: Duration = ms(400);
 /// How long the frequency must have been clear before the key is pressed.
 const CLEAR: Duration = ms(500);
+/// If the radio has not been listened to for longer, nothing is known of its frequency.
+const STALLED: Duration = ms(300);
 /// Talk that has waited so long for the frequency, or for the transmitter, is no longer worth airing.
 const STALE: Duration = ms(30_000);
 /// A transmitter may have failed for so long before that is known.
@@ -55,6 +57,7 @@ pub struct Duplex {
     /// How many blocks are still to be sent that were heard while it was.
     to_send: usize,
     clear_at: Time,
+    listened_at: Option<Time>,
     events: VecDeque<RadioEvent>,
     last_state: RadioEvent,
 }
@@ -122,6 +125,7 @@ impl Duplex {
             opened_at: None,
             to_send: 0,
             clear_at: Time::default(),
+            listened_at: None,
             events: VecDeque::new(),
             last_state: RadioEvent::Idle,
         }
@@ -134,6 +138,7 @@ impl Duplex {
             self.handle_failure();
         }
         self.unconfirmed.retain(|(at, _)| is_keyed && now - *at < UNNOTICED);
+        self.note_stall(now);
         let is_clear = now >= self.clear_at;
         if self.key.is_none() && !self.waiting.is_empty() && is_clear {
             // A key that is still down from the last time may be about to come up.
@@ -195,6 +200,12 @@ impl Duplex {
         self.waiting.front().map(|(at, _)| *at)
     }
 
+    fn note_stall(&mut self, now: Time) {
+        if self.listened_at.is_some_and(|at| now > at + STALLED) {
+            self.clear_at = now + CLEAR;
+        }
+    }
+
     fn note_unaired(&mut self, times: impl Iterator<Item = Time>) {
         for at in times {
             if at >= self.unaired.1 + NOTE_EVERY {
@@ -233,6 +244,8 @@ impl Duplex {
         (captured, block): (Time, &Block),
         is_open: Option<bool>,
     ) -> (Time, Block, bool) {
+        self.note_stall(now);
+        self.listened_at = Some(now);
         let is_deaf = now < self.deaf_until;
         if !is_deaf {
             let is_open = is_open.unwrap_or_else(|| self.voice.passes(block));

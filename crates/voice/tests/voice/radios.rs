@@ -145,3 +145,16 @@ fn talk_that_was_on_the_air_as_the_key_came_up_counts_as_unaired() {
     }
     assert!(!duplex.take_unaired().is_empty());
 }
+
+#[test]
+fn a_stall_is_not_taken_for_a_clear_frequency() {
+    let mut duplex = Duplex::new(ms(300), ms(10_000));
+    for now in (0..100).chain(170..400) {
+        let time = at(now * 10);
+        duplex.air(time, &if now > 20 { word(now) } else { [0.0; BLOCK] }, false);
+        // What has piled up takes a moment to come through.
+        let is_received = now < 100 || (175..300).contains(&now);
+        duplex.hear(time, (time, &word(now)), Some(is_received));
+        assert!(now < 100 || duplex.wants_key() == (now >= 349), "{now}");
+    }
+}
