@@ -5,6 +5,7 @@ use std::process::Stdio;
 
 use serde_json::json;
 
+use crate::apart::{apart, system};
 use crate::bad_disk::{BadDisk, Fault};
 use crate::sound::{TUNE, pcm, peer, recorded_notes, save_tune, tune};
 use crate::support::{Device, Process, eventually};
@@ -249,4 +250,49 @@ fn a_listener_may_hang_up_as_soon_as_it_has_heard_a_message() {
     eventually(|| (frames_heard(&bob) == FRAMES).then_some(()));
     bob.ask(&["leave"]);
     assert_eq!(message.exit(), 0);
+}
+
+/// Ann says `times` the tune to Bob alone, whose link is out for 0.8 s of the first. Then `more` happens.
+fn a_short_loss_fails_the_message(
+    times: usize,
+    more: impl FnOnce(&Device, &Device, Process) -> Process,
+) {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let bobs = bob.join(&anns.ticket());
+    let mut message = begin_to_say(&ann, &[]);
+    message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(times)).unwrap();
+    eventually(|| (frames_heard(&bob) > 10).then_some(()));
+    // The kernel times it, so that no load stretches it into an outage that is repeated.
+    system(
+        "nft 'table ip cut { set out { type inet_proto; flags timeout; elements = { udp timeout 800ms }; }; \
+         chain c { type filter hook input priority 0; ip protocol @out drop; }; }'",
+    );
+    let _kept = more(&ann, &bob, bobs);
+    message.fails(12, "unreachable");
+}
+
+#[test]
+fn a_short_loss_is_found_though_another_message_follows() {
+    apart(|| {
+        let mut next = None;
+        a_short_loss_fails_the_message(2, |ann, _, bobs| {
+            let next = next.insert(begin_to_say(ann, &[]));
+            next.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(3)).unwrap();
+            bobs
+        });
+    });
+}
+
+#[test]
+fn a_short_loss_is_found_though_the_listener_restarts_later() {
+    apart(|| {
+        a_short_loss_fails_the_message(6, |ann, bob, bobs| {
+            let before = frames_heard(bob);
+            eventually(|| (frames_heard(bob) > before + 200).then_some(()));
+            drop(bobs);
+            eventually(|| (listener_count(ann) == 0).then_some(()));
+            bob.start(&["join"])
+        });
+    });
 }

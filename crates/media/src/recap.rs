@@ -53,42 +53,64 @@ pub struct Recaps {
 struct Stretch {
     recap: Recap,
     last_at: Time,
+    /// It takes no more frames, so that it is told of though the talk goes on.
+    is_cut: bool,
     times_told: usize,
     /// Who has yet to be asked, and when the next turn is due.
     unasked: (Vec<Incarnation>, Time),
 }
 
 impl Recap {
-    /// The first frame of a word's worth in a row that has not been played, or of all if none has.
-    pub fn first_lost(&self, is_played: impl Fn(u32) -> bool) -> Option<u32> {
+    /// The first and the last frame of those that have not been played: a word's worth in a row, or all.
+    pub fn lost(&self, is_played: impl Fn(u32) -> bool) -> Option<[u32; 2]> {
+        let sent = self.frames();
+        let holes = sent.split(|frame| is_played(*frame));
+        let mut lost = holes.filter(|hole| hole.len() >= sent.len().clamp(1, WORD)).flatten();
+        let first = lost.next()?;
+        Some([*first, *lost.last().unwrap_or(first)])
+    }
+
+    fn frames(&self) -> Vec<u32> {
         let is_sent =
             |at: &u32| self.sent.get(*at as usize / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);
-        let sent = (0..LONGEST).filter(is_sent);
-        let sent = Vec::from_iter(sent.map(|at| self.first.saturating_add(at)));
-        let mut holes = sent.split(|frame| is_played(*frame));
-        holes.find(|hole| hole.len() >= sent.len().clamp(1, WORD)).map(|hole| hole[0])
+        (0..LONGEST).filter(is_sent).map(|at| self.first.saturating_add(at)).collect()
+    }
+
+    fn add(&mut self, sequence: u32) {
+        let at = sequence.wrapping_sub(self.first) as usize;
+        self.sent.resize(self.sent.len().max(at / 8 + 1), 0);
+        self.sent[at / 8] |= 1 << (at % 8);
     }
 }
 
 impl Recaps {
+    /// Has the frames so far told of as if the talk had ended.
+    pub fn cut(&mut self) {
+        self.stretches.back_mut().into_iter().for_each(|it| it.is_cut = true);
+    }
+
     /// Takes a frame that is for all who are seated in `view`.
     pub fn note(&mut self, now: Time, view: ViewNumber, sequence: u32) {
-        let takes = |it: &Stretch| {
-            now - it.last_at < TOLD_AFTER[0] && sequence.wrapping_sub(it.recap.first) < LONGEST
-        };
-        if !self.stretches.back().is_some_and(takes) {
+        let last = self.stretches.back().filter(|it| now - it.last_at < TOLD_AFTER[0]);
+        if last.is_none_or(|it| it.is_cut || sequence.wrapping_sub(it.recap.first) >= LONGEST) {
+            // A lost word may lie across the two.
+            let mut end =
+                last.filter(|it| it.recap.view == view).map_or(Vec::new(), |it| it.recap.frames());
+            end.retain(|it| (sequence.wrapping_sub(*it) as usize) < WORD);
+            let first = end.first().copied().unwrap_or(sequence);
+            let mut recap = Recap { view, first, sent: Vec::new() };
+            end.into_iter().for_each(|it| recap.add(it));
             self.stretches.retain(|it| now - it.last_at < KEPT_FOR);
             self.stretches.push_back(Stretch {
-                recap: Recap { view, first: sequence, sent: Vec::new() },
+                recap,
                 last_at: now,
+                is_cut: false,
                 times_told: 0,
                 unasked: Default::default(),
             });
         }
         let Some(Stretch { recap, last_at, .. }) = self.stretches.back_mut() else { return };
-        let at = sequence.wrapping_sub(recap.first) as usize;
-        recap.sent.resize(recap.sent.len().max(at / 8 + 1), 0);
-        recap.sent[at / 8] |= 1 << (at % 8);
+        recap.add(sequence);
         *last_at = now;
     }
 
@@ -150,10 +172,22 @@ mod tests {
     fn a_lost_word_is_missed_but_neither_a_pause_nor_scattered_loss_is() {
         let pause = 120..160;
         let talk = recap((100..200).filter(|it| !pause.contains(it)));
-        assert_eq!(talk.first_lost(|it| !pause.contains(&it) && it % 5 != 0), None);
+        assert_eq!(talk.lost(|it| !pause.contains(&it) && it % 5 != 0), None);
         for lost in [100..115, 170..185, 185..200, 110..165] {
-            assert_eq!(talk.first_lost(|it| !lost.contains(&it)), Some(lost.start));
+            assert_eq!(talk.lost(|it| !lost.contains(&it)), Some([lost.start, lost.end - 1]));
         }
-        assert_eq!(recap(7..12).first_lost(|_| false), Some(7));
+        assert_eq!(talk.lost(|it| (115..185).contains(&it)), Some([100, 199]));
+        assert_eq!(recap(7..12).lost(|_| false), Some([7, 11]));
+    }
+
+    #[test]
+    fn a_word_that_is_lost_across_a_cut_is_missed() {
+        let mut recaps = Recaps::default();
+        for frame in 0..100 {
+            recaps.note(Time::default(), ViewNumber(1), frame);
+            (frame == 49).then(|| recaps.cut());
+        }
+        let lost = recaps.stretches.iter().map(|it| it.recap.lost(|it| !(42..57).contains(&it)));
+        assert_eq!(Vec::from_iter(lost), [None, Some([42, 56])]);
     }
 }

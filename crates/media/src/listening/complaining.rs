@@ -62,9 +62,10 @@ impl Listening {
         let was_for_us = cx.keys.is_member(&speaker) && cx.keys.seated_since() <= recap.view;
         if was_for_us
             && !self.on_hook
-            && let Some(frame) = recap.first_lost(is_played)
+            && let Some(frames) = recap.lost(is_played)
         {
-            cx.send(&speaker, &Item::Missed(frame));
+            // The speaker may have said either again.
+            frames.into_iter().for_each(|frame| cx.send(&speaker, &Item::Missed(frame)));
         }
     }
 

@@ -126,6 +126,12 @@ impl Peer {
         speaking.flat_map(|held| held.media.ask_who_missed(now, &mut held.links)).collect()
     }
 
+    /// Has that ask about the frames so far as if the talk had ended. Else it may wait for 10 s more.
+    pub fn ask_soon(&mut self, call: CallId) {
+        let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));
+        speaking.for_each(|held| held.media.ask_soon());
+    }
+
     /// The gateways that have newly said that talk of ours waits for their radios, each with one of its frames.
     pub fn take_waiting(&mut self, call: CallId) -> Vec<(DeviceId, u32)> {
         let speaking = self.calls.branches_mut().filter(|held| held.heard_as() == Some(call));

@@ -24,6 +24,9 @@ use crate::sound::{Message, Turn};
 const MAX_QUEUED: usize = 16;
 /// The frames that may have gone to nobody by the time that the last listener is missed.
 const HINDSIGHT: usize = 75;
+/// So few listeners are asked after so many frames what they have lost. A restart would make them forget.
+const FEW: usize = 8;
+const ASKED_AFTER: usize = 50;
 const UNHEARD: &str =
     "the message has gone out, but everybody who listened may have lost some of it";
 const UNVERIFIED: &str =
@@ -155,6 +158,12 @@ impl Session {
             let queued = &mut self.messages.queue[0];
             queued.said += 1;
             frames.iter().for_each(|it| queued.delivery.handle_sent(cx.now, it.frame.sequence));
+            if queued.message.frame(queued.said).is_none()
+                || queued.said.is_multiple_of(ASKED_AFTER)
+                    && cx.peer.listeners(cx.now, call).len() <= FEW
+            {
+                cx.peer.ask_soon(call);
+            }
         }
         if let Some(sent) =
             self.messages.queue.pop_front_if(|it| it.message.frame(it.said).is_none())
