@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 
 use crate::apart::{apart, system};
-use crate::support::{Device, PATIENCE, call_of, eventually};
+use crate::support::{Device, PATIENCE, call_of, enrolled, eventually};
 
 /// gpsd's end of a peer's connection.
 fn gpsd(device: &Device) -> TcpStream {
@@ -120,6 +120,33 @@ fn an_alert_is_renewed_on_the_map_after_its_call_has_ended() {
     map.set_read_timeout(Some(Duration::from_secs(10) + PATIENCE)).unwrap();
     let length = map.recv(&mut event).expect("the marker is not renewed");
     assert!(String::from_utf8_lossy(&event[..length]).contains("b-a-o-tbl"));
+}
+
+#[test]
+fn it_stays_where_its_sender_last_was_and_keeps_the_callsign() {
+    let [ann, bob] = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
+    let (mut bobs, address) = bob.up(&[]);
+    let _anns = ann.up(&["--via", &address]);
+    let map = UdpSocket::bind("127.0.0.1:0").unwrap();
+    bob.ask(&["position", "--cot", &format!("udp://{}", map.local_addr().unwrap())]);
+    let mut ring = ann.run(&["ring", "B1"]);
+    bobs.until("ring", |ring| ring["state"] == "ringing");
+    bob.ask(&["answer"]);
+    assert_eq!(ring.exit(), 0);
+    ann.ask(&["alert"]);
+    bobs.next("alert");
+    let mut gpsd = gpsd(&ann);
+    fix(&mut gpsd, 48.5, 0);
+    bobs.next("position");
+    bob.ask(&["leave"]);
+    bobs.next("ended");
+    map.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    let mut event = [0; 2_000];
+    while map.recv(&mut event).is_ok() {}
+    map.set_read_timeout(Some(Duration::from_secs(10) + PATIENCE)).unwrap();
+    let length = map.recv(&mut event).expect("the marker is not renewed");
+    let event = String::from_utf8_lossy(&event[..length]);
+    assert!(event.contains("lat=\"48.5") && event.contains("callsign=\"A1"), "{event}");
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub struct Positions {
     fix: Option<(Position, Time)>,
     sent: BTreeMap<Origin, Sent>,
     known: BTreeMap<(Origin, DeviceId), Known>,
+    /// The callsign and the call's title that each alert's sender has had on the map. They outlast the call.
+    labels: BTreeMap<(Origin, DeviceId), (String, String)>,
     reminded_at: Time,
     /// Since when the end of each alert has gone to the map with no trouble.
     ending_since: BTreeMap<NoteId, Time>,
@@ -99,6 +101,7 @@ impl Positions {
             fix,
             sent,
             known,
+            labels: BTreeMap::new(),
             reminded_at,
             ending_since,
             trouble,
@@ -227,7 +230,12 @@ impl Session {
         statuses: &[CallStatus],
     ) -> Option<Time> {
         let is_open = |origin: Origin| statuses.iter().any(|it| it.call.origin() == origin);
-        self.standby.positions.known.retain(|(origin, _), _| is_open(*origin));
+        let is_kept = |key: &(Origin, DeviceId)| {
+            let mut marked = cx.peer.board().all().filter(|it| it.is_on_map());
+            is_open(key.0) || marked.any(|it| (it.note.origin, it.note.author) == *key)
+        };
+        self.standby.positions.known.retain(|key, _| is_kept(key));
+        self.standby.positions.labels.retain(|key, _| is_kept(key));
         self.standby.positions.sent.retain(|origin, _| is_open(*origin));
         let report = self.standby.positions.report(cx.now);
         if self.standby.positions.trouble != report.trouble {
@@ -315,7 +323,7 @@ impl Session {
         self.mark(cx, note, marker);
     }
 
-    fn mark(&self, cx: &mut Context, note: &Note, marker: Marker) {
+    fn mark(&mut self, cx: &mut Context, note: &Note, marker: Marker) {
         let Some(map) = &self.standby.positions.map else { return };
         cx.peer.board_mut().set_on_map(cx.now, note.id(), true);
         let people = self.notes.people.get(&note.origin);
@@ -324,10 +332,16 @@ impl Session {
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
         let position = self.standby.positions.of_alert(cx, note);
         let title = self.call_of(note.origin).map_or("", |call| self.calls[&call].title());
+        let (key, label) = ((note.origin, note.author), (callsign, title.to_owned()));
+        let labels = &mut self.standby.positions.labels;
+        if people.is_some() || !labels.contains_key(&key) {
+            labels.insert(key, label);
+        }
+        let (callsign, title) = &labels[&key];
         let xml = cot::event(
             marker,
             (&note.author, note.origin),
-            &callsign,
+            callsign,
             title,
             position,
             Timestamp::now(),
