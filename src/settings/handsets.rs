@@ -44,6 +44,8 @@ const REST: Duration = Duration::from_millis(500);
 const STARTING: Duration = Duration::from_secs(10);
 /// One that runs has stopped by then, whatever its disk does.
 const STOPPING: Duration = DISK_PATIENCE.saturating_add(Duration::from_secs(2));
+/// A laptop that stops must be done with them before it gives up on its own disk.
+const STOPPING_ALL: Duration = DISK_PATIENCE.saturating_sub(Duration::from_secs(3));
 
 /// What a laptop passes on to its handsets.
 pub struct Carrying {
@@ -185,7 +187,7 @@ impl Handsets {
     pub fn stop(&self) {
         let running = std::mem::take(&mut *lock(&self.running));
         running.values().for_each(|it| it.hang_up(STOPPED));
-        let deadline = Instant::now() + STOPPING;
+        let deadline = Instant::now() + STOPPING_ALL;
         running.into_values().for_each(|handset| handset.end_by(deadline));
         lock(&self.announcement).take();
     }

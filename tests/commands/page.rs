@@ -276,3 +276,22 @@ fn a_handset_whose_process_is_stopped_can_be_removed() {
     assert!(nix::sys::signal::kill(handset, None).is_err());
     assert!(!ann.home.join("handsets").join(id.as_str().unwrap()).exists());
 }
+
+#[test]
+fn a_handset_that_hangs_as_its_laptop_stops_is_not_blamed_on_the_disk() {
+    let ann = Device::new("Ann");
+    let mut anns = Process::spawn(with_browser(&ann, &["up", "--no-discovery"]).0);
+    anns.next("started");
+    let mut socket = Page::of(&ann).open("settings");
+    socket.send(json!({"add_handset": "Hal"}).to_string().into()).unwrap();
+    while !socket.read().unwrap().into_text().unwrap().contains("pairing") {}
+    let threads = fs::read_dir(format!("/proc/{}/task", anns.child.id())).unwrap().flatten();
+    let mut children = threads.flat_map(|it| fs::read_to_string(it.path().join("children")));
+    let handset =
+        nix::unistd::Pid::from_raw(children.find_map(|it| it.trim().parse().ok()).unwrap());
+    nix::sys::signal::kill(handset, nix::sys::signal::Signal::SIGSTOP).unwrap();
+    anns.signal(nix::sys::signal::Signal::SIGTERM);
+    let status = anns.exit();
+    let is_left = nix::sys::signal::kill(handset, nix::sys::signal::Signal::SIGKILL).is_ok();
+    assert_eq!((status, is_left), (0, false));
+}
