@@ -31,6 +31,10 @@ impl Guard {
         self.strayed_at = Some(now);
     }
 
+    pub fn end_words(&mut self) {
+        self.strayed_at = None;
+    }
+
     /// Whether `key` goes on with words whose start was lost. An urgent press is never held up.
     pub fn is_stray(&mut self, now: Instant, key: KeyCode) -> bool {
         self.strayed_at.take_if(|at| now >= *at + REST || key.as_char().is_none());

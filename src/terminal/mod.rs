@@ -131,10 +131,16 @@ fn run(view: &mut TerminalView, frames: &SyncSender<String>) -> io::Result<()> {
             burst => burst.unwrap_or_default(),
         };
         view.backlog.note_look(muster_node::now(), !burst.is_empty());
-        // A call for help that began a stall's keys counts, whatever has followed it.
-        let first = burst.get(..2).filter(|it| view.backlog.is_bunched() && is_for_help(it));
-        let (first, rest) = burst.split_at(first.map_or(0, <[_]>::len));
-        take(view, first)?;
+        // Among a stall's keys, a call for help counts wherever a command can begin.
+        let mut rest = &burst[..];
+        while let Some(at) = help_among(rest).filter(|_| view.backlog.is_bunched()) {
+            take(view, &rest[..at])?;
+            match rest[..at].iter().any(is_enter) {
+                true => view.set_words_aside(|view| take(view, &rest[at..at + 2]))?,
+                false => take(view, &rest[at..at + 2])?,
+            }
+            rest = &rest[at + 2..];
+        }
         take(view, rest)?;
     }
     Ok(())
@@ -196,6 +202,20 @@ fn letters_of<'a>(events: impl IntoIterator<Item = &'a Event>) -> String {
 fn is_for_help(keys: &[Event]) -> bool {
     let typed = letters_of(keys).to_lowercase();
     !typed.is_empty() && typed.as_bytes().chunks(2).all(|it| matches!(it, b"ey" | b"uy"))
+}
+
+fn is_enter(event: &Event) -> bool {
+    event.as_key_event().is_some_and(|key| key.code == KeyCode::Enter)
+}
+
+/// Where the first alert or urgent press is that follows no letter of its line.
+fn help_among(keys: &[Event]) -> Option<usize> {
+    let mut begins_line = true;
+    keys.windows(2).position(|pair| {
+        let is_first = begins_line;
+        begins_line = is_enter(&pair[0]) || begins_line && letters_of(&pair[..1]).is_empty();
+        is_first && is_for_help(pair)
+    })
 }
 
 /// Where the alert or the urgent press begins, if the keys end with one.

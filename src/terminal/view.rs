@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossterm::event::KeyCode;
+use muster_node::RingId;
 use muster_session::report::ChannelPlace;
 use muster_session::screen::button::Switch;
 use muster_session::screen::call_scene::{Ask, CallScene, MemberRow};
@@ -45,6 +46,8 @@ pub struct TerminalView {
     panicked_at: Option<Instant>,
     /// The call that the keys last acted on, and how many calls have had that place.
     turn: (String, u32),
+    /// The last ring that was placed here. Its cancel may have been typed before its answer was shown.
+    placed: Option<RingId>,
     card: notes::CardOnOffer,
     pub page: RefCell<TextPage>,
     pub backlog: Backlog,
@@ -83,6 +86,7 @@ impl TerminalView {
             held_until: None,
             panicked_at: None,
             turn: Default::default(),
+            placed: None,
             card: Default::default(),
             page: Default::default(),
             backlog: Backlog::new(muster_node::now()),
@@ -103,6 +107,7 @@ impl TerminalView {
         if !std::mem::take(&mut self.has_acted) && has_changed {
             self.guard.note_change(Instant::now());
         }
+        self.placed = self.ring().filter(|it| !it.answerable).map(|it| it.id).or(self.placed);
         self.follow_cards();
         let rounds = self.ticket_rounds();
         let is_cancelled = |it: &Invitation| before.get(&it.call) != rounds.get(&it.call);
@@ -231,6 +236,15 @@ impl TerminalView {
         self.paste(&String::from_iter(key.as_char()));
     }
 
+    /// Takes keys that follow the Enter of bunched words, which still wait for an Enter of their own.
+    pub fn set_words_aside<T>(&mut self, take_keys: impl FnOnce(&mut Self) -> T) -> T {
+        let words = self.takes_text().then(|| std::mem::replace(&mut self.sheet, Sheet::None));
+        self.guard.end_words();
+        let result = take_keys(self);
+        words.into_iter().for_each(|words| self.sheet = words);
+        result
+    }
+
     /// The screen is gone, and can no longer show that the microphone is live.
     pub fn walk_away(&mut self) {
         self.let_go();
@@ -272,6 +286,16 @@ impl TerminalView {
             let Ask { number, question, .. } = self.question()?.clone();
             let act = Gesture::Vote { number, yes: letter == 'y' };
             return Some(Offer { question, number, act });
+        }
+        if let Some(id) = self.placed
+            && letter == 'd'
+            && self.ring().is_none()
+        {
+            let (question, act) = (
+                "That ring is over. If it was answered, this mutes its call.".into(),
+                Dial::Decline(Some(id)),
+            );
+            return Some(Offer { question, number: id.0, act: Gesture::Dial(act) });
         }
         let ring = self.ring().filter(|ring| ring.answerable || letter == 'd')?;
         let dial = if letter == 'a' { Dial::Answer } else { Dial::Decline };

@@ -26,7 +26,14 @@ impl Window {
     /// The shell runs `prelude` first.
     fn open(prelude: &str) -> Self {
         let devices = ["Ann", "Bob"].map(Device::new);
-        let (mut anns, ticket) = devices[0].call(&[]);
+        let (anns, ticket) = devices[0].call(&[]);
+        let mut window = Self::run(prelude, devices, anns, &["join", &ticket, "--name", "Bob"]);
+        window.anns.view_of(&["Ann", "Bob"]);
+        window.shows("Hold to talk");
+        window
+    }
+
+    fn run(prelude: &str, devices: [Device; 2], anns: Process, args: &[&str]) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let keys = File::from(openpt(flags).unwrap());
         unlockpt(&keys).unwrap();
@@ -34,8 +41,8 @@ impl Window {
         let terminal = File::from(ioctl_tiocgptpeer(&keys, flags).unwrap());
         tcsetwinsize(&keys, Winsize { ws_row: 30, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 })
             .unwrap();
-        let join = ["join", &ticket, "--name", "Bob", "--no-page", "--listen", "127.0.0.1:0"];
-        let muster = devices[1].command(&join);
+        let muster =
+            devices[1].command(&[args, &["--no-page", "--listen", "127.0.0.1:0"]].concat());
         let mut command = Command::new("setsid");
         command.args(["--ctty", "env", "--default-signal=HUP", "sh", "-c"]);
         command.arg(format!("{prelude}\nexec \"$0\" \"$@\""));
@@ -44,10 +51,7 @@ impl Window {
         let end = || terminal.try_clone().unwrap();
         let bobs =
             Process::adopt(command.stdin(end()).stdout(end()).stderr(end()).spawn().unwrap());
-        anns.view_of(&["Ann", "Bob"]);
-        let mut window = Self { keys, terminal, shown: Vec::new(), bobs, anns, devices };
-        window.shows("Hold to talk");
-        window
+        Self { keys, terminal, shown: Vec::new(), bobs, anns, devices }
     }
 
     /// Waits for `text`, and forgets all up to its end.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 
 use super::Window;
+use crate::page::{Page, scene};
+use crate::support::enrolled;
 
 #[test]
 fn the_key_to_mute_does_not_open_what_a_sleep_has_muted() {
@@ -101,4 +103,37 @@ fn an_alert_is_raised_whatever_covers_the_screen() {
     sleep(Duration::from_secs(1));
     window.types("ey");
     assert_eq!(window.anns.next("alert")["name"], "Bob");
+}
+
+#[test]
+fn an_alert_in_a_stall_counts_after_a_text_and_after_the_space_bar() {
+    for keys in ["thelp\rey", "   eythelp"] {
+        let mut window = Window::open("");
+        window.shows("e: alert");
+        window.bobs.signal(Signal::SIGSTOP);
+        sleep(Duration::from_secs(1));
+        window.types(keys);
+        window.bobs.signal(Signal::SIGCONT);
+        assert_eq!(window.anns.next("alert")["name"], "Bob", "{keys}");
+        window.types("\r");
+        assert_eq!(window.anns.next("text")["text"], "help", "{keys}");
+    }
+}
+
+#[test]
+fn a_cancel_that_is_typed_as_the_ring_is_answered_mutes() {
+    let devices = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
+    let (anns, address) = devices[0].up(&[]);
+    let mut window = Window::run("", devices, anns, &["up", "--no-discovery", "--via", &address]);
+    window.shows("Standing by");
+    window.types("c");
+    sleep(Duration::from_millis(500));
+    window.types("A1\r");
+    window.anns.until("ring", |ring| ring["state"] == "ringing");
+    let ring = scene(&mut Page::of(&window.devices[1]).watch(), |it| !it["ring"].is_null());
+    window.shows(&format!("d{}", ring["ring"]["id"]));
+    window.devices[0].ask(&["answer"]);
+    window.shows("Open microphone.");
+    window.types(&format!("d{}", ring["ring"]["id"]));
+    window.shows("Muted");
 }
