@@ -2,16 +2,19 @@
 
 import { confirm } from "./dialogs.js";
 import { find, findButton } from "./draw.js";
+import { isHandset } from "./secret.js";
 
 /** @import { Act, Scene, Send } from "./scene.js" */
 
 /** How long the peer may take to show it before the person is told that it has not. */
 const PATIENCE_MS = 700;
 const KEY = "unraised";
+/** Only a handset's newest window acts, so that one takes over the duty. */
+const storage = isHandset ? localStorage : sessionStorage;
 
 const warning = find(document, "#unraised");
 /** The calls in which the person has raised an alert that the peer may lack. @type {Set<string | null>} */
-const unraised = new Set(JSON.parse(sessionStorage.getItem(KEY) ?? "[]"));
+const unraised = new Set(JSON.parse(storage.getItem(KEY) ?? "[]"));
 /** Whether the line has broken since, or the page has been loaded again. */
 let isLost = true;
 /** Whether the peer has shown it, though unsaved. */
@@ -20,6 +23,7 @@ let isShown = false;
 let [sent, taken, awaited] = [0, 0, 0];
 let timer = 0;
 warning.hidden = unraised.size === 0;
+addEventListener("storage", ({ key, newValue }) => key === KEY && !newValue && settle(true));
 
 /** @param {HTMLElement} parent @param {Send} send @param {{id: string, name: string}} [call] */
 export function wireAlert(parent, send, call) {
@@ -39,7 +43,7 @@ export function followAlert(act, hasGone) {
   const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
   if (request === "cancel_alert") settle(true);
   if (request !== "alert" && request !== "urgent") return;
-  sessionStorage.setItem(KEY, JSON.stringify([...unraised.add(call)]));
+  storage.setItem(KEY, JSON.stringify([...unraised.add(call)]));
   [isShown, awaited] = [false, sent];
   clearTimeout(timer);
   timer = window.setTimeout(() => warning.toggleAttribute("hidden", false), PATIENCE_MS);
@@ -73,5 +77,5 @@ function settle(isDone) {
   warning.hidden = true;
   if (!isDone) return;
   unraised.clear();
-  sessionStorage.removeItem(KEY);
+  storage.removeItem(KEY);
 }

@@ -498,3 +498,22 @@ test("words that a phone loses out of range are told to their speaker, and to th
   await setLocked(phone, false);
   await sees(phone, "You missed talk");
 });
+
+test("a newer window raises the alert that an older one could not", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const older = await lan.browse(page);
+  const ana = await new Peer(t, "Ana").start("call");
+  await joinWith(older, ana);
+  await older.evaluate(() => {
+    WebSocket.prototype.send = RTCDataChannel.prototype.send = () => {};
+  });
+  await button(older, /^Alert$/).tap();
+  await confirm(older, "Raise the alert");
+  await older.locator("#unraised").waitFor();
+  const newer = await older.context().newPage();
+  await newer.goto(older.url());
+  await sees(newer, "Delivered to 1 of 1");
+  await older.locator("#unraised").waitFor({ state: "hidden" });
+});
