@@ -31,7 +31,7 @@ const PROBLEM_MS = 8000;
 const STALE_MS = 4000;
 /** A handset's sound tells of a loss in 3 s. After a shorter one, TCP may need this long. */
 const HANDSET_STALE_MS = 5000;
-const UNSENT = "This text was NOT sent, since its call has ended:";
+const UNSENT = "This text may NOT have been sent, and its call has ended:";
 const NEW_PAGE = isHandset
   ? "If that lasts, have the laptop pair this handset again."
   : "For a new page, open Muster from this device's list of applications.";

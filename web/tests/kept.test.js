@@ -256,7 +256,7 @@ test("a text that the line has lost is told of, though its call has ended", asyn
   ana.ask("leave");
   await sees(page, "The other person hung up.");
   await page.evaluate("giveUp()");
-  await sees(page, "NOT sent, since its call has ended: bring a stretcher");
+  await sees(page, "may NOT have been sent, and its call has ended: bring a stretcher");
 });
 
 test("an alert stays on the page when its peer ends with the call", async (t) => {
