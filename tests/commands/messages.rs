@@ -296,3 +296,21 @@ fn a_short_loss_is_found_though_the_listener_restarts_later() {
         });
     });
 }
+
+#[test]
+fn a_message_fails_if_words_went_to_nobody_before_a_newcomer_heard_the_rest() {
+    let [ann, bob, cat, dee] = ["Ann", "Bob", "Cat", "Dee"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let ticket = anns.ticket();
+    let bobs = bob.join(&ticket);
+    let _cats = Process::spawn(peer(&cat, &["join", &ticket, "--audio", "none"]));
+    anns.view_of(&["Ann", "Bob", "Cat"]);
+    eventually(|| (listener_count(&ann) == 1).then_some(()));
+    let mut message = begin_to_say(&ann, &[]);
+    message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(3)).unwrap();
+    until_it_is(&mut message, "playing");
+    drop(bobs);
+    until_it_is(&mut message, "waiting");
+    let _dees = dee.join(&ticket);
+    message.fails(12, "unreachable");
+}

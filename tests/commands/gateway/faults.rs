@@ -353,3 +353,23 @@ fn a_message_that_waits_at_a_gateway_is_said_once_it_is_aired() {
         assert!(!gateway.sounds().is_empty(), "nothing has been aired");
     });
 }
+
+#[test]
+fn a_message_fails_if_a_gateway_dies_in_the_first_second_for_which_it_waits() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = ops(&ann);
+    let start = || Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    let gateway = start();
+    until_listeners_are(&ann, 1);
+    (0..10).for_each(|_| gateway.receive_tune());
+    gateway.becomes("receiving");
+    let long = ann.home.with_file_name("long.pcm");
+    fs::write(&long, crate::sound::pcm(crate::sound::tune(16_000)).repeat(3)).unwrap();
+    let mut say = ann.run(&["say", long.to_str().unwrap(), "--rate", "16000"]);
+    let frames = || radio.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64();
+    eventually(|| (frames() > Some(35)).then_some(()));
+    gateway.process.signal(Signal::SIGKILL);
+    say.until("message", |it| it["state"] == "waiting");
+    let _gateway = start();
+    say.fails(12, "unreachable");
+}

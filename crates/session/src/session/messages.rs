@@ -261,6 +261,10 @@ impl Queued {
         if let Some(before) = self.stretch.take_if(|it| has_newcomer(&it.view)) {
             let is_new = |it: &DeviceId| before.view.seat(it).is_none() && !before.view.dropped(it);
             let new = view.seats.iter().map(|it| it.device).filter(is_new);
+            if before.has_lost_listeners {
+                let has_left = |it: &_| view.seat(it).is_none() && !view.dropped(it);
+                self.delivery.skip_outage(|it| is_new(it) || has_left(it));
+            }
             self.delivery.handle_newcomers(new.collect());
             self.said = to;
         }

@@ -90,7 +90,8 @@ impl Radio {
         let told_at = &mut *lock(&self.told_of_waiting_at);
         let since = duplex.waiting_since().filter(|_| now() - *told_at >= TELL_EVERY);
         if let Some((session, since)) = sound.session.get().zip(since) {
-            session.post(move |session, cx| session.tell_of_waiting(cx, since));
+            let is_keying = duplex.wants_key();
+            session.post(move |session, cx| session.tell_of_waiting(cx, since, is_keying));
             *told_at = now();
         }
         tell(sound, duplex);

@@ -13,6 +13,10 @@ pub struct Delivery {
     runs: Vec<Run>,
     /// Those who have counted as listeners at any time.
     listeners: BTreeSet<DeviceId>,
+    /// Those who did so last.
+    latest: BTreeSet<DeviceId>,
+    /// Some of it has reached nobody, and will not go out again.
+    has_gap: bool,
 }
 
 /// Frames that have gone out with no wait between.
@@ -54,6 +58,11 @@ impl Delivery {
                 return;
             }
         }
+    }
+
+    /// Nobody listened any more, and it goes on with no repeat. Only a hang-up is known at once.
+    pub fn skip_outage(&mut self, has_hung_up: impl Fn(&DeviceId) -> bool) {
+        self.has_gap |= !self.latest.iter().all(has_hung_up);
     }
 
     /// They are owed only what follows.
@@ -101,16 +110,18 @@ impl Delivery {
             }
         }
         if !self.runs.is_empty() {
-            self.listeners.extend(cx.peer.listeners(cx.now, call).into_keys());
+            let listeners = BTreeSet::from_iter(cx.peer.listeners(cx.now, call).into_keys());
+            self.listeners.extend(&listeners);
+            if !listeners.is_empty() && self.runs.last().is_some_and(|it| !it.is_over) {
+                self.latest = listeners;
+            }
         }
     }
 
     /// Whether `listener` has got all that has gone out. None while it has yet to air some.
     pub fn has_reached(&self, listener: &DeviceId) -> Option<bool> {
-        let is_whole = self
-            .runs
-            .iter()
-            .all(|it| !it.lost.contains_key(listener) || it.newcomers.contains(listener));
+        let has_got = |it: &Run| !it.lost.contains_key(listener) || it.newcomers.contains(listener);
+        let is_whole = !self.has_gap && self.runs.iter().all(has_got);
         let waits = self.runs.iter().any(|it| it.reach.waits_at(listener));
         (!(is_whole && waits)).then_some(is_whole)
     }

@@ -60,11 +60,12 @@ impl Session {
     }
 
     /// Tells those who were played `since` then that the radio has yet to air them, unless they talk on
-    /// and it keeps up. They then know of the loss if this gateway goes.
-    pub fn tell_of_waiting(&mut self, cx: &mut Context, since: Time) {
+    /// and it `is_keying` in good time. They then know of the loss if this gateway goes.
+    pub fn tell_of_waiting(&mut self, cx: &mut Context, since: Time, is_keying: bool) {
         let now = cx.now;
         self.tell_speakers(cx, since, false, |it| {
-            since <= it.last + LOOK && (it.last + LOOK <= now || now - since > SETTLED / 2)
+            since <= it.last + LOOK
+                && (!is_keying || it.last + LOOK <= now || now - since > SETTLED / 2)
         });
     }
 

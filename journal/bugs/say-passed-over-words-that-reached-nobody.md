@@ -1,0 +1,11 @@
+# `say` exited with 0 though words had reached nobody
+
+**Found by** a tester (a model), with real processes.
+
+**How it showed.** The only listener died, and a newcomer heard the rest, but not the 1.5 s between. Or a gateway on a busy frequency died in the message's first second, and only the end of what had waited there was repeated.
+
+**Cause.** A newcomer is owed nothing from before its seat, so it counted as having heard all. And a gateway told of waiting talk only after a second, since keying takes half of one.
+
+**Fix.** A message fails if its last listeners went without hanging up, and a newcomer keeps it from going back. A gateway that is not keying tells at once.
+
+**Test.** `a_message_fails_if_words_went_to_nobody_before_a_newcomer_heard_the_rest` and `a_message_fails_if_a_gateway_dies_in_the_first_second_for_which_it_waits`. Both failed before.
