@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use crate::check::check;
-use crate::record::entry::{RecordEntry, entries};
+use crate::record::entry::{Note, RecordEntry, entries};
 use crate::record::memo::Memo;
 use crate::record::{LifeRecord, PeerIndex};
 use crate::report::{Promise, RunReport};
@@ -64,16 +64,27 @@ fn forged_in(
     peer: PeerIndex,
     mut forge: impl FnMut(Memo) -> Vec<Memo>,
 ) -> RunReport {
+    rewritten(run, peer, |entry| match entry {
+        RecordEntry::Memo(call, id, memo) => {
+            Vec::from_iter(forge(memo).into_iter().map(|it| RecordEntry::Memo(call, id, it)))
+        }
+        other => vec![other],
+    })
+}
+
+fn rewritten(
+    run: &Outcome,
+    peer: PeerIndex,
+    mut forge: impl FnMut(RecordEntry) -> Vec<RecordEntry>,
+) -> RunReport {
     let mut rewrite = |record: &LifeRecord| {
         let (mut bytes, mut is_its) = (Vec::new(), false);
         let mut put = |entry: RecordEntry| bytes.extend(postcard::to_stdvec(&entry).unwrap());
         for entry in entries(&record.bytes) {
             is_its |= matches!(entry, RecordEntry::Born { peer: born, .. } if born == peer);
-            match entry {
-                RecordEntry::Memo(call, id, memo) if is_its => {
-                    forge(memo).into_iter().for_each(|it| put(RecordEntry::Memo(call, id, it)))
-                }
-                other => put(other),
+            match is_its {
+                true => forge(entry).into_iter().for_each(&mut put),
+                false => put(entry),
             }
         }
         LifeRecord::from(bytes)
@@ -157,6 +168,26 @@ fn a_note_goes_only_to_its_view() {
     shows(outsider, Promise::Secrecy, "to a device with no seat");
     shows(reseal(|number, _| *number -= 1), Promise::Secrecy, "which was not its newest");
     shows(reseal(|_, openers| openers.clear()), Promise::Secrecy, "which nobody had sent to it");
+}
+
+/// A call that has ended for the person is held for its vote, and is theirs again if they ask in time.
+#[test]
+fn a_view_is_nobodys_newest_from_the_end_of_its_call_until_that_is_shown_again() {
+    let alarms = |is_shown_again: bool, age: u32| {
+        let report = rewritten(&RUN, 0, |entry| match entry {
+            RecordEntry::Memo(call, id, Memo::Sealed(view, openers)) => {
+                let notes = [Note::Ended].into_iter();
+                let notes = notes.chain(is_shown_again.then_some(Note::Saved(view)));
+                let mut under = view;
+                under.number -= age;
+                let sealed = RecordEntry::Memo(call, id, Memo::Sealed(under, openers));
+                Vec::from_iter(notes.map(|it| RecordEntry::Note(0, it)).chain([sealed]))
+            }
+            other => vec![other],
+        });
+        report.violations.iter().any(|it| it.detail.contains("which was not its newest"))
+    };
+    assert_eq!([alarms(false, 0), alarms(true, 0), alarms(true, 1)], [true, false, true]);
 }
 
 #[test]
