@@ -14,7 +14,7 @@
 
 **Cost.** A guest's stale record, or a former guest's lie, costs a tap to open the channel.
 
-**The search,** on 1,072 seeds from 100000001000000. Failures of `progress` fell from 41 to 33, with other fixes. Seeds 915 and 963 hold. Seed 132 still opens a call beside a restarted guest, and is not traced.
+**The search,** on 1,072 seeds from 100000001000000. Failures of `progress` fell from 41 to 33, with other fixes. Seeds 915 and 963 hold. Seed 132 had [a cause of its own](call-opened-beside-a-guest.md).
 Seeds 461, 740, 840, 986, 1076 and 1423 newly break `progress`, and are not fully traced. Seeds 573, 794 and 1040 are unchecked because the run ends within half a second of a revoked device's death, before its drop is due.
 
 **Other alarms of that search.** Seeds 100000000000000 to 100000000001199 were played, up to 12 peers, before the last fixes of merging.

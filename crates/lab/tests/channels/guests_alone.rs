@@ -56,6 +56,21 @@ fn no_call_opens_unasked_beside_guests_who_are_cut_off() {
     site.heal().becomes_call_of("0-4", 10_000);
 }
 
+/// Person 4 has no address for the guest, and has its turn to open before person 3 has been told.
+#[test]
+fn nor_if_only_one_of_those_who_wait_has_found_them() {
+    for_seeds(0..4, |seed| {
+        let mut site = with_two_guests(seed);
+        site.make("0,2", "kill").advance(5_000);
+        let colleague = site.operate(3, |peer, _| peer.addresses().to_vec());
+        site.operate(4, |peer, _| peer.set_nearby(colleague));
+        site.join_channel("4", MED, WithCompany).advance(700);
+        site.join_channel("3", MED, WithCompany).advance(15_000);
+        assert_eq!([3, 4].map(|it| refusal(&mut site, it)), [Some(Refusal::CutOff); 2]);
+        site.join_channel("4", MED, Alone).becomes_call_of("3,4", 5_000);
+    });
+}
+
 #[test]
 fn one_tap_opens_it_and_none_is_needed_once_they_have_hung_up() {
     for has_hung_up in [false, true] {
