@@ -13,5 +13,10 @@ Yet a ticket that was used after its cancel got through, if the call had closed 
 
 **Cost.** Up to 12 bytes for each cancelled ticket, with each secret and voucher.
 
-**What remains,** by reading and with no test. Ages are not saved, so a restart of the newcomer, or of all who saw the cancel, still strands it. So does a guide who has not been told the cancels.
-A message that is held up makes a cancel seem later by as much. In the script, the newcomer is still told to ask for a ticket, a moment before it is taken along.
+**After a restart.** Ages are not saved, so the newcomer's own restart stranded it. Now each member notes since when it has listed the others, and a guide leaves out the cancels that it knows to be later.
+`a_restart_of_the_newcomer_changes_neither_verdict` was seen to fail.
+
+**What cannot be mended.** Once all of the newcomer's call have restarted, or all who saw the cancel, no clock has run through both events, and no message has passed between them.
+The two orders then leave the same disks, but for wall clocks, which decide nothing. So the newcomer stays out. The last test of that file is marked.
+
+**What remains,** by reading. A message that is held up makes a cancel seem later by as much. In the script, the newcomer is still told to ask for a ticket, a moment before it is taken along.

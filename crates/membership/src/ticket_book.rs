@@ -6,9 +6,9 @@ use std::time::Duration;
 use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time, ms};
 use muster_consensus::MAX_TICKETS;
 
-use crate::View;
 use crate::ticket::{Giver, TicketSecret};
 use crate::tuning::PROBE_EVERY;
+use crate::{View, ViewNumber};
 
 /// The most cancelled tickets that are remembered.
 const MAX_CANCELLED: usize = 8 * MAX_TICKETS;
@@ -37,8 +37,10 @@ pub(crate) struct TicketBook {
     pub told_cancelled: Option<BTreeSet<TicketStart>>,
     /// For some of either: a time, and how old the cancel was then.
     cancel_ages: BTreeMap<TicketStart, (Time, Duration)>,
-    /// The person had a seat by then, here or in a relative that they have come from.
-    pub entered_at: Option<Time>,
+    /// Since when each member is known to have been listed, here or in a relative that we come from.
+    pub entered_at: BTreeMap<DeviceId, Time>,
+    /// The last view that has gone into that.
+    pub entered_by: Option<ViewNumber>,
     /// Those who have been given a seat since, and have yet to be told of them.
     entrants: Vec<Incarnation>,
     /// What we have been told of the open ones, or know from drawing one.
@@ -177,7 +179,7 @@ impl TicketBook {
     /// Takes the secrets of an earlier call, as older than our own.
     pub fn inherit(&mut self, earlier: &Self) {
         self.note_cancelled(&earlier.cancelled);
-        self.entered_at = earlier.entered_at.or(self.entered_at);
+        self.entered_at.extend(&earlier.entered_at);
         self.inviter = self.inviter.or(earlier.inviter);
         let own = std::mem::replace(&mut self.held, earlier.held.clone());
         own.into_iter().for_each(|(secret, _)| self.learn(secret));

@@ -62,3 +62,33 @@ fn a_ticket_that_nobody_has_cancelled_is_good_through_a_closing() {
     enter(call.restart("4", "intact").advance(5_000), &ticket);
     assert_eq!(merged(&mut call), 6);
 }
+
+#[test]
+fn a_restart_of_the_newcomer_changes_neither_verdict() {
+    for (is_cancelled_first, members) in [(false, 6), (true, 5)] {
+        let (mut call, ticket) = regrouped();
+        match is_cancelled_first {
+            true => enter(cancel(&mut call, 0), &ticket),
+            false => cancel(enter(&mut call, &ticket), 0),
+        };
+        assert_eq!(merged(call.advance(1_000).restart("5", "intact").advance(3_000)), members);
+    }
+}
+
+#[test]
+fn whoever_hangs_up_and_uses_the_ticket_again_after_its_cancel_is_left_out() {
+    let (mut call, ticket) = regrouped();
+    enter(&mut call, &ticket).command(5, Peer::leave).unwrap();
+    assert_eq!(merged(enter(cancel(call.advance(5_000), 0), &ticket)), 5);
+}
+
+/// With no clock that outlasts a restart, nobody can tell this from a use after the cancel.
+#[test]
+fn a_later_cancel_spares_the_newcomer_though_all_of_its_call_have_restarted_since() {
+    let (mut call, ticket) = regrouped();
+    cancel(enter(&mut call, &ticket), 0).advance(1_000);
+    let members = merged(call.restart("3-5", "intact").advance(5_000));
+    muster_known::issue("A merge can strand a newcomer", "is left out", || {
+        assert_eq!(members, 6, "it is left out");
+    });
+}

@@ -158,7 +158,8 @@ impl Membership {
             let is_barred = winner.view().is_some_and(|view| view.barred.contains(&seat.device));
             if !(is_there(seat.device) || is_barred || self.revoked(&seat.device)) {
                 let voucher = Voucher::new(&key, &seat.device);
-                let escort = Escort { voucher, cancels: winner.told_cancels(now) };
+                let escort =
+                    Escort { voucher, cancels: self.cancels_for(now, winner, &seat.device) };
                 let word = Message::Merge(way.clone(), Some(escort));
                 net.send(now, &[seat.voice], Delivery::Reliable, &wire::encode(&word));
             }

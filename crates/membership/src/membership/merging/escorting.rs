@@ -32,12 +32,17 @@ impl Membership {
         }
     }
 
-    /// Notes the time, if `view` seats us or cancels the tickets. Only a member who has just seen it
+    /// Notes the time, if `view` seats somebody or cancels the tickets. Only a member who has just seen it
     /// proposed knows that they were open until now.
     pub(in crate::membership) fn time_tickets(&mut self, now: Time, view: &View) {
-        if view.seat(&self.me.0).is_some() {
-            self.tickets.entered_at.get_or_insert(now);
-        }
+        // In the views that we have jumped, anybody may have hung up and used a ticket again.
+        let has_jumped =
+            self.tickets.entered_by.replace(view.number).is_some_and(|it| it.0 + 1 < view.number.0);
+        let stays = |it: &DeviceId| !has_jumped && (view.seat(it).is_some() || view.dropped(it));
+        self.tickets.entered_at.retain(|device, _| *device == self.me.0 || stays(device));
+        view.seats
+            .iter()
+            .for_each(|it| _ = self.tickets.entered_at.entry(it.device).or_insert(now));
         let is_fresh = self.round.proposals.iter().any(|(it, _)| it.hash() == view.hash());
         if is_fresh && self.presence.is_quorate() && !self.seeker.is_knocking() {
             self.tickets.time_cancel(now, view);
@@ -50,17 +55,31 @@ impl Membership {
         self.tickets.aged(now, self.tickets.cancelled().iter().map(start_of).chain(told))
     }
 
-    /// Those that a member has named to us, if one has. Our own list has the branch's that we come from too.
-    pub(in crate::membership) fn told_cancels(&self, now: Time) -> Option<Cancels> {
-        Some(self.tickets.aged(now, self.tickets.told_cancelled.as_ref()?.iter().copied()))
+    /// Those that a member of `winner` has named to us, if one has, less any that we know to be later than
+    /// the seat that `member` has here. A restart may have taken that knowledge from the member itself.
+    pub(in crate::membership) fn cancels_for(
+        &self,
+        now: Time,
+        winner: &Self,
+        member: &DeviceId,
+    ) -> Option<Cancels> {
+        // The winner's own list has those of this branch too.
+        let told = winner.tickets.told_cancelled.as_ref()?;
+        let mut cancels = winner.tickets.aged(now, told.iter().copied());
+        cancels.retain(|_, age| !self.had_come(now, member, *age));
+        Some(cancels)
+    }
+
+    /// Whether `member` is known to have had a seat before a cancel of this `age`.
+    fn had_come(&self, now: Time, member: &DeviceId, age: Option<u32>) -> bool {
+        let stay = self.tickets.entered_at.get(member).map_or(Duration::ZERO, |at| now - *at);
+        age.is_some_and(|age| ms(age.into()) + self.presence.round_trip() < stay)
     }
 
     /// Whether we may take a voucher for the branch that has made these `cancels`.
     pub(in crate::membership) fn may_go_along(&self, now: Time, cancels: Option<&Cancels>) -> bool {
-        let stay = self.tickets.entered_at.map_or(Duration::ZERO, |at| now - at);
-        let is_later = |age: u32| ms(age.into()) + self.presence.round_trip() < stay;
         let was_good = |ticket: &DeviceId, cancels: &Cancels| {
-            cancels.get(&start_of(ticket)).is_none_or(|age| age.is_some_and(is_later))
+            cancels.get(&start_of(ticket)).is_none_or(|age| self.had_come(now, &self.me.0, *age))
         };
         let mut ours = self.notes.vouchers.all().iter();
         !self.has_come_uninvited()
