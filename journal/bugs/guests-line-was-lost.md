@@ -16,10 +16,5 @@ Their lines led to somebody who had invited in good standing. So a line now ends
 **Tests.** `crates/lab/tests/channels/guests.rs`. Seven of its ten were seen to fail before. The other three guard what worked. The fix was not tried with real processes.
 
 **Cost.** Wire 6 and home format 8. Each member asks each guest once for each seat, and saves the answer. A guest misses a round trip of a bar holder's speech as either enters.
-A guest from before the upgrade, whose host has since been expelled, needs a new ticket.
 
-**What remains,** with no test.
-
-- By reading: if people expel the device again, unaware of the first bar, a holder who did not see the first vote takes the guest for innocent. So it does if the guest was away at the second expulsion.
-- A guest can be shut out where the checker wants it heard: seeds 100000001000172 and 100000001000406, which held before. The holder had the bar before it met the guest. A new ticket mends it.
-- The line is the guest's own word.
+**What followed.** [A second expulsion](second-expulsion-cleared-a-guest.md), [bars without dates](guest-judged-by-undated-bars.md) and [the upgrade](upgrade-misjudged-guests.md) each misled it. The line is still the guest's own word.

@@ -41,6 +41,10 @@ const TEAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4-team");
 /// and Bob has answered both. Of three texts, Cat lost power before the last.
 const NOTES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/5-notes");
 
+/// Of format 7, on MED-1. Xen invited Yan, and was then expelled from their call with Ann and Dee.
+/// In a later call with Cal, Xen invited Zed. Dee came, and had Xen expelled there too.
+const GUESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/7-guests");
+
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
@@ -354,6 +358,54 @@ fn an_expulsion_that_format_4_left_unfinished_holds() {
     let (_maxs, address) = max.up(&[]);
     fs::remove_dir_all(pam.home.join("calls")).unwrap();
     pam.start(&["join", "MED", "--via", &address]).fails(15, "barred");
+}
+
+/// Starts those homes of [`GUESTS`], and waits until they are one call.
+fn with_guests<const N: usize>(names: [&'static str; N]) -> [(Device, Process); N] {
+    let mut first = None::<String>;
+    let mut all = names.map(|name| {
+        let device = Device::new(name);
+        copy(&Path::new(GUESTS).join(name), &device.home);
+        let process = match &first {
+            Some(address) => device.start(&["join", "--via", address]),
+            None => {
+                let (process, address) = device.up(&[]);
+                first = Some(address);
+                process
+            }
+        };
+        (device, process)
+    });
+    // Copies cannot close a call.
+    for (at, (device, process)) in all.iter_mut().enumerate() {
+        process.next(if at == 0 { "refused" } else { "regroup_offered" });
+        device.ask(&["regroup"]);
+    }
+    for (_, process) in &mut all {
+        process.until("view", |view| view["members"].as_array().unwrap().len() == N);
+    }
+    all
+}
+
+#[test]
+fn a_guest_of_format_7_is_not_shut_out_for_a_host_who_was_expelled_later() {
+    let [(ann, mut anns), (yan, mut yans)] = with_guests(["Ann", "Yan"]);
+    ann.ask(&["text", "upgraded"]);
+    assert_eq!(yans.next("text")["text"], "upgraded");
+    yan.ask(&["alert"]);
+    anns.next("alert");
+}
+
+#[test]
+fn one_whom_format_7_had_shut_out_stays_so() {
+    let [(cal, _cals), (dee, _dees), (_zed, mut zeds)] = with_guests(["Cal", "Dee", "Zed"]);
+    // Cal has the bar too, and writes to Zed only once Zed has said how it came.
+    for _ in 0..5 {
+        dee.ask(&["text", "from Dee"]);
+        cal.ask(&["text", "from Cal"]);
+        assert_eq!(zeds.next("text")["text"], "from Cal");
+        zeds.next("hearing");
+    }
 }
 
 /// A device whose card is made anew, from the backup of `format`. That has so many cards, and revoked ones.

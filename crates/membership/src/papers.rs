@@ -96,6 +96,8 @@ impl Invited {
 pub(crate) struct Carded {
     pub seated_by: ViewNumber,
     pub but: Vec<DeviceId>,
+    /// Some whom that view bars, each with the call that first expelled it, as far as the sender knows.
+    pub expulsions: Vec<(DeviceId, CallId)>,
 }
 
 /// Some of a set of notices, and where the receiver should go on from, unless that was all.

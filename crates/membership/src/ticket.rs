@@ -233,8 +233,13 @@ impl Ticket {
 impl Giver {
     pub const NOBODY: Self = Self { ticket: DeviceId([0; 32]), mark: [0; 7] };
 
-    pub fn new(ticket: DeviceId, device: &DeviceId) -> Self {
-        Self { ticket, mark: mark(&ticket, device) }
+    /// A home of format 7 has the device, and not the ticket.
+    pub fn of_old_home(device: &DeviceId) -> Self {
+        Self { mark: mark(&Self::NOBODY.ticket, device), ..Self::NOBODY }
+    }
+
+    pub fn is_of_old_home(&self) -> bool {
+        self.ticket == Self::NOBODY.ticket
     }
 
     pub fn is(&self, device: &DeviceId) -> bool {

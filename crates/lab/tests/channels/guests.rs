@@ -151,3 +151,47 @@ fn a_regroups_bar_does_not_cover_a_guest_from_before_the_split() {
     expel(site.advance(2_000), &[0, 1], 2);
     site.heal().advance(10_000).vote("3-5", true).becomes_call_of("0,1,3-5", 10_000);
 }
+
+/// Person 4 has only been shown the first bar.
+#[test]
+fn a_second_expulsion_clears_no_guest_with_somebody_who_missed_the_first() {
+    for_seeds(0..3, |seed| {
+        let mut site = shift(seed);
+        expel(&mut site, &[0, 1], 2);
+        gather(site.advance(1_000).restart("0,1", "intact").advance(3_000), "0,1,4");
+        [0, 1, 4].into_iter().for_each(|person| _ = hang_up(&mut site, person));
+        gather(site.join_channel("3", MED, Alone), "2,3");
+        expel(invite(&mut site, 2, 5), &[3, 5], 2);
+        assert!(site.join_channel("4", MED, WithCompany).advance(5_000).hears(3, 4));
+        assert_eq!(site.last_played_if_any(5, 4), None, "the guest has heard");
+    });
+}
+
+/// Person 4 has been told which call voted the bar, and meets the guest only later.
+#[test]
+fn who_is_told_of_the_first_expulsion_is_heard_by_a_guest_who_outlasted_that() {
+    for_seeds(0..3, |seed| {
+        let mut site = shift(seed);
+        expel(invite(&mut site, 2, 5), &[0, 1, 5], 2);
+        hang_up(site.advance(1_000), 1).split(&["0,5", "1-4"]);
+        gather(site.join_channel("1", MED, Alone), "1,4");
+        hang_up(hang_up(&mut site, 4), 1).heal().restart("4", "intact").show_lan("4", 0);
+        site.join_channel("4", MED, WithCompany).becomes_call_of("0,4,5", 5_000);
+    });
+}
+
+/// Person 6 has the bar from a view that lists person 5, and meets it while trying the other call.
+#[test]
+fn nor_does_it_with_a_guest_who_has_joined_the_regroup() {
+    for_seeds(0..3, |seed| {
+        let mut site = shift(seed);
+        gather(&mut site, "0-4");
+        invite(&mut site, 2, 5).split(&["0,1,6", "2-5"]).advance(6_000);
+        site.command(0, Peer::regroup).unwrap();
+        follow(&mut site, 1);
+        expel(site.advance(2_000), &[0, 1], 2);
+        invite(&mut site, 0, 6).heal();
+        invite(&mut site, 3, 6).advance(7_000).vote("3-5", true);
+        site.becomes_call_of("0,1,3-6", 10_000);
+    });
+}

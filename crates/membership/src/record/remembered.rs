@@ -37,7 +37,7 @@ pub struct Remembered {
     pub hosts: Vec<(DeviceId, DeviceId)>,
     /// All the guests whom this device has judged, and itself if it is one.
     pub guests: Vec<(DeviceId, Invited)>,
-    /// Those of the barred whom this device has seen a person have expelled, and from which call.
+    /// Those of the barred whom a person had expelled, and from which call, as this device saw or was told.
     pub expulsions: Vec<(DeviceId, CallId)>,
     /// The calls in which this device has left guests, each with the last view that it had there.
     pub left_guests: Vec<(CallId, ViewNumber, Print)>,

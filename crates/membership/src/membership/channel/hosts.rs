@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Incarnation, Retry, Time};
+use muster_base::{CallId, DeviceId, Incarnation, Retry, Time};
 use muster_consensus::{Cause, Change, Mandate, Step};
 use muster_net::{Jam, Net};
 
@@ -77,7 +77,6 @@ impl Membership {
 
     /// Follows a change of view.
     pub(in crate::membership) fn note_guests(&mut self, view: &View) {
-        // Only its first view tells a guest whose bars apply.
         if let Some(known) = self.barring.hosts.bars.take() {
             self.date_bars(known, None);
         }
@@ -98,7 +97,10 @@ impl Membership {
         view: Option<Arc<View>>,
     ) {
         let dated = |it: &DeviceId| (*it, known.remove(it).unwrap_or_else(|| view.clone()));
-        self.barring.hosts.bars = Some(self.lasting_bars().iter().map(dated).collect());
+        let mut bars = BTreeMap::from_iter(self.lasting_bars().iter().map(dated));
+        // Only its first view tells a guest whose bars apply, and it needs the dates then.
+        bars.extend(known.into_iter().filter(|_| self.view().is_none()));
+        self.barring.hosts.bars = Some(bars);
     }
 
     fn list_withheld(&mut self) {
@@ -162,8 +164,11 @@ impl Membership {
             ours.told.entry(*member).or_insert((*way, ViewNumber::default()));
         }
         ours.gone_with_cards.extend(&theirs.gone_with_cards);
-        for (subject, then) in ours.bars.iter_mut().flatten().filter(|it| it.1.is_none()) {
-            *then = theirs.bars.as_ref().and_then(|bars| bars.get(subject)?.clone());
+        for (subject, theirs) in theirs.bars.iter().flatten() {
+            if let Some(bars) = &mut ours.bars {
+                let then = bars.entry(*subject).or_default();
+                *then = then.take().or_else(|| theirs.clone());
+            }
         }
         self.list_withheld();
     }
@@ -185,12 +190,16 @@ impl Membership {
         self.barring.hosts.withheld.contains(device)
     }
 
-    /// Whether a bar covers `device` as a guest. Homes of format 7 name only the next host of each.
+    /// Whether a bar covers `device` as a guest.
     pub(super) fn is_guest_of_the_barred(&self, device: &DeviceId) -> bool {
+        self.covered_for(device).any(|host| self.lasting_bars().contains(&host))
+    }
+
+    /// Whose bar we have found to cover `device`. Homes of format 7 name only the next host of each.
+    fn covered_for(&self, device: &DeviceId) -> impl Iterator<Item = DeviceId> {
         let host_of =
             |guest: &DeviceId| self.remembered_host(guest).filter(|_| *guest != self.me.0);
-        let mut hosts = std::iter::successors(host_of(device), host_of).take(MAX_NAMED);
-        hosts.any(|host| self.lasting_bars().contains(&host))
+        std::iter::successors(host_of(device), host_of).take(MAX_NAMED)
     }
 
     pub(super) fn remembered_host(&self, guest: &DeviceId) -> Option<DeviceId> {
@@ -260,7 +269,17 @@ impl Membership {
             Vec::from_iter(view.seats.iter().map(|it| it.device).filter(|it| !has_card(it)));
         let fits = but.len() <= MAX_NAMED;
         but.retain(|it| fits || *it == self.me.0);
-        Carded { seated_by: if fits { view.number } else { ViewNumber::default() }, but }
+        let seated_by = if fits { view.number } else { ViewNumber::default() };
+        let known = self.remembered(|it| &it.expulsions).iter().rev().map(|it| &it.0);
+        let barred = known.filter(|it| view.barred.contains(it)).take(MAX_NAMED);
+        let expulsions = barred.filter_map(|it| Some((*it, self.expelled_from(it).next()?)));
+        Carded { seated_by, but, expulsions: expulsions.collect() }
+    }
+
+    /// The calls that are known to have expelled `subject` on a person's motion, the first first.
+    fn expelled_from(&self, subject: &DeviceId) -> impl Iterator<Item = CallId> {
+        let known = self.remembered(|it| &it.expulsions).iter();
+        known.filter(move |it| it.0 == *subject).map(|it| it.1)
     }
 
     /// That, for an entrant who is likely to have a bar, so that its first words need not wait.
@@ -276,6 +295,12 @@ impl Membership {
         };
         if view.seat(&member).is_none() || !self.is_in_good_standing(&member) {
             return;
+        }
+        // Who is only shown a bar could not tell a later expulsion from the first.
+        for (subject, call) in carded.expulsions.into_iter().take(MAX_NAMED) {
+            if view.barred.contains(&subject) && self.expelled_from(&subject).next().is_none() {
+                self.remember(subject, Memento::ExpelledFrom(call));
+            }
         }
         for seat in view.seats.iter().filter(|it| !carded.but.contains(&it.device)) {
             let is_named = seat.since <= carded.seated_by && self.way_of(&seat.device).is_none();
@@ -315,16 +340,26 @@ impl Membership {
             }
             _ => self.bars_before(host).all(|it| it != *subject),
         };
-        // The expulsion that it has outlasted is taken for the first, unless we have seen another.
+        // The expulsion that it has outlasted is taken for the first, unless we know of another.
         let is_later = |subject: &DeviceId| {
-            let seen = || self.remembered(|it| &it.expulsions).iter().filter(|it| it.0 == *subject);
-            invited.outlasted.iter().any(|it| it.0 == *subject && seen().all(|seen| seen == it))
+            let is_first = |call| self.expelled_from(subject).all(|known| known == call);
+            invited.outlasted.iter().any(|it| it.0 == *subject && is_first(it.1))
         };
-        self.bars_before(guest).filter(|it| it != guest && !is_later(it)).find(|subject| {
-            match invited.hosts.iter().find(|it| *it == subject || was_welcome(it, subject)) {
-                Some(host) => host == subject,
-                None => invited.giver.is(subject) || !invited.is_whole && is_about(subject),
-            }
+        // Our verdict on this very invitation stands, unless we had only a part of its line.
+        let is_judged = match self.invited(guest) {
+            Some(known) => known.giver == invited.giver && known.is_whole,
+            None => invited.giver.is_of_old_home(),
+        };
+        let verdict =
+            self.covered_for(guest).find(|it| is_judged && self.lasting_bars().contains(it));
+        let mut bars = self.bars_before(guest).filter(|it| it != guest && !is_later(it));
+        verdict.or_else(|| {
+            bars.find(|subject| {
+                match invited.hosts.iter().find(|it| *it == subject || was_welcome(it, subject)) {
+                    Some(host) => host == subject,
+                    None => invited.giver.is(subject) || !invited.is_whole && is_about(subject),
+                }
+            })
         })
     }
 }

@@ -40,7 +40,8 @@ impl Membership {
         let (giver, own) = (self.own_giver(), &self.barring.hosts.own);
         if own.line.as_ref().is_none_or(|it| it.giver != giver) {
             let saved = self.invited(&self.me.0).filter(|it| it.giver == giver).cloned();
-            let line = saved.unwrap_or_else(|| self.line_from(giver, view));
+            let line = saved.or_else(|| self.line_of_old_home(giver, view));
+            let line = line.unwrap_or_else(|| self.line_from(giver, view));
             let own = &mut self.barring.hosts.own;
             (own.asking, own.answered) = Default::default();
             self.take_line(line);
@@ -87,8 +88,18 @@ impl Membership {
     /// No record holds the ticket, and a home of format 7 has only the device that gave it.
     fn own_giver(&self) -> Giver {
         let saved = || Some(self.invited(&self.me.0)?.giver);
-        let old = || Some(Giver::new(DeviceId([0; 32]), &self.remembered_host(&self.me.0)?));
+        let old = || Some(Giver::of_old_home(&self.remembered_host(&self.me.0)?));
         self.tickets.inviter.or_else(saved).or_else(old).unwrap_or(Giver::NOBODY)
+    }
+
+    /// The line of a guest from a home of format 7, if its host has gone: nobody has saved more of it.
+    /// A bar of this call came after the invitation, or the ticket would have admitted nobody.
+    fn line_of_old_home(&self, giver: Giver, view: &View) -> Option<Invited> {
+        let has_gone = |it: &DeviceId| view.seat(it).is_none() && !view.dropped(it);
+        let host =
+            self.remembered_host(&self.me.0).filter(|it| giver.is_of_old_home() && has_gone(it))?;
+        let outlasted = Vec::from_iter(view.barred.contains(&host).then_some((host, self.call)));
+        Some(Invited { outlasted, is_whole: true, ..Invited::broken_off(giver, vec![host]) })
     }
 
     /// Asks the host and the most senior, until enough have answered. A seated host is waited for.
