@@ -152,6 +152,9 @@ impl Membership {
     pub fn show_way(&mut self, now: Time, net: &mut dyn Net, winner: &Self, ticket: &Ticket) {
         self.merger.handle_way_shown(now);
         let (key, way) = (ticket.secret.key(), ticket.without_secret());
+        // Before we have left, this only comes ahead of a vote, and must not pass for its result.
+        let voted = self.view().and_then(|view| view.course.heading);
+        let is_onward = self.retired && voted.is_some_and(|it| it.to != winner.call);
         let is_there =
             |device| winner.presence.seats().iter().any(|it| it.device == device && it.in_touch);
         for seat in self.others_in_touch() {
@@ -160,7 +163,10 @@ impl Membership {
                 let voucher = Voucher::new(&key, &seat.device);
                 let escort =
                     Escort { voucher, cancels: self.cancels_for(now, winner, &seat.device) };
-                let word = Message::Merge(way.clone(), Some(escort));
+                let word = match is_onward {
+                    true => Message::Onward(way.clone(), escort),
+                    false => Message::Merge(way.clone(), Some(escort)),
+                };
                 net.send(now, &[seat.voice], Delivery::Reliable, &wire::encode(&word));
             }
         }
@@ -181,6 +187,7 @@ impl Membership {
         sender: Holder,
         way: Ticket,
         escort: Option<Escort>,
+        is_onward: bool,
     ) {
         if view.seat_of(sender).is_none() || self.shuts_out(&sender.0) {
             return;
@@ -203,7 +210,8 @@ impl Membership {
                 self.follow_heading(way.addresses().next(), lead)
             }
             Some(heading)
-                if heading.guide == sender.0
+                if is_onward
+                    && heading.guide == sender.0
                     && let Some(is_news) = self.merger.handle_onward(now, way.call()) =>
             {
                 let lead = if is_news { Lead::Headed } else { lead };

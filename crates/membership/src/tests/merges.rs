@@ -165,3 +165,27 @@ fn a_merge_gives_each_member_its_own_voucher_and_nobody_the_secret() {
         assert!(view.tickets.contains(&voucher.ticket) && fits.eq([*to]));
     }
 }
+
+/// The members take their guide's word of another relative to mean that the one they voted for has gone there.
+#[test]
+fn a_guide_that_asks_for_another_relative_leads_nobody_there_before_the_vote() {
+    let (mut room, other, ticket) = successor();
+    let original = Room::of(1).newest();
+    let estate = Estate::from(Legacy::of(&original));
+    let third: Member = Membership::succeed(room.now, who(GUIDE), dice(99), estate).into();
+    let way = third.invite(&[address(GUIDE)]).unwrap();
+    vote_to_go(&mut room, &other, &ticket);
+    room.meddler = Some(Box::new(|_, letter| match wire::decode(&letter.1) {
+        Some(Message::Paxos(..)) => Vec::new(),
+        _ => vec![letter],
+    }));
+    let now = room.now;
+    room.at(GUIDE).stay(other.call());
+    room.at(GUIDE).head_for(now, &third, &way);
+    room.advance(500);
+    let led = |room: &mut Room| room.merges.iter().filter(|it| it.1.call() == way.call()).count();
+    assert_eq!(room.newest().course.heading.unwrap().to, other.call());
+    assert_eq!(led(&mut room), 0);
+    room.meddler = None;
+    room.within(2_000, |room| led(room) >= 5);
+}
