@@ -7,5 +7,6 @@ mod disks;
 mod layouts;
 mod merges;
 mod newcomers;
+mod open;
 #[path = "../seeds/mod.rs"]
 mod seeds;
