@@ -5,16 +5,17 @@
 
 ## Open
 
-None of these has a test. The seeds are those of 0.5.0.
+The seeds are those of 0.5.0. Marked tests are in `crates/lab/tests/stuck/open.rs`.
 
 | How it shows | Cause | Seeds |
 | --- | --- | --- |
-| A join takes 10.5 s with syncs of 3 s | The trial write and the record's two syncs come one after another | |
+| A join takes 10.5 s with syncs of 3 s | The trial write and the record's two syncs come one after another. In a call of two it now takes under 9.9 s, so there is no test | |
 | Waits under one fault after another add up to just over 10 s | People regroup into several calls, which merge two at a time. On a slow radio no one kind of packet fills the air | 1000000500236, 1000000003940, 1000000004641, 1000000101980 |
-| An old ticket takes somebody who had hung up away from the only record of a frozen call | A ticket for a relative is followed even if nobody answers there | 700010976 |
+| An old ticket takes somebody who had hung up away from the only record of a frozen call | A ticket for a relative is followed even if nobody answers there. It has a marked test | 700010976 |
 | A call of two needs a Regroup | One hung up and asked again during a merge, and [lost its vote with its old key](ended-branch-kept-its-key.md) | 7730000003710 |
 | Somebody is told that nobody answers, beside a member | Both have changed address, so the words seem true. The checker still objects | 1000000000041, 1000000000266, 1000000004657 |
-| Others | Not traced | 510006363, 510006709, 1000000101267, 1000000104297, 30000000003191 |
+| A closing on a channel waits for a revoked member | One that has its own notice stops, and signs nothing. It has a marked test | |
+| Others | Not fully traced. In the first and the last, people have changed address | 510006709, 1000000101267, 1000000104297 |
 
 Calling no call stalled until it has had its quorum for 2.5 s did not help `six_regroups_at_once`: 30 seeds of 60 broke `progress`, against 24.
 
@@ -32,9 +33,9 @@ Of the 20,000 seeds from 1000002000000, 36 with at most 12 peers broke `progress
 | [Closings that led nowhere](closings-that-never-ended.md) | 1221, 10739 | Mended |
 | [A seat that was thrown away](returner-threw-its-seat-away.md) | 2214, 3288 | Mended |
 | [A sibling's knock](sibling-knocked-in-vain.md), and [an outsider's word](only-an-outsider-stayed-put.md) | 14569, 4914 | Mended |
-| A signer misses the end of a closing, hangs up, and ends once it is shown the trail. The successor of two stays frozen | 13522 | Open, with no test |
-| A scout that is a view behind seems to take an old vote for a refusal of its bar, and stays away | 14280 | Open, with no test |
-| A thief answers for an ancestor, and its word takes the turn of a real relative's | 193, 2321, 16606 | Open, with no test |
+| A signer misses the end of a closing, hangs up, and ends once it is shown the trail. The successor of two stays frozen | 13522 | Open, with a marked test |
+| A scout that is a view behind seems to take an old vote for a refusal of its bar, and stays away | 14280 | The seed holds now. No test |
+| A thief answers for an ancestor, and its word takes the turn of a real relative's | 193, 2321, 16606 | Open, with no test. Only 2321 still fails, by 1.1 s |
 | Those who must meet have changed address | 290, 3976, 5555, 5890 | Probably a true limit |
 | A text does not arrive | 114, 8482 | Not traced here |
 | Others with no full link | 4028, 12588, 13634 | Not fully traced |
@@ -42,6 +43,23 @@ Of the 20,000 seeds from 1000002000000, 36 with at most 12 peers broke `progress
 
 A build with those mends and [one that was left out](mute-after-a-queue.md) still broke `progress` on 16 of the 36. Part of that gain is new luck.
 On the first 1,500 of the range it broke `progress` on 5 seeds, against 7. **That is no more than luck.**
+
+## Six seeds with guests that held on 0.6.0
+
+They are named by their last digits, from 100000001000000. Each takes another course than on 0.6.0, and none showed a new kind of fault.
+
+| Seeds | By their timelines |
+| --- | --- |
+| 986, 1423 | A card holder is told `no_call` beside a live call of guests: [a known issue](guests-alone-are-not-found.md). On 0.6.0 the first was told `cut_off` by chance, and opened a call, and the second had a seat before its host was revoked |
+| 461 | The only call that has a quorum is of one revoked device, which invites nobody |
+| 740 | After a blackout everybody changes address twice, and most hang up. Not fully traced |
+| 1076 | A wait of 10.2 s. Not traced |
+| 840 | It holds now |
+
+## Not mended, and why
+
+The signer who has hung up would have to enter a successor in which it has no key, only to leave it. The revoked device would have to stay in a call after it knows that it is revoked.
+Each is a new path through a closing, for a wait that one Regroup ends. Neither was tried.
 
 ## True limits
 
