@@ -1,5 +1,6 @@
 //! The notes that a device holds, of all its calls, and who has yet to get each.
 
+mod absence;
 mod cancels;
 mod lore;
 mod order;
@@ -16,6 +17,7 @@ use muster_base::{CallId, DeviceId, Digest, Name, Origin, Time};
 use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
+use self::absence::Absence;
 pub(crate) use self::lore::Fact;
 use self::lore::Lore;
 pub(crate) use self::order::Moment;
@@ -49,6 +51,7 @@ pub struct Board {
     /// How often the notes of each call have changed.
     revisions: BTreeMap<Origin, u64>,
     companies: BTreeMap<Origin, Company>,
+    absences: BTreeMap<Origin, Absence>,
     lore: Lore,
     /// What each call was last known as. Its notes may outlive it.
     titles: BTreeMap<Origin, (CallId, String)>,
@@ -155,7 +158,7 @@ impl Board {
     /// The empty board of this device.
     pub fn new(me: DeviceId) -> Self {
         let (held, places, gone, revisions, allowance, written, saving, news) = Default::default();
-        let (companies, lore, titles) = Default::default();
+        let (companies, absences, lore, titles) = Default::default();
         Self {
             me,
             held,
@@ -164,6 +167,7 @@ impl Board {
             given_back: Vec::new(),
             revisions,
             companies,
+            absences,
             lore,
             titles,
             allowance,

@@ -53,6 +53,8 @@ pub(crate) enum Word {
     Lore(Vec<Fact>),
     /// The reply: the prints of those facts, and the sum of all that the sender has.
     Learnt(Vec<NoteId>, u64),
+    /// The sender had hung up when this text was written.
+    Declines(NoteId),
 }
 
 /// What the giver of a note says of it.

@@ -396,3 +396,18 @@ fn a_cancel_outlives_the_shift_of_its_sender() {
     alert(&mut bob.up(&["--via", &address]).0, "cancelled");
     assert!(!ann.words(&["status"]).contains("ALERT"));
 }
+
+#[test]
+fn the_next_shift_hands_on_the_end_of_a_roll_call_that_nobody_was_told_of() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    ann.ask(&["roll-call"]);
+    assert_eq!(bobs.next("roll_call")["state"], "called");
+    bobs.signal(Signal::SIGINT);
+    bobs.exit();
+    ann.ask(&["roll-call", "--end"]);
+    drop(anns);
+    let card = std::fs::read_to_string(Device::enrolled("Cy", "C-3", "OPS").home.join("card"));
+    ann.ask(&["init", "--replace", &card.unwrap()]);
+    let (_cys, address) = ann.up(&[]);
+    assert_eq!(bob.up(&["--via", &address]).0.next("roll_call")["state"], "ended");
+}

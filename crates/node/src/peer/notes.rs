@@ -111,6 +111,7 @@ impl Peer {
     /// Lets each courier work. True if one did, so that its links may have something to send.
     pub(super) fn carry_notes(&mut self, now: Time) -> bool {
         let mut has_worked = false;
+        self.calls.branches().for_each(|call| call.show_hook(now, &mut self.board));
         for call in self.calls.branches_mut().filter(|call| !call.is_over()) {
             let (origin, gives) = (call.id().origin(), call.is_shown());
             if gives {
@@ -179,6 +180,15 @@ impl Peer {
 }
 
 impl Branch {
+    fn show_hook(&self, now: Time, board: &mut Board) {
+        match self.membership.view() {
+            _ if !matches!(self.role, Role::Own) => {}
+            Some(view) if !self.membership.wants_in() => board.note_out(now, view),
+            _ if self.is_over() => {}
+            _ => board.note_in(now, self.id().origin()),
+        }
+    }
+
     fn show_view(&self, now: Time, board: &mut Board, me: DeviceId) {
         match self.membership.view() {
             _ if !self.membership.is_off_hook() => board.part(self.id()),

@@ -223,6 +223,30 @@ impl Courier {
         }
     }
 
+    /// Its age is hearsay to that `reader`, so our person is asked to decide.
+    pub(super) fn take_decline(
+        &mut self,
+        cx: &mut Scope,
+        id: NoteId,
+        view: &View,
+        reader: DeviceId,
+    ) {
+        let is_open = |it: &&Held| {
+            it.note.origin == cx.origin
+                && it.note.body.length() > 0
+                && !it.marks.more.struck.contains(&reader)
+        };
+        let Some(author) = cx.board.get(id).filter(is_open).map(|it| it.note.author) else {
+            return;
+        };
+        cx.board.strike(cx.now, id, &[reader].into());
+        if author == self.me.0 {
+            cx.board.count_in(cx.now, id, view, &[reader].into());
+            cx.board.tell_count(id);
+            self.call_back(cx, id);
+        }
+    }
+
     /// Readers may have had the text before it was dated, and would pass it to those who are now struck.
     fn call_back(&mut self, cx: &mut Scope, id: NoteId) -> Option<usize> {
         let (view, held) = (self.key()?.view.clone(), cx.board.get(id)?);

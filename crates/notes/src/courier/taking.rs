@@ -127,6 +127,7 @@ impl Courier {
                 let sets = [seated, left, doubtful].map(|it| it.unpack(letter.view));
                 return self.take_date(cx, (id, age), sets);
             }
+            Word::Declines(id) => return self.take_decline(cx, id, letter.view, from.device),
             Word::Has { id, .. }
             | Word::Stands(id, _)
             | Word::Noted(id, _)
@@ -267,6 +268,16 @@ impl Courier {
         let id = match Note::check(content, signature, |id| cx.board.has_had(id)) {
             Some(Err(id)) if !letter.is_overheard => id,
             Some(Ok(note)) if is_welcome => {
+                let age = gloss.age.filter(|_| !letter.is_old);
+                // One that is struck comes only if its author has sent it again.
+                let is_by_list = note.names(&me) && !gloss.struck.contains(&me);
+                if is_by_list
+                    && note.body.length() > 0
+                    && age.is_some_and(|age| cx.board.was_out(cx.now, cx.origin, age))
+                {
+                    self.waived.add(note.id());
+                    return letter.replies.push(Word::Declines(note.id()));
+                }
                 if let Some(earlier) =
                     note.after(&me).filter(|id| !cx.board.has_had(*id) && !self.waived.has(*id))
                 {
@@ -280,7 +291,7 @@ impl Courier {
                 let vouched_in = tenure(letter.view, &me).filter(|_| is_shut_out);
                 if let Some(held) = cx.board.get_mut(id) {
                     held.vouched_in = vouched_in;
-                    held.age_at_coming = gloss.age.filter(|_| !letter.is_old);
+                    held.age_at_coming = age;
                     let (call, memory) = (letter.view.call(), &mut held.marks.memory);
                     memory.written_in = gloss.written.map(|view| (call, view));
                     memory.moment = gloss.moment.unpack(letter.view);

@@ -309,19 +309,51 @@ fn a_restarted_sender_still_gives_its_text_to_somebody_who_hung_up_after_it_was_
     call.finish();
 }
 
+/// Person 3 writes in a dead spot, so long after person 4 has hung up. A closing follows its return.
+fn written_beside_a_leaver(after: u64, between: impl FnOnce(&mut Incident)) -> Incident {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(after);
+    between(call.make("3", "text").advance(500));
+    call.make("4", "join").advance(2_000);
+    call.restart("0-2", "intact")
+        .advance(5_000)
+        .heal()
+        .becomes_call_of("0-4", 9_000)
+        .advance(5_000);
+    call
+}
+
 #[test]
 fn a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart() {
+    let mut call = written_beside_a_leaver(3_000, |_| {});
+    assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
+    assert_eq!(held(&mut call, 3, |it| Some((it.count(), it.absent().count()))), [((3, 3), 1)]);
+    call.make("3", "text").within(1_000, |call| texts(call, 4).len() == 1);
+    let id = held(&mut call, 3, |it| Some(it.note.id()))[0];
+    call.command(3, |peer, now, call| peer.send_text_again(now, call, id)).unwrap();
+    call.within(2_000, |call| texts(call, 4) == texts(call, 3));
+}
+
+#[test]
+fn a_text_from_a_dead_spot_misses_a_leaver_who_has_restarted_too() {
     muster_known::issue(
         "A text from a dead spot can go to an old list",
         "the leaver has it",
         || {
-            let mut call = Incident::with_members(5);
-            call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000);
-            call.make("3", "text").advance(500).make("4", "join").advance(2_000);
-            call.restart("0-2", "intact").advance(5_000).heal().becomes_call_of("0-4", 9_000);
-            assert!(texts(call.advance(5_000), 4).is_empty(), "the leaver has it");
+            let mut call = written_beside_a_leaver(3_000, |call| _ = call.restart("4", "intact"));
+            assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
         },
     );
+}
+
+#[test]
+fn a_leaver_takes_a_text_from_before_its_hang_up_and_one_from_after_its_return() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("3", "text").advance(100).make("4", "leave");
+    call.advance(6_000).make("4", "join").advance(1_000).make("3", "text").advance(1_000);
+    call.restart("0-2", "intact").advance(5_000).heal().becomes_call_of("0-4", 9_000);
+    call.within(5_000, |call| texts(call, 4).len() == 2);
+    call.finish();
 }
 
 #[test]
