@@ -34,7 +34,8 @@ impl Board {
     /// And a life that follows the end's gets only the keys of later views.
     fn is_surely_before(&self, now: Time, lost: &Held, end: &Held) -> bool {
         let ages = lost.age(now).zip(end.age(now)).filter(|_| !end.is_second_hand);
-        ages.is_some_and(|(lost, end)| lost > end) || self.has_earlier_key(lost, end) == Some(true)
+        let view = self.companies.get(&end.note.origin).map(|it| &*it.view);
+        ages.is_some_and(|(lost, end)| lost > end) || lost.has_earlier_key(end, view) == Some(true)
     }
 
     /// Whether a member who `shows` these may be told that `held` is over. Without the one that has

@@ -23,17 +23,20 @@ impl Board {
     pub(super) fn order_old_texts(&mut self) {
         let again = self.all().filter(|it| it.note.author != self.me && !it.note.is_for(&self.me));
         for id in Vec::from_iter(again.map(|it| it.note.id())) {
-            self.put_in_order(id);
+            self.put_in_order(id, None);
         }
     }
 
-    pub(crate) fn put_in_order(&mut self, id: NoteId) -> Option<()> {
+    /// It has come under `view`.
+    pub(crate) fn put_in_order(&mut self, id: NoteId, view: Option<&View>) -> Option<()> {
         let late = self.get(id).filter(|it| it.note.body.length() > 0)?;
+        let life = view.and_then(|it| it.seat(&late.note.author)).map(|it| &it.incarnation);
         let is_later = |it: &Held| {
             it.is_like(late.note.origin, late.note.author, &late.note.body)
-                && self.is_before(late, it).unwrap_or_else(|| {
-                    // Only dates are left, and they yield to the order of coming.
-                    !late.is_for(&self.me) && it.note.follows(&late.note)
+                && late.is_before(it, view).unwrap_or_else(|| {
+                    // Only dates are left. They yield to the order of coming, unless the view bears them out.
+                    let is_latest = life.is_some_and(|life| it.note.is_by(life));
+                    (is_latest || !late.is_for(&self.me)) && it.note.follows(&late.note)
                 })
         };
         let (&place, _) = self.held.range(..self.places[&id]).find(|(_, it)| is_later(it))?;
@@ -43,34 +46,6 @@ impl Board {
             .for_each(|it| self.insert(it));
         self.saving.start_afresh();
         Some(())
-    }
-
-    /// Which of an author's two texts was written first, if that can be told without its clock.
-    fn is_before(&self, one: &Held, two: &Held) -> Option<bool> {
-        if one.note.salt.0 == two.note.salt.0 {
-            return Some(two.note.follows(&one.note));
-        }
-        let in_one_view = || {
-            let (one, two) = one.moment().zip(two.moment())?;
-            (one.0 == two.0 && one.1 != two.1).then_some(one.1.after < two.1.after)
-        };
-        self.has_earlier_key(one, two).or_else(in_one_view).or_else(|| {
-            let life =
-                &self.companies.get(&one.note.origin)?.view.seat(&one.note.author)?.incarnation;
-            [two, one].iter().position(|it| it.note.is_by(life)).map(|it| it == 0)
-        })
-    }
-
-    /// Which of two notes has the moment of the earlier view, if one of those has led to the other.
-    pub(super) fn has_earlier_key(&self, one: &Held, two: &Held) -> Option<bool> {
-        let view = self.companies.get(&one.note.origin).map(|it| &*it.view);
-        let ((one, first), (two, second)) = one.moment().zip(two.moment())?;
-        match one == two {
-            true => (first.view != second.view).then_some(first.view < second.view),
-            false => {
-                Some(moves_since(view?, one, first.view)? > moves_since(view?, two, second.view)?)
-            }
-        }
     }
 }
 
@@ -84,6 +59,28 @@ pub(super) fn moves_since(view: &View, call: CallId, number: ViewNumber) -> Opti
 impl Held {
     pub(crate) fn moment(&self) -> Option<(CallId, Moment)> {
         self.marks.memory.moment
+    }
+
+    /// Whether its author wrote it before the `other` text, if that can be told without a clock.
+    fn is_before(&self, other: &Self, view: Option<&View>) -> Option<bool> {
+        if self.note.salt.0 == other.note.salt.0 {
+            return Some(other.note.follows(&self.note));
+        }
+        self.has_earlier_key(other, view).or_else(|| {
+            let (one, two) = self.moment().zip(other.moment())?;
+            (one.0 == two.0 && one.1 != two.1).then_some(one.1.after < two.1.after)
+        })
+    }
+
+    /// Whether its moment's view is before the `other`'s, if they are of one branch or have led to `view`.
+    pub(super) fn has_earlier_key(&self, other: &Self, view: Option<&View>) -> Option<bool> {
+        let ((one, first), (two, second)) = self.moment().zip(other.moment())?;
+        match one == two {
+            true => (first.view != second.view).then_some(first.view < second.view),
+            false => {
+                Some(moves_since(view?, one, first.view)? > moves_since(view?, two, second.view)?)
+            }
+        }
     }
 }
 

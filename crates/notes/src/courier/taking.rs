@@ -306,7 +306,7 @@ impl Courier {
                     cx.board.given_back.push(id);
                 }
                 cx.board.strike(cx.now, id, &gloss.struck);
-                cx.board.put_in_order(id);
+                cx.board.put_in_order(id, Some(letter.view));
                 cx.board.end_twins(cx.now, author);
                 id
             }

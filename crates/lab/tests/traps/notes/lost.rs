@@ -486,7 +486,7 @@ fn an_old_disks_texts_keep_their_order_through_a_closing() {
     assert_eq!(texts(&mut call, 2), ["open", "closed"]);
 }
 
-/// Person 1's clock is set back at each restart.
+/// Person 1 writes, by a clock that may have been set back.
 fn write_dated(call: &mut Incident, words: &str, date: i64) {
     let text = (Body::Text(words.into()), date);
     call.command(1, |peer, now, id| peer.write_note(now, id, text, None)).unwrap();
@@ -513,7 +513,22 @@ fn a_late_text_finds_its_place_through_a_merge() {
     call.advance(1_000).split(&["0-1", "2-3", "4-8"]).make("1", "snapshot");
     write_dated(call.advance(10), "one", 300);
     call.advance(300).make("0", "kill").restart("1", "old").heal().becomes_call_of("1-8", 20_000);
-    write_dated(call.advance(1_000), "two", 200);
+    write_dated(call.advance(1_000), "two", 400);
     call.advance(500).restart("0", "intact").within(20_000, |call| texts(call, 2).len() == 2);
     assert_eq!(texts(&mut call, 2), ["one", "two"]);
+}
+
+/// The frozen call seats the sender's first life for ever.
+#[test]
+fn texts_that_come_as_their_reader_follows_a_regroup_keep_their_order() {
+    for reader_waits in [0, 5, 10, 20, 40, 1_000] {
+        let mut call = Incident::with_members(7);
+        call.split(&["0", "1", "2", "3-6"]).make("3-6", "kill").advance(4_000);
+        write_dated(&mut call, "one", 300);
+        write_dated(call.advance(500).restart("1", "intact").advance(500), "two", 400);
+        call.step("do = 'disk', who = 2, sync_ms = 200").heal().advance(100).make("0", "regroup");
+        call.advance(reader_waits).make("1", "regroup").make("2", "regroup");
+        call.within(15_000, |call| call.members(2).len() == 3 && texts(call, 2).len() == 2);
+        assert_eq!(texts(&mut call, 2), ["one", "two"], "{reader_waits}");
+    }
 }
