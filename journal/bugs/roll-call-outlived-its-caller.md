@@ -9,3 +9,6 @@
 **Tests.** `a_new_card_leaves_no_roll_call_that_nobody_can_end`, and "removing a handset ends its roll call" in web/tests/handset.test.js.
 
 **Cost.** One more refusal of `init`.
+
+**A lead.** A tester (a model) saw End shift in a dead spot leave the roll call standing at the others. Nobody can be told from there. The signed end outlasts the shift, and goes out when the device is next in that call.
+`the_next_shift_hands_on_the_end_of_a_roll_call_that_nobody_was_told_of` shows that, and passed with no change.

@@ -13,8 +13,12 @@ That moved the sorting of a text that is sent again from the screen to the board
 **What cannot be mended.** The late text still comes second: waiting for every former reader would let one dead device stop all texts.
 A reader who can neither save nor reach anybody before it crashes has left no trace of having read.
 
-**Still open.** If no member has kept its seat since that view, or the call has moved, nobody can date the text, and it goes as it was signed. So does one whose author restarts both before and after writing it.
-Withholding it from everybody whose seat is new would lose it for every restarted reader, and was not tried. `a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart` is marked.
+**If nobody can date it.** No member may have kept its seat since that view, or the call may have moved. The text then went as it was signed, to a leaver who had rejoined too.
+Now such a reader declines it, since its own process knows when it was out, and the sender counts it and is offered to send it. `a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart` was seen to fail,
+and `a_leaver_takes_a_text_from_before_its_hang_up_and_one_from_after_its_return` guards the other side. The copy still reaches the leaver's device, which shows and saves nothing.
+
+**Still open.** That takes the text's age and the reader's memory, so it fails if the sender or the leaver has restarted as well: `a_text_from_a_dead_spot_misses_a_leaver_who_has_restarted_too` is marked.
+Nothing but the wall clocks then tells a text from before the hang-up from one after it. Withholding it from everybody whose seat is new would lose it for every restarted reader.
 
 **Tests.** `a_full_disk_is_shown_a_text_once_through_a_restart`, `a_text_from_a_dead_spot_misses_a_leaver_though_its_sender_restarts` and `an_old_disks_texts_keep_their_order_while_no_holder_is_in_reach`.
 `a_restarted_sender_still_gives_its_text_to_somebody_who_hung_up_after_it_was_written` guards the other side.
