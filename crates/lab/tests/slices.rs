@@ -60,6 +60,11 @@ fn seeds_with_notes_are_safe_and_seldom_late() {
     assert_safe_and_seldom_late(10_000_000_000);
 }
 
+#[test]
+fn seeds_with_roll_calls_are_safe_and_seldom_late() {
+    assert_safe_and_seldom_late(30_000_000_000_000);
+}
+
 /// Time and progress on these seeds are the other slices' matter.
 #[test]
 fn seeds_with_guests_and_revocations_bar_nobody_without_a_majority_and_leak_nothing() {
