@@ -19,6 +19,7 @@ pub(crate) type Withheld = (DeviceId, DeviceId);
 /// How the public half of a ticket begins.
 type TicketStart = [u8; 6];
 /// Cancelled tickets, each with the milliseconds since then, if that is known.
+/// An escort adds the devices whose invitations a cancel covers.
 pub(crate) type Cancels = BTreeMap<TicketStart, Option<u32>>;
 
 #[derive(Default)]
@@ -41,6 +42,8 @@ pub(crate) struct TicketBook {
     pub entered_at: BTreeMap<DeviceId, Time>,
     /// The last view that has gone into that.
     pub entered_by: Option<ViewNumber>,
+    /// Those whose cancel in a relative we have last announced here.
+    pub repeated: Vec<DeviceId>,
     /// Those who have been given a seat since, and have yet to be told of them.
     entrants: Vec<Incarnation>,
     /// What we have been told of the open ones, or know from drawing one.
@@ -148,12 +151,33 @@ impl TicketBook {
         self.cancel_ages.retain(|ticket, _| known.contains(ticket));
     }
 
+    /// Takes word that a relative has cancelled these tickets, so long ago. The first cancel counts.
+    pub fn handle_repeated(&mut self, now: Time, repeated: &[(DeviceId, Option<u32>)]) {
+        for (ticket, age) in repeated.iter().take(MAX_TICKETS) {
+            let start = start_of(ticket);
+            let age = age.map(|age| age.max(self.age(now, &start).unwrap_or(0)));
+            self.cancel_ages.remove(&start);
+            self.cancel_ages.extend(age.map(|age| (start, (now, ms(age.into())))));
+            self.note_cancelled(&[*ticket]);
+        }
+    }
+
+    pub fn age(&self, now: Time, ticket: &TicketStart) -> Option<u32> {
+        let (at, then) = self.cancel_ages.get(ticket)?;
+        (now - *at + *then).as_millis().try_into().ok()
+    }
+
     pub fn aged(&self, now: Time, tickets: impl Iterator<Item = TicketStart>) -> Cancels {
-        let age = |ticket: &TicketStart| {
-            let (at, then) = self.cancel_ages.get(ticket)?;
-            (now - *at + *then).as_millis().try_into().ok()
-        };
-        tickets.map(|it| (it, age(&it))).collect()
+        tickets.map(|it| (it, self.age(now, &it))).collect()
+    }
+
+    /// Those of this call, if we know them: what we were told, and have seen since. Nobody tells the one who
+    /// has drawn the open ticket, so that one goes by its own list, which has those of relatives too.
+    pub fn known_cancels(&self, now: Time) -> Option<Cancels> {
+        match &self.told_cancelled {
+            Some(told) => Some(self.aged(now, told.iter().chain(self.cancel_ages.keys()).copied())),
+            None => self.is_briefed.then(|| self.aged(now, self.cancelled.iter().map(start_of))),
+        }
     }
 
     /// Whether `relative` has a ticket open that we know to be cancelled.

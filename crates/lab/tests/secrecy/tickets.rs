@@ -3,13 +3,14 @@
 use muster_lab::sim::Incident;
 use muster_node::{Peer, Ticket};
 
-use crate::call_of;
+use crate::seeds::for_seeds;
+use crate::{call_of, gather};
 
-/// Peers 3 and 4 have regrouped behind a split, where peer 5 is too. The ticket is from before that.
+/// Peers 3 and 4 have regrouped behind a split, where peers 5 and 6 are too. The ticket is from before that.
 fn regrouped() -> (Incident, Ticket) {
-    let mut call = call_of(5, 6);
+    let mut call = call_of(5, 7);
     let ticket = call.advance(1_000).invite(3);
-    call.split(&["0-2", "3-5"]).advance(5_000);
+    call.split(&["0-2", "3-6"]).advance(5_000);
     (3..5).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
     call.advance(1_000);
     (call, ticket)
@@ -90,5 +91,110 @@ fn a_later_cancel_spares_the_newcomer_though_all_of_its_call_have_restarted_sinc
     let members = merged(call.restart("3-5", "intact").advance(5_000));
     muster_known::issue("A merge can strand a newcomer", "is left out", || {
         assert_eq!(members, 6, "it is left out");
+    });
+}
+
+/// Peer 5 has come into the regrouped call on its ticket, and invites peer 6.
+#[test]
+fn a_newcomers_own_guest_fares_as_the_newcomer_does() {
+    for (is_cancelled_first, members) in [(false, 7), (true, 5)] {
+        let (mut call, ticket) = regrouped();
+        match is_cancelled_first {
+            true => enter(cancel(&mut call, 0), &ticket),
+            false => cancel(enter(&mut call, &ticket), 0),
+        };
+        let ticket = call.advance(1_000).invite(5);
+        call.join("6", &ticket).becomes_call_of("3-6", 3_000).advance(1_000);
+        assert_eq!(merged(&mut call), members);
+    }
+}
+
+#[test]
+fn a_merge_leaves_out_whom_the_expelled_has_invited_since_and_nobody_else() {
+    for (host, is_expelled_first, restarts, members) in
+        [(4, true, false, 4), (4, true, true, 4), (4, false, false, 5), (3, true, false, 5)]
+    {
+        let (mut call, _) = regrouped();
+        let (ticket, subject) = (call.invite(host), call.device(4));
+        if !is_expelled_first {
+            enter(&mut call, &ticket);
+        }
+        for voter in 0..2 {
+            call.command(voter, |peer, now, id| peer.expel(now, id, subject)).unwrap();
+        }
+        if is_expelled_first {
+            enter(call.advance(1_000), &ticket);
+        }
+        if restarts {
+            call.restart("5", "intact");
+        }
+        assert_eq!(merged(call.advance(3_000)), members, "{host} {is_expelled_first} {restarts}");
+    }
+}
+
+/// Peer 0 cancels in a regroup of its own, and again in the original as it goes back there.
+#[test]
+fn a_cancel_that_a_merge_repeats_is_as_old_as_the_first() {
+    for (is_cancelled_first, members) in [(false, 6), (true, 5)] {
+        let mut call = call_of(5, 6);
+        let ticket = call.advance(1_000).invite(3);
+        call.split(&["0", "1,2,4", "3,5"]).advance(5_000);
+        [0, 3].into_iter().for_each(|peer| _ = call.command(peer, Peer::regroup).unwrap());
+        call.advance(1_000);
+        match is_cancelled_first {
+            true => enter(cancel(&mut call, 0), &ticket),
+            false => cancel(enter(&mut call, &ticket), 0),
+        };
+        call.split(&["0-2,4", "3,5"]).becomes_call_of("0-2,4", 20_000).advance(3_000);
+        assert_eq!(merged(&mut call), members);
+    }
+}
+
+/// The order of the ids picks which call goes first, and so whether the other has to fetch it.
+#[test]
+fn the_founder_of_a_call_that_fetches_another_takes_its_newcomer_along() {
+    for_seeds(0..8, |seed| {
+        let mut call = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        gather(&mut call, 5, false);
+        let (ticket, dead) = (call.advance(1_000).invite(3), call.device(4));
+        call.split(&["0-2,4", "3,5"]).make("2,4", "kill").advance(5_000);
+        for peer in [0, 1, 3] {
+            call.advance(1_000).command(peer, Peer::regroup).unwrap();
+        }
+        enter(&mut call, &ticket).advance(2_000);
+        for voter in [3, 5] {
+            call.command(voter, |peer, now, id| peer.expel(now, id, dead)).unwrap();
+        }
+        call.advance(1_000).command(3, Peer::leave).unwrap();
+        call.advance(3_000).heal();
+        for _ in 0..20 {
+            for voter in 0..2 {
+                let polls = call.advance(500).status(voter).unwrap().polls;
+                if polls.iter().any(|it| it.mine.is_none()) {
+                    call.vote(&voter.to_string(), true);
+                }
+            }
+        }
+        call.becomes_call_of("0,1,5", 5_000);
+    });
+}
+
+/// The order of the ids picks which of the two regroups gives way.
+#[test]
+fn those_who_have_cancelled_a_ticket_are_not_moved_in_beside_whoever_has_used_it_since() {
+    let hears = |seed| {
+        let mut call = Incident::by_hand_with(7, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        gather(&mut call, 6, false);
+        let ticket = call.advance(1_000).invite(3);
+        call.split(&["0-2", "3-5", "6"]).make("5", "kill").advance(5_000);
+        (0..5).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+        cancel(call.advance(1_000), 0).split(&["0-2", "3-6"]).join("6", &ticket);
+        call.within(5_000, |it| it.members(3).contains(&6));
+        assert!(merged(call.advance(1_000)) >= 5, "they have not merged");
+        call.last_played_if_any(6, 0).is_some()
+    };
+    let leaks = Vec::from_iter((0..6).filter(|&seed| hears(seed)));
+    muster_known::issue("A cancel can come to nothing at a merge", "it hears", || {
+        assert!(leaks.is_empty(), "it hears them on seeds {leaks:?}");
     });
 }

@@ -86,7 +86,7 @@ impl Membership {
     }
 
     /// No record holds the ticket, and a home of format 7 has only the device that gave it.
-    fn own_giver(&self) -> Giver {
+    pub(in crate::membership) fn own_giver(&self) -> Giver {
         let saved = || Some(self.invited(&self.me.0)?.giver);
         let old = || Some(Giver::of_old_home(&self.remembered_host(&self.me.0)?));
         self.tickets.inviter.or_else(saved).or_else(old).unwrap_or(Giver::NOBODY)

@@ -1,11 +1,15 @@
 //! Whom a merge takes along. A ticket can be used in one branch after another has cancelled it, and must
-//! not lead from there into that other. But a cancel spares whoever had come by then.
+//! not lead from there into that other. But a cancel spares whoever had come by then, and whoever was
+//! invited by somebody whom that other lists.
 
 use std::time::Duration;
 
 use muster_base::{DeviceId, Time, ms};
+use muster_net::Net;
 
 use super::Membership;
+use crate::message::Message;
+use crate::ticket::Giver;
 use crate::ticket_book::{Cancels, start_of};
 use crate::{Memento, View};
 
@@ -55,19 +59,46 @@ impl Membership {
         self.tickets.aged(now, self.tickets.cancelled().iter().map(start_of).chain(told))
     }
 
-    /// Those that a member of `winner` has named to us, if one has, less any that we know to be later than
-    /// the seat that `member` has here. A restart may have taken that knowledge from the member itself.
+    /// Says that we cancel the open tickets only because `relative` has, and how long ago that was.
+    /// Else the members would date the cancel from now.
+    pub fn repeat_cancels(&mut self, now: Time, net: &mut dyn Net, relative: &Self) {
+        let open = self.view().into_iter().flat_map(|view| &view.tickets);
+        let repeated = open.filter(|it| {
+            relative.tickets.cancelled().contains(it) && !self.tickets.repeated.contains(it)
+        });
+        let repeated =
+            Vec::from_iter(repeated.map(|it| (*it, relative.tickets.age(now, &start_of(it)))));
+        if !repeated.is_empty() && self.presence.is_quorate() {
+            self.tickets.repeated = repeated.iter().map(|it| it.0).collect();
+            self.tickets.handle_repeated(now, &repeated);
+            self.send_to_members(now, net, &Message::Repeated(repeated));
+        }
+    }
+
+    /// The cancels of `winner` that may bear on `member`, if we know them. We leave out any that we know
+    /// to be later than its seat here, since a restart may have taken that knowledge from the member.
+    /// With any that remain go the devices that we list and the winner does not.
     pub(in crate::membership) fn cancels_for(
         &self,
         now: Time,
         winner: &Self,
         member: &DeviceId,
     ) -> Option<Cancels> {
-        // The winner's own list has those of this branch too.
-        let told = winner.tickets.told_cancelled.as_ref()?;
-        let mut cancels = winner.tickets.aged(now, told.iter().copied());
+        let mut cancels = winner.tickets.known_cancels(now)?;
         cancels.retain(|_, age| !self.had_come(now, member, *age));
+        let is_stranger = |it: &DeviceId| {
+            winner.view().is_some_and(|view| view.seat(it).is_none() && !view.dropped(it))
+        };
+        if !cancels.is_empty() && is_stranger(member) {
+            cancels.extend(self.listed().filter(is_stranger).map(|it| (start_of(&it), None)));
+        }
         Some(cancels)
+    }
+
+    fn listed(&self) -> impl Iterator<Item = DeviceId> {
+        self.view().into_iter().flat_map(|view| {
+            view.seats.iter().map(|it| it.device).chain(view.absent.iter().map(|it| it.device))
+        })
     }
 
     /// Whether `member` is known to have had a seat before a cancel of this `age`.
@@ -81,8 +112,13 @@ impl Membership {
         let was_good = |ticket: &DeviceId, cancels: &Cancels| {
             cancels.get(&start_of(ticket)).is_none_or(|age| self.had_come(now, &self.me.0, *age))
         };
-        let mut ours = self.notes.vouchers.all().iter();
-        !self.has_come_uninvited()
-            || cancels.is_some_and(|cancels| ours.all(|it| was_good(&it.ticket, cancels)))
+        let Some(cancels) = cancels else { return !self.has_come_uninvited() };
+        // After a restart it may have been anybody.
+        let giver = self.own_giver();
+        let mut givers =
+            self.listed().filter(|it| *it != self.me.0 && (giver == Giver::NOBODY || giver.is(it)));
+        let is_doubted =
+            self.has_come_uninvited() || givers.any(|it| cancels.contains_key(&start_of(&it)));
+        !is_doubted || self.notes.vouchers.all().iter().all(|it| was_good(&it.ticket, cancels))
     }
 }

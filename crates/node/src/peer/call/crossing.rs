@@ -419,6 +419,7 @@ fn unite(cx: &mut Context, loser: &Branch, winner: &mut Branch, is_asked: bool) 
     };
     // First, since that voids the vouchers too.
     if loser.membership.endangers(&theirs) {
+        winner.lend(|it, net| it.repeat_cancels(cx.now, net, &loser.membership));
         _ = winner.membership.cancel_known_tickets();
         return Some(Outcome::Waiting);
     }
