@@ -26,17 +26,7 @@ A scout now says that it is one. Only a scout's device follows the people, only 
 **Cost.** Three more bytes in a rump's view, and 33 for each of its bars. Other views keep their bytes, so saved calls and logs need no conversion, but 0.6.0 cannot verify the log of a new regroup.
 A bar from a regroup of 0.6.0 is never left behind. People whose devices once followed a few yeses must now answer: an older test had three of eight expel, and now needs five.
 
-**What it does not cover.** A person who follows a regroup by their own act takes its bars. A bar that a device brings from memory into a call that it founds has no count, so a merge still goes by the sizes of the two calls.
+**What it does not cover.** A person who follows a regroup by their own act takes its bars.
 A follower counts toward the majority even if it had been dropped before the parting.
 
-## Still open
-
-None of these has a test in the repository.
-
-| How it shows | Found by | Cause | Attempt |
-| --- | --- | --- | --- |
-| With `--ask`, one person's newcomers get in at a merge, and the others are not asked | A tester (a model) | `would_be_overruled_by` counts the newcomers themselves | Counting only those whom both calls list was written, and not run |
-| A leaver is back on a cancelled ticket, after a closing and then a merge | The same | A closing's successor does not list those who had hung up | Keeping a rump's leavers was written, and not run |
-| A merge strikes somebody who had hung up on one side, and then rejoined and dropped out on the other | The same | A successor lists all its dropped as of view 0 | None |
-| One who holds a few's bar regroups again, and it binds all at the next merge | A developer (a model), by reading | A device does not remember how many voted a bar | None |
-| A merge is declined for ten minutes | The fault search, seed 1000002014280 | Probably `times_spared` counts a question that failed only because a call of two expels nobody | The seed held with such questions left out, on a build that had other changes too |
+More were [found and mended later](more-ways-for-a-few-to-decide.md).

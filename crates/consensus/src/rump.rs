@@ -34,6 +34,11 @@ impl Rump {
         }
     }
 
+    /// Whether a rump has barred `device`.
+    pub fn has_barred(&self, device: &DeviceId) -> bool {
+        self.is_outweighed(device, usize::MAX)
+    }
+
     /// Whether a rump of no more than so many `people` has barred `device`.
     pub fn is_outweighed(&self, device: &DeviceId, people: usize) -> bool {
         self.bars.iter().any(|(barred, asked)| barred == device && usize::from(*asked) <= people)

@@ -30,12 +30,15 @@ impl Membership {
         let is_ours = |device| ours.seat(device).is_some() || ours.dropped(device);
         let others =
             Vec::from_iter(theirs.seats.iter().filter(|it| ours.seat(&it.device).is_none()));
-        let voters = ours.seats.iter().filter(|it| !theirs.barred.contains(&it.device));
+        let voters = ours.seats.iter().filter(|it| !theirs.barred.contains(&it.device)).count();
         let bars = self.bars_beyond(theirs, ours);
         let expels = bars.iter().any(|it| ours.seat(it).is_some());
-        let admits = ours.charter.ask && others.iter().any(|it| !is_ours(&it.device));
+        // Newcomers do not count toward their own admission.
+        let admitters = others.iter().filter(|it| is_ours(&it.device)).count();
+        let admits = ours.charter.ask && admitters < others.len();
         (bars.iter().any(|it| relative.is_outweighed_by(ours, it))
-            || (expels || admits) && others.len() < voters.count())
+            || expels && others.len() < voters
+            || admits && admitters < voters)
             && !(theirs.charter.ancestors.is_empty() || self.descends_from(relative.call))
     }
 

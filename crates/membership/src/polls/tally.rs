@@ -46,6 +46,8 @@ pub(super) struct PollTally {
     pub were_asked: BTreeMap<DeviceId, ViewNumber>,
     /// The people have just refused a bar, and the cards that would make that count may be on their way.
     pub awaits_cards: bool,
+    /// If this question about a bar has failed, that is only since a call of two expels nobody.
+    pub lacked_voters: bool,
     pub repeated_at: Option<Time>,
     pub reported: Option<Poll>,
 }
@@ -83,6 +85,7 @@ impl PollTally {
             most_asked: 0,
             were_asked: BTreeMap::new(),
             awaits_cards: false,
+            lacked_voters: false,
             repeated_at: None,
             reported: None,
         }

@@ -3,7 +3,7 @@
 use muster_lab::report::Promise;
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Incident, Options, Sim};
-use muster_node::Peer;
+use muster_node::{Event, Peer, Refusal};
 
 use super::polls;
 use crate::{call_of, move_to_expel};
@@ -132,4 +132,65 @@ fn a_follower_who_comes_back_after_a_closing_counts_once() {
     call.vote("5", true).becomes_call_of("4,5", 3_000);
     rank_last(rank_last(&mut call, "0-3"), "0-3").heal().advance(30_000);
     assert!(!bars(&mut call, 0, 6), "it is expelled");
+}
+
+/// Blackouts put the regroup of peer 3 first, and with its newcomers it is as large as the rest.
+#[test]
+fn one_persons_newcomers_do_not_count_toward_their_own_admission() {
+    let mut call = Incident::by_hand(6);
+    crate::gather(&mut call, 4, true);
+    call.advance(1_000).restart("0-3", "intact").advance(5_000);
+    call.split(&["0-2", "3-5"]).advance(6_000).command(3, Peer::regroup).unwrap();
+    let ticket = call.advance(1_000).invite(3);
+    for (newcomer, voters) in [("4", "3"), ("5", "3,4")] {
+        call.join(newcomer, &ticket).advance(1_000).vote(voters, true).advance(1_000);
+    }
+    rank_last(&mut call, "0-2").heal().advance(10_000);
+    assert_eq!([4, 5].map(|peer| call.last_played_if_any(peer, 0)), [None; 2]);
+    for voter in (0..4).cycle().take(40) {
+        for poll in polls(call.advance(250), voter).iter().filter(|it| it.mine.is_none()) {
+            _ = call.command(voter, |peer, now, id| peer.vote(now, id, poll.id, true));
+        }
+    }
+    call.becomes_call_of("0-5", 5_000);
+}
+
+/// Peer 2 still has its bar after the merge, and founds a call with it.
+#[test]
+fn one_person_expels_nobody_by_regrouping_a_second_time() {
+    let mut call = parted(3, "0,1", &[2]);
+    move_to_expel(&mut call, 2, 1);
+    rank_last(&mut call, "0,1").heal().advance(20_000);
+    call.split(&["0,1", "2-9"]).advance(6_000).command(2, Peer::regroup).unwrap();
+    rank_last(&mut call, "0,1").heal().advance(20_000);
+    assert!(!bars(&mut call, 0, 1), "it is expelled");
+}
+
+/// Peers 5 and 6 join two who have regrouped, and answer nothing as those and peer 7 expel peer 2.
+#[test]
+fn no_device_says_yes_for_a_person_who_only_saw_a_few_decide() {
+    let mut call = parted(5, "0-2", &[3, 4]);
+    let ticket = call.invite(3);
+    call.join("5-7", &ticket).becomes_call_of("3-7", 5_000);
+    move_to_expel(&mut call, 3, 2);
+    call.vote("4,7", true);
+    (3..8).for_each(|peer| call.advance(1_000).command(peer, Peer::leave).unwrap());
+    call.advance(3_000).heal();
+    for peer in ["5", "6", "7", "3", "4"] {
+        let ticket = call.advance(1_000).invite(0);
+        call.join(peer, &ticket);
+    }
+    assert!(!bars(call.advance(10_000), 0, 2), "it is expelled");
+    call.vote("0,5", true).becomes_call_of("0,1,3-7", 3_000);
+}
+
+#[test]
+fn whoever_has_regrouped_alone_is_told_once_of_their_expulsion() {
+    let mut call = call_of(4, 4);
+    call.split(&["0-2", "3"]).advance(4_000).command(3, Peer::regroup).unwrap();
+    move_to_expel(&mut call, 0, 3);
+    call.vote("1", true).advance(20_000).take_events();
+    let events = call.heal().advance(40_000).take_events();
+    let told = events.iter().filter(|it| matches!(it, (3, Event::Refused(Refusal::Barred))));
+    assert_eq!(told.count(), 1);
 }

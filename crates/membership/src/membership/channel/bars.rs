@@ -26,7 +26,7 @@ pub(in crate::membership) struct Barring {
     /// Whom the people of this call have been asked about.
     asked: BTreeSet<DeviceId>,
     /// The bars that we have from their vote alone.
-    pub(super) voted_here: BTreeSet<DeviceId>,
+    pub voted_here: BTreeSet<DeviceId>,
     /// See [`Membership::suspect`].
     suspects: BTreeSet<DeviceId>,
 }
@@ -124,7 +124,8 @@ impl Membership {
 
     /// Whether our person has lately said yes to expelling `device`, or has let that vote win.
     pub fn has_gone_along(&self, device: &DeviceId) -> bool {
-        self.polls.has_gone_along(device, &self.me.0) || self.recall.would_expel(device)
+        let are_few = self.view().is_some_and(|it| it.course.rump.has_barred(device));
+        self.polls.has_gone_along(device, &self.me.0, are_few) || self.recall.would_expel(device)
     }
 
     /// Whether this device answers that question without asking its person.

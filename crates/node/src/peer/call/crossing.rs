@@ -254,7 +254,11 @@ impl Call {
         if cause == Cause::Person && trial.ending == Some(gives_way) {
             return own.end(gives_way, cx.actions);
         }
-        let refusal = trial.membership.refusal();
+        // Whoever is shown the view that bars them needs no refusal.
+        let is_expelled = matches!(cause, Cause::Merge(_))
+            && trial.ending == Some(Ending::Expelled)
+            && own.membership.channel().is_none();
+        let refusal = trial.membership.refusal().or(is_expelled.then_some(Refusal::Barred));
         let Some(refusal) = refusal.filter(|it| trial.is_over() || *it == Refusal::Unproven) else {
             return;
         };
@@ -268,6 +272,8 @@ impl Call {
             }
             if lacks_ticket {
                 self.ask_for_ticket(cx, to, Refusal::Apart);
+            } else if refusal == Refusal::Barred && own.membership.channel().is_none() {
+                self.ask_for_ticket(cx, to, refusal);
             } else if matches!(refusal, Refusal::Denied | Refusal::Unanswered) {
                 cx.actions.push_back(Action::Event(from, Event::Refused(refusal)));
             }
@@ -277,7 +283,7 @@ impl Call {
         }
     }
 
-    /// Tells the person once that only a ticket leads to `relative`.
+    /// Tells the person once that only a ticket leads to `relative`, or that it bars them.
     pub(super) fn ask_for_ticket(&mut self, cx: &mut Context, relative: CallId, why: Refusal) {
         if let Some(own) = self.own().map(Branch::id)
             && self.needs_ticket.replace(relative) != Some(relative)
