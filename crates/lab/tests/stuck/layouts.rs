@@ -144,3 +144,20 @@ fn so_does_any_call_for_which_two_relays_are_enough() {
         layout.assert_outlives_a_blackout(&mut layout.call(seed, ""));
     });
 }
+
+/// Nothing long crosses the backhaul to peer 3, as if that were full.
+#[test]
+fn a_member_gets_the_view_that_it_lacks_from_the_newcomer_beside_it() {
+    for_seeds(0..4, |seed| {
+        let mut call = Incident::from_scenario(&format!(
+            "seed = {seed}\npeers = 5\nnetwork.delay_ms = 10
+            call = [{{ name = 'ops', members = '0-3' }}]
+            radio = [{{ name = 'base', members = '0-2', {WIDE} }}, {{ name = 'camp', members = '3,4', {WIDE} }}]"
+        ));
+        call.advance(2_000)
+            .drop_datagrams(|from, to, bytes| from < 3 && to == 3 && bytes.len() > 250);
+        call.step("do = 'join', who = '4', via = 0")
+            .within(1_000, |call| call.members(4).len() == 5);
+        call.within(3_000, |call| call.hears(3, 4));
+    });
+}
