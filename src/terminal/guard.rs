@@ -15,6 +15,8 @@ pub struct Guard {
     changed_at: Option<Instant>,
     /// When a letter was last typed that had no box to go into.
     strayed_at: Option<Instant>,
+    /// When an Escape came, and whether the keys since have begun a sequence.
+    escape: Option<(Instant, bool)>,
 }
 
 impl Guard {
@@ -29,6 +31,21 @@ impl Guard {
 
     pub fn note_stray(&mut self, now: Instant) {
         self.strayed_at = Some(now);
+    }
+
+    /// Whether `key` is of an escape sequence that a slow link has parted from its Escape.
+    pub fn is_of_sequence(&mut self, now: Instant, key: KeyCode) -> bool {
+        let escape = self.escape.take().filter(|(at, _)| now < *at + REST);
+        match (key, escape) {
+            (KeyCode::Esc, _) => self.escape = Some((now, false)),
+            (KeyCode::Char('[' | 'O'), Some((_, false)))
+            | (KeyCode::Char('0'..='?'), Some((_, true))) => {
+                self.escape = Some((now, true));
+                return true;
+            }
+            _ => {}
+        }
+        matches!((key, escape), (KeyCode::Char('A'..='Z' | '~'), Some((_, true))))
     }
 
     pub fn end_words(&mut self) {

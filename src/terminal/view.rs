@@ -133,6 +133,9 @@ impl TerminalView {
     }
 
     pub fn handle_key(&mut self, now: Instant, key: KeyCode) {
+        if self.guard.is_of_sequence(now, key) {
+            return;
+        }
         if let Sheet::Text(..) = self.sheet {
             return self.type_text(key);
         }

@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use serde_json::json;
 
 use super::Window;
 use crate::page::{Page, scene};
@@ -136,4 +137,21 @@ fn a_cancel_that_is_typed_as_the_ring_is_answered_mutes() {
     window.shows("Open microphone.");
     window.types(&format!("d{}", ring["ring"]["id"]));
     window.shows("Muted");
+}
+
+#[test]
+fn the_rest_of_an_escape_sequence_that_a_link_has_split_is_no_command() {
+    // A lost focus, and F1.
+    for rest in ["[O", "OP"] {
+        let mut window = Window::open("");
+        window.shows("e: alert");
+        sleep(Duration::from_secs(2));
+        window.types("\x1b");
+        sleep(Duration::from_millis(100));
+        window.types(rest);
+        sleep(Duration::from_secs(1));
+        window.types("ey");
+        window.anns.next("alert");
+        assert_eq!(window.devices[0].ask(&["status"])["calls"][0]["speakers"], json!([]), "{rest}");
+    }
 }
