@@ -9,3 +9,6 @@
 **Fix.** A message fails if its last listeners went without hanging up, and a newcomer keeps it from going back. A gateway that is not keying tells at once.
 
 **Test.** `a_message_fails_if_words_went_to_nobody_before_a_newcomer_heard_the_rest` and `a_message_fails_if_a_gateway_dies_in_the_first_second_for_which_it_waits`. Both failed before.
+
+**The second test then failed 8 of 30 runs under load.** The gateway was back, in a successor, between two looks at the listeners, so none found it missing. The loss is now noted as the message pauses.
+The trace also showed that word of the wait was forgotten after 2 s, and a dead gateway missed after 1.8 s. It is now kept for 3 s, so a `say` that depends on a gateway ends a second later.

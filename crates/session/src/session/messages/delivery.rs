@@ -60,6 +60,15 @@ impl Delivery {
         }
     }
 
+    /// Nobody listens any more. A gateway may have taken with it all that it had yet to air.
+    pub fn handle_outage(&mut self) {
+        for Run { frames, reach, lost, .. } in
+            self.runs.iter_mut().filter(|it| !it.frames.is_empty())
+        {
+            lost.extend(reach.gateways_waited_for().map(|it| (*it, frames.start)));
+        }
+    }
+
     /// Nobody listened any more, and it goes on with no repeat. Only a hang-up is known at once.
     pub fn skip_outage(&mut self, has_hung_up: impl Fn(&DeviceId) -> bool) {
         self.has_gap |= !self.latest.iter().all(has_hung_up);

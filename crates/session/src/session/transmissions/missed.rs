@@ -21,6 +21,8 @@ pub(in crate::session) const LOOK: Duration = Duration::from_millis(250);
 const HINDSIGHT: Duration = Duration::from_millis(1_500);
 /// By then one whose outage was shorter has been asked twice what it has lost, and has answered.
 pub const SETTLED: Duration = Duration::from_secs(2);
+/// A gateway that has not said for so long that talk waits has aired it. Had it gone, it would be missed by now.
+const AIRED: Duration = Duration::from_secs(3);
 /// In a large call they are asked in turns, for so long.
 pub const ASKED_FOR: Duration = Duration::from_secs(5);
 
@@ -64,6 +66,10 @@ impl Reach {
         self.waits_at.contains_key(gateway)
     }
 
+    pub fn gateways_waited_for(&self) -> impl Iterator<Item = &DeviceId> {
+        self.waits_at.keys()
+    }
+
     pub fn handle_waiting(&mut self, now: Time, gateway: DeviceId) {
         self.waits_at.insert(gateway, now);
     }
@@ -86,7 +92,7 @@ impl Reach {
                 let is_talking = self.looked_at.is_none() || cx.now - last < LOOK;
                 self.look(cx, call, people, is_talking, is_recent);
             }
-            self.waits_at.retain(|_, at| cx.now - *at < SETTLED);
+            self.waits_at.retain(|_, at| cx.now - *at < AIRED);
             (self.looked_at, self.is_settled) = (Some(cx.now), cx.now - last >= SETTLED);
         }
         self.is_settled
