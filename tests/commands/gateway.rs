@@ -51,7 +51,13 @@ impl Rig {
             .args(["-m", "1", "-P", "RIG", "-D", "RIG", "-T", "127.0.0.1", "-t", port])
             .stderr(Stdio::null());
         let daemon = Process::adopt(command.spawn().expect("libhamlib-utils is installed"));
-        let stream = eventually(|| TcpStream::connect(&address).ok());
+        // A child of another test may hold the listener that chose the port, until it has started.
+        let stream = eventually(|| {
+            let mut stream = TcpStream::connect(&address).ok()?;
+            stream.write_all(b"t\n").ok()?;
+            BufReader::new(&stream).lines().next()?.ok()?;
+            Some(stream)
+        });
         Self { address, daemon, stream }
     }
 
