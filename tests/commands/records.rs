@@ -1,7 +1,9 @@
 //! What the log, the form and the doctor say of a day that did not go smoothly.
 
 mod absences;
+mod alerts;
 mod arrears;
+mod successors;
 
 use std::fs;
 

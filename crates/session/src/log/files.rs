@@ -14,7 +14,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::noted::Noted;
-use super::{LogEntry, LogLine, Moment, NOWHERE, arrears, ends, kept};
+use super::{LogEntry, LogLine, Moment, NOWHERE, arrears, ends, kept, repeats};
 use crate::failure::{Failure, Reason};
 
 pub const FOLDER: &str = muster_node::Bequest::FOLDER;
@@ -336,22 +336,7 @@ impl Reading {
         }
         reading.lines.extend(talk.lines);
         reading.damaged.extend(talk.damaged);
-        // Talk that is there twice is at its longest the first time.
-        let (mut seen, mut notes) = (BTreeSet::new(), BTreeSet::new());
-        // A home's next holder is told of a standing alert again, and so of its press.
-        let (mut repeated, mut pressers) = (BTreeSet::new(), BTreeSet::new());
-        reading.lines.retain(|line| match &line.entry {
-            LogEntry::Urgent { device, alert, .. } => {
-                pressers.insert(device.clone()) || alert.iter().all(|id| !repeated.contains(id))
-            }
-            LogEntry::Spoke { device, .. } => {
-                seen.insert((line.at.time, line.call.clone(), device.clone()))
-            }
-            other => {
-                let again = other.note_key().and_then(|key| notes.replace(key));
-                again.map(|key| repeated.insert(key)).is_none()
-            }
-        });
+        repeats::remove(&mut reading.lines);
         Ok(reading)
     }
 

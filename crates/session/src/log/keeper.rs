@@ -13,7 +13,7 @@ use muster_node::{CallId, DeviceId, Event, Incarnation, Name, Note, Peer, Phase,
 
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
 use super::{Frames, LogEntry, Moment, Provenance, Speaker, recovery};
-use crate::report::Report;
+use crate::report::{AlertChange, Report};
 use crate::sound::{Take, lock};
 
 /// A silence this long ends a stretch of talk.
@@ -223,8 +223,7 @@ impl LogKeeper {
         incarnation: impl Fn() -> Option<Incarnation>,
     ) -> (jiff::Timestamp, &mut Option<Take>) {
         let frame = Frames { voice: None, first: sequence, last: sequence };
-        let voice =
-            || incarnation().map(|Incarnation([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]));
+        let voice = || incarnation().map(voice);
         let has_restarted = |it: &Frames| sequence <= it.last && voice() != it.voice;
         // After a sleep, frames come before the review that would have ended it, and all at once.
         let ends = |it: &Stretch| {
@@ -256,10 +255,17 @@ impl LogKeeper {
         self.send(ToWriter::Hurry);
     }
 
-    pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId, late: bool) {
+    /// A press has been made here, or has been heard to have begun at that frame of that voice.
+    pub fn handle_urgent(
+        &mut self,
+        call: CallId,
+        speaker: DeviceId,
+        first: Option<(Incarnation, u32)>,
+    ) {
         let urgent = LogEntry::Urgent {
-            late,
+            late: false,
             alert: None,
+            frames: first.map(|(by, first)| Frames { voice: Some(voice(by)), first, last: first }),
             device: speaker.to_string(),
             speaker: self.introduced.get(&(call, speaker)).cloned(),
         };
@@ -273,7 +279,7 @@ impl LogKeeper {
     }
 
     /// Writes the `report` of a text or an alert.
-    pub fn handle_note(&mut self, call: CallId, note: &Note, report: &Report) {
+    pub fn handle_note(&mut self, peer: &Peer, call: CallId, note: &Note, report: &Report) {
         let author = note.author;
         let (device, speaker) = (author.to_string(), self.introduced.get(&(call, author)).cloned());
         let named = |id: &String, sent| Provenance {
@@ -285,10 +291,16 @@ impl LogKeeper {
             Report::Alert(alert) => {
                 let by = alert.by.as_ref().map(|by| by.subject.clone());
                 let by_device = alert.by.as_ref().map(|by| by.device.clone());
+                let covers = match alert.state {
+                    AlertChange::Cancelled => {
+                        recovery::covered_by(peer.board(), peer.device(), note)
+                    }
+                    _ => Vec::new(),
+                };
                 LogEntry::Alert {
                     device,
                     state: alert.state,
-                    note: Provenance { by_device, ..named(&alert.id, alert.time) },
+                    note: Provenance { by_device, covers, ..named(&alert.id, alert.time) },
                     by,
                     position: alert.position,
                     speaker,
@@ -300,9 +312,13 @@ impl LogKeeper {
                 note: named(&it.id, it.time),
                 speaker,
             },
-            &Report::Urgent { late, .. } => {
-                LogEntry::Urgent { device, late, alert: Some(note.id().to_string()), speaker }
-            }
+            &Report::Urgent { late, .. } => LogEntry::Urgent {
+                device,
+                late,
+                alert: Some(note.id().to_string()),
+                frames: None,
+                speaker,
+            },
             _ => return,
         };
         self.recount_in = self.recount_in.saturating_sub(1);
@@ -374,6 +390,10 @@ impl LogKeeper {
         self.overflowed |= !sent;
         sent
     }
+}
+
+fn voice(Incarnation([a, b, c, d, ..]): Incarnation) -> u32 {
+    u32::from_be_bytes([a, b, c, d])
 }
 
 impl Stretch {

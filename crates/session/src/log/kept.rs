@@ -132,7 +132,13 @@ impl<'a> Index<'a> {
         let entry = match (row.state, row.text.clone()) {
             (Some(state), _) => LogEntry::Alert { device, state, note, by, position, speaker },
             (_, Some(text)) => LogEntry::Text { device, text, note, speaker },
-            _ => LogEntry::Urgent { device, late: row.late, alert: note.id, speaker },
+            _ => LogEntry::Urgent {
+                device,
+                late: row.late,
+                alert: note.id,
+                frames: row.frames,
+                speaker,
+            },
         };
         excerpt.insert((row.line, true, &row.call), entry);
         excerpt

@@ -18,6 +18,7 @@ mod papers;
 mod print;
 mod provenance;
 mod recovery;
+mod repeats;
 mod stays;
 mod story;
 mod writer;
@@ -102,6 +103,9 @@ enum LogEntry {
         /// The id of that alert.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         alert: Option<String>,
+        /// Its first frame, if it was heard. Every listener has the same, however late it came in.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        frames: Option<Frames>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
     },

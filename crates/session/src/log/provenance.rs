@@ -19,6 +19,9 @@ pub struct Provenance {
     /// The device that has acknowledged it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub by_device: Option<String>,
+    /// Of a cancel: the earlier alerts that it has ended too, since its own had replaced them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub covers: Vec<String>,
     /// The log had lost the row, and has made it again from the saved note. So its time is too late.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recovered: bool,

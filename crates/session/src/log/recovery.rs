@@ -23,6 +23,19 @@ pub fn rows(
     rows.flatten().collect()
 }
 
+/// The earlier alerts that only the cancel of this `alert` has ended. A cancel of their own would be
+/// here by now: it is owed to all their readers, and is given before the next alert.
+pub fn covered_by(board: &Board, me: DeviceId, alert: &Note) -> Vec<String> {
+    let cancels = board.all().map(|it| &it.note).filter(|it| {
+        it.author == alert.author && it.body == Body::End && !it.ends.contains(&alert.id())
+    });
+    let cancelled = Vec::from_iter(cancels.flat_map(|it| &it.ends));
+    let earlier = alert.ends.iter().filter_map(|id| board.get(*id)).map(|it| &it.note);
+    let ours =
+        earlier.filter(|it| it.author == alert.author && it.readers().any(|reader| *reader == me));
+    ours.filter(|it| !cancelled.contains(&&it.id())).map(|it| it.id().to_string()).collect()
+}
+
 fn rows_of(board: &Board, held: &Held, me: Option<DeviceId>, call_name: Name) -> Vec<LogEntry> {
     let (author, name) = (held.note.author, held.note.name.clone());
     let speaker = Some(Speaker { name, call_name, tagged: false, guest: false });
@@ -31,6 +44,7 @@ fn rows_of(board: &Board, held: &Held, me: Option<DeviceId>, call_name: Name) ->
         id: Some(held.note.id().to_string()),
         sent: source.and_then(|it| Timestamp::from_second(it.stamp).ok()),
         by_device: None,
+        covers: Vec::new(),
         recovered: true,
         own: Some(author) == me,
     };

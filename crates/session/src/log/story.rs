@@ -243,9 +243,14 @@ impl Story {
                 seconds: Some(*ms as f64 / 1e3),
                 ..self.about(line, Happening::Spoke, device.clone())
             },
-            LogEntry::Urgent { device, alert, .. } => {
+            LogEntry::Urgent { device, alert, frames, .. } => {
                 let note = Provenance { id: alert.clone(), ..Provenance::default() };
-                Row { note, view: None, ..self.about(line, Happening::Urgent, device.clone()) }
+                Row {
+                    note,
+                    frames: *frames,
+                    view: None,
+                    ..self.about(line, Happening::Urgent, device.clone())
+                }
             }
             LogEntry::Alert { device, state, note, by, position, .. } => Row {
                 note: note.clone(),
@@ -348,7 +353,13 @@ impl Story {
         // Only the parent's last list shows that it had not.
         let parent = self.family.get(1).and_then(|call| others.get_key_value(&call.to_string()));
         if let Some((id, parent)) = parent.filter(|(_, it)| last == 1 && it.leads_to(self)) {
-            for device in barred.iter().filter(|device| parent.still_lists(device)) {
+            // The device may have passed through several of its successors.
+            let rows = others.values().flat_map(|it| &it.rows);
+            let told = rows.filter(|row| row.parent.as_ref() == Some(id));
+            let told = BTreeSet::from_iter(told.filter_map(|row| row.device.as_ref()));
+            for device in
+                barred.iter().filter(|it| parent.still_lists(it) && !told.contains(&it.to_string()))
+            {
                 let row = self.about(line, Happening::Expelled, device.to_string());
                 self.rows.push(Row { parent: Some(id.clone()), ..row });
             }

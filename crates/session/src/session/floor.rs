@@ -32,7 +32,9 @@ impl Session {
         // No frame may have come since the last press, to end it.
         cx.peer.set_urgent(id, false);
         // It fails only if the call has just ended.
-        let _ = self.raise_alert(cx, id, true);
+        if let Some((_, alert)) = self.raise_alert(cx, id, true).iter().flatten().next() {
+            self.log_own_press(cx, id, alert);
+        }
     }
 
     /// Whether this peer's own urgent press is under way.
@@ -79,7 +81,7 @@ impl Session {
         };
         let call = self.calls.get_mut(&id).filter(|call| call.is_shown());
         if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker, first, cited)) {
-            self.raise_alarm(cx, id, speaker);
+            self.raise_alarm(cx, id, speaker, Some(first));
         }
     }
 
@@ -91,10 +93,20 @@ impl Session {
         }
     }
 
-    /// Somebody else has begun an urgent press.
-    pub(super) fn raise_alarm(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
+    /// Somebody else has begun an urgent press, with the frame `first` if that tells it from their last.
+    pub(super) fn raise_alarm(
+        &mut self,
+        cx: &mut Context,
+        id: CallId,
+        speaker: DeviceId,
+        first: Option<u32>,
+    ) {
         if self.calls.get(&id).is_some_and(|call| call.is_played()) {
             self.sound_siren(cx.now);
+        }
+        if self.view_of(id, &speaker).is_some() && !self.has_logged_press(cx.now, id, speaker) {
+            let seated_in = self.logged_call(cx, id, speaker);
+            self.log.handle_urgent(seated_in, speaker, cx.peer.voice_of(id, &speaker).zip(first));
         }
         self.report_urgent(cx, id, speaker);
     }
@@ -102,8 +114,6 @@ impl Session {
     fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
         let Some((name, subject)) = self.cite(cx, id, speaker) else { return };
         let (device, call) = (speaker.to_string(), id.to_string());
-        let seated_in = self.logged_call(cx, id, speaker);
-        self.log.handle_urgent(seated_in, speaker, false);
         self.audience.tell(id, Report::Urgent { name, device, subject, late: false, call });
     }
 

@@ -43,6 +43,7 @@ use muster_node::{Action, App, CallId, Context, DeviceId, Event, Metronome, Name
 use self::audience::Readers;
 pub use self::audience::Subscriber;
 use self::call::{CallStage, ShownCall};
+pub use self::floor::URGENT_LIMIT;
 pub use self::glance::Glance;
 pub use self::levels::{Ear, Level, LevelChange, VOLUMES};
 pub use self::notes::NoteRequest;
@@ -281,7 +282,7 @@ impl App for Session {
                     self.pass_over(cx, id, speaker, sequence);
                 }
                 if is_urgent {
-                    self.raise_alarm(cx, id, speaker);
+                    self.raise_alarm(cx, id, speaker, None);
                 }
             }
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),

@@ -43,6 +43,8 @@ pub struct Notes {
     waiters: Vec<NoteWaiter>,
     /// The alerts of urgent presses that may yet be heard, and until when.
     presses: Vec<(Time, std::sync::Arc<Note>)>,
+    /// Those that were told of sooner, because of their cancels.
+    told_presses: Vec<(Time, std::sync::Arc<Note>)>,
     /// Why the disk last refused them.
     refusal: String,
     /// Whether the person has been told that the disk refuses the notes, or anything else.

@@ -152,6 +152,7 @@ fn presses(first: usize) -> String {
         device: format!("{number:01000}"),
         late: false,
         alert: None,
+        frames: None,
         speaker: None,
     };
     (first..first + 1_000).map(|it| stored(&LogLine { entry: entry(it), ..line(1) })).collect()

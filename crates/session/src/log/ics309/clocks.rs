@@ -281,12 +281,13 @@ fn landmarks(row: &Row) -> impl Iterator<Item = (Landmark, SignedDuration)> {
     let view = row.view.filter(|view| is_change && !row.late && *view > 1);
     let view = view.map(|view| (Landmark::View(row.call.clone(), view), SignedDuration::ZERO));
     // Two devices that heard different parts of a transmission still share a round number.
-    let frames = row.frames.filter(|_| !row.late).into_iter().flat_map(|it| {
-        let round = (it.first..=it.last).take(4_000).filter(|number| number % 256 == 0);
-        [it.first].into_iter().chain(round).filter_map(move |number| {
-            Some((Landmark::Frame(it.voice?, number), periods(number - it.first)))
-        })
-    });
+    let frames =
+        row.frames.filter(|_| row.event == Spoke && !row.late).into_iter().flat_map(|it| {
+            let round = (it.first..=it.last).take(4_000).filter(|number| number % 256 == 0);
+            [it.first].into_iter().chain(round).filter_map(move |number| {
+                Some((Landmark::Frame(it.voice?, number), periods(number - it.first)))
+            })
+        });
     let since_boot = Timestamp::UNIX_EPOCH.duration_since(reading(row));
     let steady = row.steady.filter(|_| !row.is_dated_by_a_file());
     view.into_iter().chain(frames).chain(steady.map(|(run, _)| (Landmark::Run(run), since_boot)))

@@ -215,7 +215,7 @@ impl Entry {
             timing,
             logged_at,
             id: row.note.key(row.state),
-            frames: row.frames.filter(|it| it.first <= it.last),
+            frames: row.frames.filter(|it| row.event == Happening::Spoke && it.first <= it.last),
             is_in_doubt: false,
             row,
         }

@@ -54,7 +54,8 @@ impl Session {
         call: Option<CallId>,
         mut refusal: Failure,
     ) -> Failure {
-        if self.raise_alert(cx, call, true).is_ok() {
+        if let Some((call, alert)) = self.raise_alert(cx, call, true).iter().flatten().next() {
+            self.log_own_press(cx, *call, alert);
             refusal.message +=
                 ". Nobody hears it, but its alert is raised, and goes out as soon as it can";
         }

@@ -1,5 +1,6 @@
 //! What the session makes of each piece of news from the board.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{Body, CallId, Context, DeviceId, Name, Note, NoteNews, Origin, Time};
@@ -58,21 +59,21 @@ impl Session {
             return self.audience.announce(report);
         }
         self.next_review = Some(cx.now);
+        if let (Body::Alert(_), Change::Over) = (&note.body, change) {
+            // After its cancel, a press would read as a new emergency.
+            self.tell_presses(cx, |_, it| (it.origin, it.author) == (origin, note.author));
+        }
         self.log_note(cx, call, note, &report);
         if let (Body::Alert(alert), Change::Came) = (&note.body, change)
             && alert.is_pressed
             && note.author != self.device
         {
+            self.notes.told_presses.retain(|(_, it)| it.author != note.author);
             self.notes.presses.push((cx.now + FRAMES_FOLLOW, note.clone()));
         }
         if let (Body::Alert(_), Change::Over, Some(call)) =
             (&note.body, change, self.calls.get_mut(&call))
         {
-            if call.hearing.urgent(cx.now).any(|(speaker, _)| speaker == note.author) {
-                self.notes
-                    .presses
-                    .retain(|(_, it)| (it.origin, it.author) != (origin, note.author));
-            }
             call.hearing.unmark_urgent(cx.now, &note.author);
         }
         if !was_read && self.calls.get(&call).is_some_and(|it| it.is_played()) {
@@ -81,8 +82,19 @@ impl Session {
         self.audience.announce(report);
     }
 
-    /// Like talk, it is logged in the call that seats its author.
     fn log_note(&mut self, cx: &Context, call: CallId, note: &Note, report: &Report) {
+        let seated_in = self.logged_call_of(cx, call, note);
+        self.log.handle_note(cx.peer, seated_in, note, report);
+    }
+
+    /// The press that has raised this `alert` is logged at once, since no frame of it may ever go out.
+    pub(in crate::session) fn log_own_press(&mut self, cx: &Context, call: CallId, alert: &Note) {
+        let seated_in = self.logged_call_of(cx, call, alert);
+        self.log.handle_urgent(seated_in, self.device, None);
+    }
+
+    /// Like talk, a note is logged in the call that seats its author.
+    fn logged_call_of(&mut self, cx: &Context, call: CallId, note: &Note) -> CallId {
         let seated_in = self.logged_call(cx, call, note.author);
         let is_seated =
             self.view_of(call, &note.author).is_some_and(|it| it.seat(&note.author).is_some());
@@ -95,14 +107,19 @@ impl Session {
             let label = self.somebody(note.origin, &note.author, Some(&note.name)).name;
             self.log.introduce_author(seated_in, title, note, label != note.name.as_str());
         }
-        self.log.handle_note(seated_in, note, report);
+        seated_in
     }
 
     /// Tells of each urgent press of which only the alert has come. Gives when the next is due.
     pub(super) fn tell_unheard_presses(&mut self, cx: &Context) -> Option<Time> {
-        for (_, note) in
-            Vec::from_iter(self.notes.presses.extract_if(.., |(due, _)| *due <= cx.now))
-        {
+        self.tell_presses(cx, |due, _| due <= cx.now);
+        self.notes.presses.iter().map(|(due, _)| *due).min()
+    }
+
+    fn tell_presses(&mut self, cx: &Context, is_due: impl Fn(Time, &Note) -> bool) {
+        self.notes.told_presses.retain(|(until, _)| cx.now < *until);
+        let due = Vec::from_iter(self.notes.presses.extract_if(.., |(at, it)| is_due(*at, it)));
+        for (until, note) in due {
             let Some(call) = self.call_of(note.origin) else { continue };
             if self.calls[&call].hearing.urgent(cx.now).all(|(speaker, _)| speaker != note.author) {
                 let Somebody { name, device, subject } =
@@ -111,9 +128,22 @@ impl Session {
                     Report::Urgent { name, device, subject, late: true, call: call.to_string() };
                 self.log_note(cx, call, &note, &report);
                 self.audience.announce(report);
+                self.notes.told_presses.push((until, note));
             }
         }
-        self.notes.presses.iter().map(|(due, _)| *due).min()
+    }
+
+    /// Whether a press that is now heard has just been logged by its alert. That holds for one press.
+    pub(in crate::session) fn has_logged_press(
+        &mut self,
+        now: Time,
+        id: CallId,
+        speaker: DeviceId,
+    ) -> bool {
+        let is_it = |(until, it): &mut (Time, Arc<Note>)| {
+            now < *until && (it.origin, it.author) == (id.origin(), speaker)
+        };
+        self.notes.told_presses.extract_if(.., is_it).count() > 0
     }
 
     fn sound_note(&mut self, now: Time, note: &Note, change: Change) {

@@ -6,9 +6,11 @@ use jiff::{SignedDuration, Timestamp};
 
 use super::{AT_ONCE, Entry, Happening, Sighting, Timing, shifted, within};
 use crate::report::AlertChange;
+use crate::session::URGENT_LIMIT;
 
 /// An urgent press that was not heard is logged this long after its alert.
 const UNHEARD_AFTER: SignedDuration = SignedDuration::from_secs(2);
+const LONGEST_PRESS: SignedDuration = SignedDuration::from_secs(URGENT_LIMIT.as_secs() as i64);
 /// The notes that have waited for a device come within this time of its return.
 const CATCHING_UP: SignedDuration = SignedDuration::from_secs(5);
 
@@ -45,7 +47,7 @@ impl Returns {
     }
 }
 
-/// Gives each press the id of the alert that came to the same device with it.
+/// Gives each press the id of the alert that came with it, to any device that heard it.
 pub fn name_presses(presses: &mut [Entry], alerts: &[Entry]) {
     let mut pairs = Vec::new();
     for (at, press) in presses.iter().enumerate() {
@@ -62,11 +64,20 @@ pub fn name_presses(presses: &mut [Entry], alerts: &[Entry]) {
             presses[press].id.clone_from(&alerts[alert].id);
         }
     }
+    let start = |it: &Entry| it.row.frames.and_then(|it| Some((it.voice?, it.first)));
+    for at in 0..presses.len() {
+        if let (None, Some(own)) = (&presses[at].id, start(&presses[at])) {
+            let near = &presses[within(presses, presses[at].time, LONGEST_PRESS)];
+            let mut same = near.iter().filter(|it| start(it) == Some(own));
+            presses[at].id = same.find_map(|it| it.id.clone());
+        }
+    }
 }
 
 /// Gives the cancel of an alert the id of that which replaced it. Whoever missed the second alert has
 /// logged its cancel for the first.
 pub fn name_cancels(copies: &mut [Entry]) {
+    name_covered_cancels(copies);
     let cancel = |it: &Entry| it.row.note.key(Some(AlertChange::Cancelled));
     let cancels = copies.iter().filter(|it| it.row.state == Some(AlertChange::Cancelled));
     let logged = BTreeSet::from_iter(cancels.map(|it| (it.logs.clone(), cancel(it))));
@@ -85,6 +96,23 @@ pub fn name_cancels(copies: &mut [Entry]) {
         {
             replaced.values_mut().filter(|by| **by == before).for_each(|by| *by = cancel(it));
             replaced.insert(before, cancel(it));
+        }
+    }
+}
+
+/// The same where a cancel says which alerts it covers. The latest of a chain covers most.
+fn name_covered_cancels(copies: &mut [Entry]) {
+    let mut notes = Vec::from_iter(copies.iter().map(|it| &it.row.note));
+    notes.sort_by_key(|it| it.covers.len());
+    let covered =
+        notes.into_iter().flat_map(|it| it.covers.iter().map(|id| (id.clone(), it.id.clone())));
+    let covered = BTreeMap::from_iter(covered);
+    for it in copies.iter_mut().filter(|it| it.row.state == Some(AlertChange::Cancelled)) {
+        if let Some(last) = it.row.note.id.as_ref().and_then(|id| covered.get(id)) {
+            it.row.note.id.clone_from(last);
+            it.id = it.row.note.key(it.row.state);
+            // It may be from before that alert came, which must not then seem to stand.
+            it.timing = it.timing.max(Timing::Late);
         }
     }
 }

@@ -186,6 +186,16 @@ fn a_press_is_one_row_with_the_late_word_of_it() {
 }
 
 #[test]
+fn a_press_is_one_row_though_one_listener_came_in_long_after_its_alert() {
+    let log = |at, first| {
+        let press = Row { event: Happening::Urgent, seconds: None, ..numbered(at, first) };
+        vec![view(0.0, 2), alert(5.0, "a", "raised"), press]
+    };
+    assert_eq!(merged([log(5.1, 100), log(15.0, 100)]).0, [(5, 0, 2); 2]);
+    assert_eq!(merged([log(5.1, 100), log(15.0, 600)]).0, [(5, 0, 2), (5, 0, 1), (15, 0, 1)]);
+}
+
+#[test]
 fn a_recovered_text_is_dated_by_its_author_s_corrected_clock_or_else_remarked_on() {
     // The author's clock is an hour slow.
     let note = |at: f64, sent: f64, own: bool| {
@@ -234,6 +244,16 @@ fn a_cancel_stands_once_though_one_log_missed_that_the_alert_was_raised_again() 
     // Here the first was cancelled too, and the post has missed that.
     let sender = [&first()[..], &[alert(15.0, "a", "cancelled")], &again].concat();
     assert_eq!(merged([post, away, sender]).0, [(10, 0, 3), (15, 0, 2), (20, 0, 2), (30, 0, 2)]);
+}
+
+#[test]
+fn a_cancel_stands_once_though_it_came_to_one_log_before_its_alert_came_to_another() {
+    let first = || [view(0.0, 2), alert(10.0, "a", "raised")];
+    let early = [&first()[..], &[alert(20.0, "a", "cancelled")]].concat();
+    let mut cancel = alert(22.0, "b", "cancelled");
+    cancel.note.covers = vec!["a".into()];
+    let post = [&first()[..], &[alert(21.0, "b", "raised"), cancel]].concat();
+    assert_eq!(merged([post, early]).0, [(10, 0, 2), (21, 0, 1), (22, 0, 2)]);
 }
 
 #[test]
