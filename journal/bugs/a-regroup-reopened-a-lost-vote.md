@@ -14,7 +14,10 @@ Two more hold that a live vote keeps its yes in either direction of the merge. O
 
 **Cost.** A question that only a rump has heard, from before it regrouped, ends if the rest have had a blackout meanwhile. Its people are told.
 
-## Still open
+## The other direction
 
-If a follower has opened the question in the rump, and the rest move *into* that, it is asked again. `nor_by_a_merge_into_the_call_of_those_few` is marked.
-After a blackout nobody can tell a lost vote from one that they never heard of, and the rump cannot tell a follower from a scout. To have followers shelve it too would lose the answers of two halves that both regroup.
+That left the question open in the rump if a follower had answered it, and so at all if the rest moved *into* the rump. `nor_by_a_merge_into_the_call_of_those_few` was marked for a while, and so was seen to fail.
+To have followers shelve it too would have lost the answers of two halves, until [those could ask each other](a-move-made-fewer-yeses-do.md).
+
+Now nobody opens a question in a regroup on their own word. An entrant asks for 5 s whether a member has kept it too, and that opens it only once the call is no rump.
+So a rump's people do not see the old question. They can ask anew. A question that none but one follower has heard ends, and that person is told.

@@ -36,7 +36,7 @@ pub(crate) enum PollWord {
     Whether(Occasion),
     /// It is.
     Still(Standing),
-    /// As `Whether`, from one who has kept it through a rump.
+    /// As `Whether`, and is it put aside? The sender has not seen it end.
     Kept(Occasion),
 }
 
@@ -93,7 +93,7 @@ impl Membership {
                 }
             }
             PollWord::Whether(occasion) | PollWord::Kept(occasion) => {
-                if matches!(word, PollWord::Kept(_)) {
+                if matches!(word, PollWord::Kept(_)) && view.course.rump.lacks == 0 {
                     self.handle_kept(now, id, occasion);
                 }
                 if self.polls.is_open_from(id, occasion) {

@@ -104,7 +104,15 @@ impl Membership {
         self.note_leavers(earlier);
         self.shelve(earlier.all_asked());
         let is_merge = !self.closings.is_heir && !self.descends_from(earlier.call);
-        self.recall.shelf.is_from_rump = is_merge && view.course.rump.lacks > 0;
+        if !is_merge {
+            self.inherit_fates(earlier);
+        }
+        let has_signed =
+            self.view().and_then(|it| it.seat(&self.me.0)).is_some_and(|it| it.since.0 == 1);
+        // Like a founder, those who follow open no question on their own word.
+        let follows =
+            self.descends_from(earlier.call) && earlier.heading().is_none() && !has_signed;
+        self.recall.shelf.is_kept = follows || is_merge && view.course.rump.lacks > 0;
         if self.has_witness_for(view) {
             self.take_up_from(now, earlier);
         }
@@ -112,8 +120,6 @@ impl Membership {
         let has_missed = |(call, at): &(_, Parting)| {
             *call == earlier.call && at.number > earlier.polls.last_seated_in()
         };
-        let has_signed =
-            self.view().and_then(|it| it.seat(&self.me.0)).is_some_and(|it| it.since.0 == 1);
         if !has_signed && self.ancestors().any(has_missed) {
             return;
         } else if !is_merge {
@@ -123,6 +129,7 @@ impl Membership {
             let left = earlier.polls.time_left(now, question.id, view);
             let waits = earlier.recall.brought.iter().any(|(id, ..)| *id == question.id);
             if (answer.is_some() || waits)
+                && (!follows || question.upholds())
                 && !self.may_have_ended(question.id, earlier)
                 && self.take_up(now, &question, left)
             {

@@ -38,10 +38,28 @@ fn nor_by_a_few_who_come_back_after_a_blackout() {
 
 #[test]
 fn nor_by_a_merge_into_the_call_of_those_few() {
-    let mut call = lost_behind_a_regroup("0-4", &[5, 6], 2);
-    muster_known::issue("A lost vote can be asked again", "is open again", || {
-        stays_lost(&mut call)
-    });
+    stays_lost(&mut lost_behind_a_regroup("0-4", &[5, 6], 2));
+}
+
+/// Peers 5 and 6 are cut off from each other too. The asker regroups alone, or follows after the merge.
+#[test]
+fn nor_if_the_few_meet_each_other_only_later() {
+    for regroups_alone in [true, false] {
+        let mut call = call_of(7, 7);
+        call.advance(1_000).restart("0-6", "intact").advance(5_000);
+        move_to_expel(&mut call, 6, 2);
+        call.split(&["0-4", "5", "6"]).advance(6_000).command(5, Peer::regroup).unwrap();
+        rank_last(call.vote("0,1,3", false).advance(2_000), "0-4");
+        if regroups_alone {
+            call.command(6, Peer::regroup).unwrap();
+            call.split(&["0-4", "5,6"]).becomes_call_of("5,6", 20_000).advance(10_000);
+        } else {
+            call.split(&["0-5", "6"]).becomes_call_of("0-5", 20_000).advance(15_000);
+            call.heal().advance(5_000);
+            _ = call.command(6, Peer::regroup);
+        }
+        stays_lost(&mut call);
+    }
 }
 
 #[test]

@@ -22,8 +22,8 @@ pub(super) struct Shelf {
     votes: Vec<Asked>,
     /// When they lapse, if they were open as we put them aside.
     lapses: BTreeMap<PollId, Time>,
-    /// Whether we have brought them from a rump, by a merge.
-    pub is_from_rump: bool,
+    /// Whether we have brought them from a rump by a merge, or to a regroup.
+    pub is_kept: bool,
     tries: u32,
     due: Time,
 }
@@ -71,7 +71,7 @@ impl Membership {
         }
     }
 
-    /// Opens a vote that we have put aside, since another rump has too. Neither side has seen it end.
+    /// Opens a vote that we have put aside, since an entrant has kept it too, and most of the old list are here.
     pub(in crate::membership) fn handle_kept(&mut self, now: Time, id: PollId, occasion: Occasion) {
         let is_same = |it: &Asked| it.question.id == id && it.asking.occasion == Some(occasion);
         let ours = self.recall.shelf.unlapsed(now).find(|(it, _)| is_same(it));
@@ -123,7 +123,12 @@ impl Membership {
         let turn = shelf.tries as usize;
         shelf.tries += 1;
         shelf.due = now + if turn == 0 { REPEAT_EVERY } else { POLL_REPEAT };
-        let word = if shelf.is_from_rump { PollWord::Kept } else { PollWord::Whether };
+        // Later, those who have ended the vote may be what has made the list long.
+        let word = if shelf.is_kept && shelf.tries <= TRIES / 2 {
+            PollWord::Kept
+        } else {
+            PollWord::Whether
+        };
         for Asked { question, asking, .. } in shelf.votes.clone() {
             let others = self.others_in_touch().filter(|it| it.device != question.subject);
             let others = Vec::from_iter(others.map(|it| it.voice));
