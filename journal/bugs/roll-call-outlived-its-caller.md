@@ -10,5 +10,8 @@
 
 **Cost.** One more refusal of `init`.
 
-**A lead.** A tester (a model) saw End shift in a dead spot leave the roll call standing at the others. Nobody can be told from there. The signed end outlasts the shift, and goes out when the device is next in that call.
-`the_next_shift_hands_on_the_end_of_a_roll_call_that_nobody_was_told_of` shows that, and passed with no change.
+**In a dead spot.** Two testers (models) saw End shift there leave the roll call standing at the others, unsaid. Nobody can be told from there, so the page now says that it stands, and asks again, as `init` refuses.
+`end_shift_asks_before_it_leaves_a_roll_call_that_nobody_can_be_told_is_over` shows both sides. It was not run without the fix.
+The signed end outlasts the shift, and goes out when the device is next in that call. `the_next_shift_hands_on_the_end_of_a_roll_call_that_nobody_was_told_of` shows that, and passed with no change.
+
+**Not done.** The page does not ask if a companion is in touch, who hands the end on, or if the roll call is of a call that has been left.

@@ -29,3 +29,5 @@ Nothing but the wall clocks then tells a text from before the hang-up from one a
 and it stays in the sender's count, with the offer to send it. So somebody who hung up within those 2.5 s still gets it. `a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text` shows it.
 
 A tester (a model) found two more: [a newcomer who was missed](text-missed-a-dropped-newcomer.md), and [a late text that was listed last](late-text-listed-last.md).
+
+A later tester's record has the open case by another way: a companion who had hung up came back after a closing, and passed the text to a restarted reader whom its author had struck.

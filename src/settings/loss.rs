@@ -12,7 +12,7 @@ use muster_session::wording::notes::unsent;
 pub struct Loss {
     /// Its own alert stands, and nobody could cancel that afterwards.
     pub has_alert: bool,
-    /// The same of its roll call. A running peer ends that by itself.
+    /// The same of its roll call. A running peer ends that by itself, if anybody is there to be told.
     pub has_roll_call: bool,
     pub unsent: Unsent,
 }
@@ -27,6 +27,9 @@ impl Loss {
                 let notes =
                     calls.iter().map(|it| &it.notes).chain(ended_calls.iter().map(|it| &it.notes));
                 loss.has_alert = notes.flat_map(|it| &it.alerts).any(|it| it.mine);
+                let alone = calls.iter().filter(|it| it.in_touch.len() <= 1);
+                let mut counts = alone.flat_map(|it| &it.notes.roll_calls).flat_map(|it| &it.count);
+                loss.has_roll_call = counts.any(|it| it.got > 0);
                 loss.unsent = unsent;
             }
             Ok(())

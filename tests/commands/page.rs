@@ -295,3 +295,27 @@ fn a_handset_that_hangs_as_its_laptop_stops_is_not_blamed_on_the_disk() {
     let is_left = nix::sys::signal::kill(handset, nix::sys::signal::Signal::SIGKILL).is_ok();
     assert_eq!((status, is_left), (0, false));
 }
+
+#[test]
+fn end_shift_asks_before_it_leaves_a_roll_call_that_nobody_can_be_told_is_over() {
+    for is_alone in [true, false] {
+        let [ann, bob] = enrolled([("Ann", "A-1", "OPS"), ("Bob", "B-2", "OPS")]);
+        let mut anns = Process::spawn(with_browser(&ann, &["up", "--no-discovery"]).0);
+        let address = anns.next("started")["listen"].as_str().unwrap().to_owned();
+        let bobs = bob.up(&["--via", &address]).0;
+        anns.until("view", |it| it["members"].as_array().unwrap().len() == 2);
+        ann.ask(&["roll-call"]);
+        let call = || ann.ask(&["status"])["calls"][0].take();
+        eventually(|| (call()["roll_calls"][0]["got"] == 1).then_some(()));
+        if is_alone {
+            bobs.signal(nix::sys::signal::Signal::SIGKILL);
+            eventually(|| (call()["phase"] == "cut_off").then_some(()));
+        }
+        let mut socket = Page::of(&ann).open("settings");
+        socket.send(json!("end_shift").to_string().into()).unwrap();
+        let read = || serde_json::from_slice::<Value>(&socket.read().unwrap().into_data()).unwrap();
+        let reply = std::iter::repeat_with(read).find(|it| it["state"].is_null()).unwrap();
+        let asked = json!({"loss": "This device's roll call still stands."});
+        assert_eq!(reply, if is_alone { asked } else { json!({"restarting": true}) });
+    }
+}
