@@ -11,3 +11,10 @@
 **Tests.** `an_office_s_own_device_heeds_the_revocations_of_a_backup`. Its run without the fix failed for a slip in the test, and so showed nothing. The tester's script failed before, and passes.
 
 **Not mended: an old backup can remake a revoked card.** A backup from before a revocation is, byte for byte, that of an organisation which has revoked nobody, where `enrol` must make the same cards again. The card stays revoked for all who hold the notice.
+
+## Later: the start waited for the office's commands
+
+A tester (a model) left `org enrol` standing in a pager, and `muster up` on that home never started. Reading the register at each start took the lock of the office's commands.
+The register is only ever replaced whole, so it is now read without the lock. `an_office_s_own_device_starts_while_a_command_has_the_register_open` holds that lock. The tester's script was seen to fail, and this test was not run without the fix.
+
+The same tester found that `restore` calls a backup damaged if its key's line is pasted once more. That is left: the reader takes it for a second backup that was cut after its key, and refusing loses nothing.

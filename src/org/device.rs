@@ -104,7 +104,7 @@ fn last_name(home: &Path) -> Option<Name> {
 pub fn check_card(path: &Path, text: &str) -> Result<Card, Failure> {
     let card: Card = text.parse().map_err(bad_card)?;
     let device = card.credential().device;
-    let by_office = Office::peek(path)?.is_some_and(|it| it.notices().revokes(&device));
+    let by_office = Office::peek(path).is_some_and(|it| it.notices().revokes(&device));
     match by_office || holds_notice_of(path, &card)? {
         true => Err(muster_node::Refusal::Revoked.into()),
         false => Ok(card),

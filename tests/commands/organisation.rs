@@ -441,6 +441,15 @@ fn nor_does_a_later_roster_make_namesakes_of_those_who_have_cards() {
 }
 
 #[test]
+fn an_office_s_own_device_starts_while_a_command_has_the_register_open() {
+    let office = Office::new(ROSTER);
+    office.device.ask(&["init", &office.card("A1")]);
+    let lock = muster_node::files::open_to_lock(&office.device.home.join("organisation")).unwrap();
+    lock.lock().unwrap();
+    office.device.up(&[]);
+}
+
+#[test]
 fn an_office_s_own_device_heeds_the_revocations_of_a_backup() {
     let office = Office::new(ROSTER);
     let (backup, card) = (office.path("backup"), office.card("A1"));
