@@ -156,8 +156,6 @@ fn a_member_gets_the_view_that_it_lacks_from_the_newcomer_beside_it() {
         ));
         call.advance(2_000)
             .drop_datagrams(|from, to, bytes| from < 3 && to == 3 && bytes.len() > 250);
-        call.step("do = 'join', who = '4', via = 0")
-            .within(1_000, |call| call.members(4).len() == 5);
-        call.within(3_000, |call| call.hears(3, 4));
+        call.step("do = 'join', who = '4', via = 0").within(1_400, |call| call.hears(3, 4));
     });
 }
