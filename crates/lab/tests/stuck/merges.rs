@@ -151,3 +151,24 @@ fn but_it_seals_nothing_under_that_key_if_it_has_lost_the_call_since() {
     call.advance(15).split(&["0", "1"]).advance(3_000).join("0", &ticket);
     assert!((0..30).all(|_| !call.advance(200).speaks(0)), "it speaks under an old key");
 }
+
+#[test]
+fn six_who_regroup_at_once_end_in_one_call() {
+    // Peers 2 to 5 have no record, and some of them tap while they are knocking at a rival.
+    for_seeds(0..24, |seed| {
+        let network = "network = { delay_ms = 40, jitter_ms = 1, loss_percent = 1 }";
+        let mut call = Incident::by_hand_with(7, &format!("seed = {seed}\n{network}"));
+        call.fall_silent().issue_cards("0-6", &["MED"]).show_lan("0-6", 0);
+        call.join_channel("0-6", "MED", muster_node::Opening::WithCompany);
+        call.within(10_000, |call| (0..7).all(|it| call.members(it).len() == 7));
+        call.advance(1_000).make("0-6", "kill").restart("0,1", "intact").restart("2-5", "empty");
+        call.issue_cards("2-5", &["MED"]).show_lan("0-5", 0);
+        call.join_channel("0-5", "MED", muster_node::Opening::WithCompany).advance(3_500);
+        for turn in 0..6 {
+            let person = (turn * [1, 5][seed as usize % 2] + seed as usize / 2) % 6;
+            _ = call.command(person, Peer::regroup);
+            call.advance(20 + (seed * 7919 + turn as u64 * 104_729) % 81);
+        }
+        call.within(22_000, |call| (0..6).all(|it| call.members(it) == [0, 1, 2, 3, 4, 5]));
+    });
+}

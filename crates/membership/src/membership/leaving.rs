@@ -107,6 +107,11 @@ impl Membership {
         self.disk.has_record()
     }
 
+    /// Whether none has, and a request for a seat has left.
+    pub fn awaits_first_seat(&self) -> bool {
+        !self.is_member() && self.petition.outstanding().is_some()
+    }
+
     /// Whether the person is a member, and has not given that up by hanging up and asking again.
     pub fn holds_place(&self) -> bool {
         self.is_member() && self.intent != Intent::Rejoining && !self.asks_anew

@@ -53,6 +53,10 @@ impl Call {
             self.settle_in(to);
         }
         cx.actions.push_back(Action::Event(from, Event::Moved { successor: to }));
+        // It may yet be seated, and must then give that seat back, or a call of one would freeze.
+        if let Some(old) = self.branch_mut(from).filter(|it| !it.membership.is_retired()) {
+            old.let_go(cx.actions);
+        }
     }
 
     /// Stops taking part in branch `old`, whose sound from now on is that of `successor`.
@@ -61,7 +65,9 @@ impl Call {
         let [left, next] = self.pair(old, successor).expect("both are held");
         let view = next.membership.view().map(|view| view.number).unwrap_or_default();
         let is_voted = is_voted(&left.membership, [aim, successor]);
-        left.retire(cx.now);
+        if !left.membership.awaits_first_seat() {
+            left.retire(cx.now);
+        }
         left.role = Role::Left { successor, since: (cx.now, view), leads: is_voted };
         let is_closed = next.membership.closes(&left.membership);
         for earlier in &mut self.branches {
