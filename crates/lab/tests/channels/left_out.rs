@@ -515,9 +515,11 @@ fn a_newcomer_who_has_regrouped_is_not_heard_in_the_call_that_seats_it_afterward
         // The new call is frozen, so no vote takes peer 1 back.
         site.join_channel("2", MED, WithCompany).becomes_call_of("1,2", 2_000).make("2", "kill");
         site.make("0", "resume");
-        for _ in 0..30 {
-            assert!(!site.advance(100).hears(0, 1));
+        let mut was_seated = false;
+        for _ in 0..300 {
+            assert!(!site.advance(10).hears(0, 1), "it is heard");
+            was_seated |= site.members(0) == [0, 1];
         }
-        assert_eq!(site.members(0), [0, 1]);
+        assert!(was_seated, "the request was never granted");
     });
 }
