@@ -129,6 +129,7 @@ pub(crate) struct Memory {
     pub written_in: Option<(CallId, ViewNumber)>,
     pub moment: Option<(CallId, Moment)>,
     /// Those who have shown a text that they could not save, and whether their people have read it.
+    /// Of our cancel: those who have learnt of it in another call.
     pub shown: BTreeMap<DeviceId, bool>,
     pub is_on_map: bool,
 }
@@ -407,6 +408,7 @@ impl Board {
                 }
                 Body::End => {
                     !held.owed().is_empty()
+                        && held.marks.memory.shown.is_empty()
                         && held.note.ends.first().is_some_and(is_alert)
                         && !self.all().any(has_told)
                 }

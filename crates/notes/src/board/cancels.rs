@@ -47,6 +47,25 @@ impl Board {
         self.cancel_of(note.id()).is_some() || later.all(|it| shows.contains(&it.note.id()))
     }
 
+    /// Notes which of our cancels of other calls a member of this one has, as it knows these `prints` of
+    /// its lore. It is still owed them, since nothing says that it has saved them.
+    pub(crate) fn note_carried(
+        &mut self,
+        now: Time,
+        origin: Origin,
+        device: DeviceId,
+        prints: &BTreeSet<NoteId>,
+    ) {
+        let is_known =
+            |id: &NoteId| self.cancel_of(*id).is_some_and(|it| prints.contains(&it.print()));
+        let ends = self.all().filter(|it| it.note.author == self.me && it.note.body == Body::End);
+        let ends = ends.filter(|it| it.note.origin != origin && it.owed().contains(&device));
+        let known = ends.filter(|it| it.note.ends.iter().all(is_known));
+        for id in Vec::from_iter(known.map(|it| it.note.id())) {
+            self.mark(now, id, |marks| _ = marks.memory.shown.entry(device).or_default());
+        }
+    }
+
     /// Puts each of our cancels into the lore of any call that seats somebody who lacks it, and whom
     /// its own call does not.
     pub(super) fn carry_cancels(&mut self) {

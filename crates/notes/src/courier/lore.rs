@@ -94,10 +94,11 @@ impl Courier {
         Word::Learnt(prints, sum(cx))
     }
 
-    pub(super) fn take_learnt(&mut self, cx: &Scope, from: &Seat, some: &[NoteId], all: u64) {
+    pub(super) fn take_learnt(&mut self, cx: &mut Scope, from: &Seat, some: &[NoteId], all: u64) {
         let (is_same, ours) = (all == sum(cx), cx.board.facts(cx.origin).map(Fact::print));
         let prints = &mut self.contact(from).knowledge.prints;
         *prints = ours.filter(|it| is_same || some.contains(it) || prints.contains(it)).collect();
+        cx.board.note_carried(cx.now, cx.origin, from.device, prints);
     }
 }
 

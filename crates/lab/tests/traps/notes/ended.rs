@@ -74,7 +74,9 @@ fn a_cancel_reaches_a_holder_in_a_later_call() {
         site.operate(0, |peer, now| {
             peer.write_outside(first, 0, |board, by| board.withdraw(now, by, &Body::ALERT)).unwrap()
         });
+        let unsent = |site: &mut Incident| site.operate(0, |peer, _| peer.board().unsent().count());
+        assert_eq!(unsent(&mut site), 1);
         is_early.then(|| meet(&mut site));
-        site.within(2_000, |site| !stands(site));
+        site.within(2_000, |site| !stands(site) && unsent(site) == 0);
     }
 }
