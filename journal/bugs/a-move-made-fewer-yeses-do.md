@@ -22,4 +22,4 @@ Whoever comes from a rump asks whether the other side has kept the same question
 
 **Cost.** After a regroup that leaves somebody behind, earlier answers count 5 s later. One more message, which only a merge with an open vote sends.
 
-**Not covered.** A merge that stands half done for over 5 s, as while its people are asked about a bar, looks like a shorter list.
+**Not covered.** If only some of a call reach the other for over 5 s, that looks like a shorter list, as it would after a drop. A merge that waits for an answer about a bar does not, in `half_expel_nobody_while_a_merge_waits_for_an_answer`: all scout.

@@ -65,3 +65,19 @@ fn nor_somebody_who_has_rejoined_the_few_since_their_closing() {
     let lost = call.advance(4_000).status(0).unwrap().view.unwrap();
     assert!(lost.absent.len() == 1 && lost.absent[0].dropped, "{:?}", lost.absent);
 }
+
+/// All who were there at the closing lose their disks, one after another.
+#[test]
+fn nor_once_the_signers_of_the_closing_have_lost_their_disks() {
+    let (mut call, ticket) = after_a_hang_up_among_a_few();
+    call.split(&["0-3,6", "4,5"]).join("6", &ticket).becomes_call_of("0-3,6", 5_000);
+    call.advance(1_000).make("6", "kill").advance(4_000).restart("0-3", "intact").advance(5_000);
+    for (peer, host) in [("0", 1), ("1", 0), ("2", 0), ("3", 0)] {
+        let ticket = call.invite(host);
+        call.restart(peer, "empty").join(peer, &ticket).advance(3_000);
+    }
+    call.heal().becomes_call_of("0-5", 20_000).advance(4_000).restart("6", "intact");
+    muster_known::issue("A merge can misplace a hang-up", "is cut off", || {
+        assert!(call.advance(20_000).is_call_of("0-6"), "it is cut off");
+    });
+}

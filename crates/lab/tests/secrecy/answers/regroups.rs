@@ -143,3 +143,17 @@ fn the_yeses_count_in_a_regroup_that_most_have_followed() {
     call.split(&["0-2,4", "3", "5"]).advance(4_000).command(4, Peer::regroup).unwrap();
     assert_eq!(call.advance(10_000).status(4).unwrap().view.unwrap().barred.len(), 1);
 }
+
+/// Three of six would expel peer 5. The other half has expelled peer 6, who is off, so its scouts wait for an answer.
+#[test]
+fn half_expel_nobody_while_a_merge_waits_for_an_answer() {
+    let mut call = call_of(7, 7);
+    call.make("6", "kill").advance(4_000).restart("0-5", "intact").advance(5_000);
+    move_to_expel(&mut call, 0, 5);
+    call.vote("1,2", true).advance(1_000).split(&["0-2", "3-5"]).advance(4_000);
+    (0..6).for_each(|peer| _ = call.advance(400).command(peer, Peer::regroup).unwrap());
+    move_to_expel(call.advance(20_000), 3, 6);
+    rank_last(call.vote("4,5", true).advance(1_000), "3-5").heal().advance(30_000);
+    let subject = call.device(5);
+    assert!(!call.status(0).unwrap().view.unwrap().barred.contains(&subject), "it is expelled");
+}
