@@ -314,3 +314,21 @@ fn a_message_fails_if_words_went_to_nobody_before_a_newcomer_heard_the_rest() {
     let _dees = dee.join(&ticket);
     message.fails(12, "unreachable");
 }
+
+#[test]
+fn a_short_loss_is_found_though_the_listener_restarts_before_it_is_asked() {
+    apart(|| {
+        muster_known::issue("A short outage goes untold", "left: 0", || {
+            // Load can delay the restart until the listener has been asked.
+            for _ in 0..4 {
+                a_short_loss_fails_the_message(3, |ann, bob, bobs| {
+                    std::thread::sleep(std::time::Duration::from_millis(1_100));
+                    drop(bobs);
+                    eventually(|| (listener_count(ann) == 0).then_some(()));
+                    bob.start(&["join"])
+                });
+                system("nft delete table ip cut");
+            }
+        });
+    });
+}
