@@ -33,3 +33,11 @@ pub fn plug(n: u8) {
          && ip address add 10.9.{n}.1/24 dev lan{n}"
     ));
 }
+
+/// Loses all datagrams for 0.8 s from now. The kernel times it, so that no load stretches it.
+pub fn blip() {
+    system(
+        "nft 'table ip cut { set out { type inet_proto; flags timeout; elements = { udp timeout 800ms }; }; \
+         chain c { type filter hook input priority 0; ip protocol @out drop; }; }'",
+    );
+}

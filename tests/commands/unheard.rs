@@ -5,11 +5,12 @@ use std::net::UdpSocket;
 use std::process::Stdio;
 use std::sync::mpsc;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
+use crate::apart::{apart, blip};
 use crate::page::{Page, scene};
 use crate::sound::{peer, save_tune};
 use crate::support::{Device, Process, enrolled, eventually};
@@ -150,4 +151,23 @@ fn a_gateways_message_is_said_to_another_only_if_that_one_airs_it() {
         save_tune(&tune);
         assert_eq!(one.run(&["say", tune.to_str().unwrap()]).exit(), status);
     }
+}
+
+#[test]
+fn a_listener_who_tells_of_an_old_loss_still_counts() {
+    apart(|| {
+        let ([ann, _bob], _processes) = talking();
+        blip();
+        // He is asked 11 s into the press.
+        sleep(Duration::from_secs(6));
+        let (began, mut heard_at) = (Instant::now(), Instant::now());
+        while began.elapsed() < Duration::from_secs(7) {
+            let asked_at = Instant::now();
+            match ann.ask(&["status"])["calls"][0]["heard_by"] == 0 {
+                true => assert!(asked_at - heard_at < Duration::from_millis(1_500), "nobody hears"),
+                false => heard_at = Instant::now(),
+            }
+            sleep(Duration::from_millis(50));
+        }
+    });
 }

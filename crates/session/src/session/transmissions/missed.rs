@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_node::{
-    Body, CallId, CallStatus, Context, DeviceId, Frame, Incarnation, Kind, Origin, Time,
+    Body, CallId, CallStatus, Context, DeviceId, FRAME_PERIOD, Frame, Incarnation, Kind, Origin,
+    Time,
 };
 
 use super::unplayed::TOLD_EVERY;
@@ -23,6 +24,8 @@ const HINDSIGHT: Duration = Duration::from_millis(1_500);
 pub const SETTLED: Duration = Duration::from_secs(2);
 /// A gateway that has not said for so long that talk waits has aired it. Had it gone, it would be missed by now.
 const AIRED: Duration = Duration::from_secs(3);
+/// A loss of older words says nothing of who hears now. Listeners are asked only about those.
+const PRESENT: Duration = Duration::from_millis(900);
 /// In a large call they are asked in turns, for so long.
 pub const ASKED_FOR: Duration = Duration::from_secs(5);
 
@@ -35,7 +38,7 @@ pub(in crate::session) struct Reach {
     missed: BTreeMap<DeviceId, bool>,
     /// When each gateway last said that it has yet to air it.
     waits_at: BTreeMap<DeviceId, Time>,
-    /// When each listener last said that it has lost some.
+    /// When each listener last said that it is losing it.
     lost_at: BTreeMap<DeviceId, Time>,
     /// The first look, and the last.
     since: Option<Time>,
@@ -79,8 +82,7 @@ impl Reach {
         self.expected.retain(|it, _| !is_excused(it) || self.waits_at.contains_key(it));
     }
 
-    fn handle_lost(&mut self, now: Time, device: DeviceId) {
-        self.lost_at.insert(device, now);
+    fn handle_lost(&mut self, device: DeviceId) {
         self.missed.extend(self.expected.contains_key(&device).then_some((device, true)));
     }
 
@@ -222,7 +224,12 @@ impl Session {
                 }
                 for (device, frame) in lost.iter().flatten() {
                     if it.clip.numbers().any(|it| it == *frame) {
-                        reach.handle_lost(cx.now, *device);
+                        reach.handle_lost(*device);
+                        let after =
+                            it.clip.numbers().last().map_or(0, |it| it.saturating_sub(*frame));
+                        if FRAME_PERIOD * after + (cx.now - it.last) < PRESENT {
+                            reach.lost_at.insert(*device, cx.now);
+                        }
                     }
                 }
                 let waiting =
