@@ -12,3 +12,6 @@
 
 **The second test then failed 8 of 30 runs under load.** The gateway was back, in a successor, between two looks at the listeners, so none found it missing. The loss is now noted as the message pauses.
 The trace also showed that word of the wait was forgotten after 2 s, and a dead gateway missed after 1.8 s. It is now kept for 3 s, so a `say` that depends on a gateway ends a second later.
+
+**A second tester found it half mended.** The only listener lost 0.9 s and stayed, and a newcomer heard the rest: 0. A newcomer is now excused only from a part that somebody else has got.
+`a_short_loss_is_found_though_a_newcomer_hears_the_rest` failed before.

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use serde_json::json;
 
-use crate::apart::{apart, system};
+use crate::apart::{apart, blip, system};
 use crate::bad_disk::{BadDisk, Fault};
 use crate::sound::{TUNE, pcm, peer, recorded_notes, save_tune, tune};
 use crate::support::{Device, Process, eventually};
@@ -263,11 +263,7 @@ fn a_short_loss_fails_the_message(
     let mut message = begin_to_say(&ann, &[]);
     message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(times)).unwrap();
     eventually(|| (frames_heard(&bob) > 10).then_some(()));
-    // The kernel times it, so that no load stretches it into an outage that is repeated.
-    system(
-        "nft 'table ip cut { set out { type inet_proto; flags timeout; elements = { udp timeout 800ms }; }; \
-         chain c { type filter hook input priority 0; ip protocol @out drop; }; }'",
-    );
+    blip();
     let _kept = more(&ann, &bob, bobs);
     message.fails(12, "unreachable");
 }
@@ -329,6 +325,19 @@ fn a_short_loss_is_found_though_the_listener_restarts_before_it_is_asked() {
                 });
                 system("nft delete table ip cut");
             }
+        });
+    });
+}
+
+#[test]
+fn a_short_loss_is_found_though_a_newcomer_hears_the_rest() {
+    apart(|| {
+        let (cat, mut cats) = (Device::new("Cat"), None);
+        a_short_loss_fails_the_message(6, |ann, bob, bobs| {
+            let before = frames_heard(bob);
+            eventually(|| (frames_heard(bob) > before + 100).then_some(()));
+            cats = Some(cat.join(&ann.invite(&[])));
+            bobs
         });
     });
 }

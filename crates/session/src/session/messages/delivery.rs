@@ -27,12 +27,25 @@ struct Run {
     reach: Reach,
     /// The first at which each listener may have lost words.
     lost: BTreeMap<DeviceId, u32>,
+    /// Those who counted as listeners while it went out.
+    listeners: BTreeSet<DeviceId>,
     /// Those who were seated only after it.
     newcomers: BTreeSet<DeviceId>,
     is_over: bool,
     /// Its end has gone out again, so whoever is missed from then on has lost none of it.
     is_repeated: bool,
     is_settled: bool,
+}
+
+impl Run {
+    /// A newcomer is owed none of it, but somebody must have got it. One who hangs up is missed at its end.
+    fn is_whole_for(&self, listener: &DeviceId) -> bool {
+        if !self.newcomers.contains(listener) {
+            return !self.lost.contains_key(listener);
+        }
+        let has_got = |it| self.lost.get(it).is_none_or(|first| first + 1 >= self.frames.end);
+        self.listeners.is_empty() || self.listeners.iter().any(has_got)
+    }
 }
 
 impl Delivery {
@@ -79,7 +92,8 @@ impl Delivery {
         let is_new = |it: &DeviceId| new.contains(it);
         self.pause();
         self.listeners.retain(|it| !is_new(it));
-        for Run { reach, lost, newcomers, .. } in &mut self.runs {
+        for Run { reach, lost, listeners, newcomers, .. } in &mut self.runs {
+            listeners.retain(|it| !is_new(it));
             newcomers.extend(&new);
             reach.excuse(is_new);
             lost.retain(|it, _| !is_new(it));
@@ -121,7 +135,10 @@ impl Delivery {
         if !self.runs.is_empty() {
             let listeners = BTreeSet::from_iter(cx.peer.listeners(cx.now, call).into_keys());
             self.listeners.extend(&listeners);
-            if !listeners.is_empty() && self.runs.last().is_some_and(|it| !it.is_over) {
+            if let Some(run) =
+                self.runs.last_mut().filter(|it| !it.is_over && !listeners.is_empty())
+            {
+                run.listeners.extend(&listeners);
                 self.latest = listeners;
             }
         }
@@ -129,8 +146,7 @@ impl Delivery {
 
     /// Whether `listener` has got all that has gone out. None while it has yet to air some.
     pub fn has_reached(&self, listener: &DeviceId) -> Option<bool> {
-        let has_got = |it: &Run| !it.lost.contains_key(listener) || it.newcomers.contains(listener);
-        let is_whole = !self.has_gap && self.runs.iter().all(has_got);
+        let is_whole = !self.has_gap && self.runs.iter().all(|it| it.is_whole_for(listener));
         let waits = self.runs.iter().any(|it| it.reach.waits_at(listener));
         (!(is_whole && waits)).then_some(is_whole)
     }
