@@ -11,3 +11,6 @@
 **Test.** `sound_that_a_stall_has_held_back_is_as_old_as_it_is` and `a_faint_talker_is_not_dropped_as_silence_after_a_stall`. Both failed before.
 
 **Cost.** If a sender's timestamps stand still through a pause, and it then sends in a burst, somebody who joined in the pause misses that much, as with a pipe. A backlog that drains at under three times its rate looks new until 160 ms have piled up.
+
+**A second tester found a regression.** If somebody had joined during the stall, all the others lost its first 0.3 s. The silence that leads a transmission in was dated as new, and old frames that follow new ones are dropped for that long.
+A lead-in now has the date of what it leads in: `the_lead_in_of_sound_that_was_held_back_is_as_old_as_that`, which was not run without the fix.

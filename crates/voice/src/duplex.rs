@@ -262,6 +262,8 @@ impl Duplex {
         self.to_send = self.to_send.saturating_sub(1);
         self.note_state();
         let (captured, block) = due.unwrap_or((captured, SILENCE));
+        // Old sound that follows new loses its first frames, so its lead-in is as old as itself.
+        let captured = self.delayed.iter().map(|(at, _)| *at).fold(captured, Time::min);
         (captured, if is_sent { block } else { SILENCE }, is_sent)
     }
 

@@ -158,3 +158,14 @@ fn a_stall_is_not_taken_for_a_clear_frequency() {
         assert!(now < 100 || duplex.wants_key() == (now >= 349), "{now}");
     }
 }
+
+#[test]
+fn the_lead_in_of_sound_that_was_held_back_is_as_old_as_that() {
+    let mut duplex = Duplex::new(ms(300), ms(10_000));
+    let heard = (500..600).map(|now| {
+        let given = if now < 550 { (at(now * 10), [0.0; BLOCK]) } else { (at(now), word(now)) };
+        duplex.hear(at(now * 10), (given.0, &given.1), None)
+    });
+    let dates = Vec::from_iter(heard.filter(|it| it.2).map(|it| it.0));
+    assert!(dates.len() == 50 && dates.iter().all(|it| *it < at(1_000)), "{dates:?}");
+}
