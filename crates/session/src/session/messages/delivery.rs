@@ -131,6 +131,11 @@ impl Delivery {
                     lost.entry(device).or_insert(at);
                 }
             }
+            // One who hangs up stops listening a moment before it is known to have left.
+            let has_left = |it: &_| {
+                people.view().is_some_and(|view| view.seat(it).is_none() && !view.dropped(it))
+            };
+            lost.retain(|it, first| !has_left(it) || *first + 1 < frames.end);
         }
         if !self.runs.is_empty() {
             let listeners = BTreeSet::from_iter(cx.peer.listeners(cx.now, call).into_keys());
