@@ -7,7 +7,13 @@
 **Cause.** Each plays the other, 3 dB lower.
 
 **Why it is not mended.** A peer cannot tell a radio from a program, and programs talk with each other through those pipes, so neither can be left out.
-Any fixed loss has a gain that beats it. A loss that grows while both send would also silence two programs that both send all the time. None of these was built.
+Any fixed loss has a gain that beats it. A loss that grows while both send would also silence two programs that both send all the time.
 `muster gateway` knows that it has a radio, and does not loop.
+
+**An attempt, which failed.** A piped peer turned another's talk down for 2 s, once that had lasted for 5 s: a loop should die in the dip, and a program be heard again after it.
+With dips of 10, 20 and 30 dB, and with full silence, the marked test still went round to its end, in two runs each. That is not traced. Probably the test's radios hold over 2 s of sound, and a dip must outlast the way round.
+A longer one would take whole sentences from programs that are used as the manual says, so it was given up.
+
+**Not built.** Short gaps at random times, whose return would prove a loop. And leaving other pipes out unless an option is given, which would silence today's programs.
 
 **Test.** `two_peers_on_bare_pipes_do_not_loop_through_radios_that_amplify`, marked.

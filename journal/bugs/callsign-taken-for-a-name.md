@@ -32,3 +32,5 @@ A tester (a model) then had MIKE issued from a latecomers' roster, while Mike Ro
 
 **Still open** for pairs from before 0.6.0, and those of two offices that have not exchanged a backup. A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
 is the same as if the word were only a name. Only giving up rings by one word would end that. `a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name` is marked.
+
+Taking a word in capitals only as a callsign was weighed, and not built. It would pass that test, but `ring charlie` would still ring the namesake, and Caps Lock would keep anybody from being rung by name.
