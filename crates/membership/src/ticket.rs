@@ -242,6 +242,10 @@ impl Giver {
         self.ticket == Self::NOBODY.ticket
     }
 
+    pub fn is_open_in(&self, view: &View) -> bool {
+        view.tickets.contains(&self.ticket)
+    }
+
     pub fn is(&self, device: &DeviceId) -> bool {
         mark(&self.ticket, device) == self.mark
     }

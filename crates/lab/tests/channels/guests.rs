@@ -195,3 +195,14 @@ fn nor_does_it_with_a_guest_who_has_joined_the_regroup() {
         site.becomes_call_of("0,1,3-6", 10_000);
     });
 }
+
+#[test]
+fn a_covered_guest_is_cleared_where_it_sits_by_an_open_ticket_and_not_by_a_cancelled_one() {
+    let mut site = next_shift(1);
+    let cancelled = site.advance(1_000).invite(3);
+    site.command(3, Peer::cancel_tickets).unwrap();
+    holder_returns(invite(&mut site, 2, 5), &[], &[5]);
+    holder_returns(site.join("5", &cancelled), &[], &[5]);
+    holder_returns(site.restart("5", "intact"), &[], &[5]);
+    holder_returns(invite(&mut site, 3, 5), &[5], &[]);
+}

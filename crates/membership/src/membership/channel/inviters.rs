@@ -37,6 +37,7 @@ impl Membership {
         if !self.is_guest() {
             return;
         }
+        self.weigh_new_ticket(view);
         let (giver, own) = (self.own_giver(), &self.barring.hosts.own);
         if own.line.as_ref().is_none_or(|it| it.giver != giver) {
             let saved = self.invited(&self.me.0).filter(|it| it.giver == giver).cloned();
@@ -54,6 +55,21 @@ impl Membership {
             for asker in std::mem::take(&mut own.askers) {
                 self.send(now, net, asker, Message::Papers(Papers::GuestOf(line.clone())));
             }
+        }
+    }
+
+    /// No door tests a ticket that a member is given, and nobody asks that member again. So it counts
+    /// only if it is open, and then all are told.
+    fn weigh_new_ticket(&mut self, view: &View) {
+        let (given, own) = (self.own_giver(), &mut self.barring.hosts.own);
+        let Some(old) = own.line.as_ref().map(|it| it.giver).filter(|it| *it != given) else {
+            return;
+        };
+        match given.is_open_in(view) {
+            true => own
+                .askers
+                .extend(view.seats.iter().map(|it| it.incarnation).filter(|it| *it != self.me.1)),
+            false => self.tickets.inviter = Some(old),
         }
     }
 
