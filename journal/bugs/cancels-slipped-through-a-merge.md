@@ -17,6 +17,8 @@ An innocent newcomer's own guest needs no rule. The guide repeats its word, and 
 **Cost.** So a restarted newcomer can be stranded, if the winner's cancel came before its seat and its call lists another such device. So can one whose own newcomer host has hung up. Each needs a new ticket.
 A merge that repeats a cancel sends one more message to each member.
 
-**What remains.** If those who cancelled are the ones who move, they are seated beside whoever used the ticket in the winner. The last test of that file is marked.
-To have them fetch the other call would mend that between two regroups of which theirs is the larger. It cannot serve otherwise: the original never gives way, and the few's bars would bind the rest. It was not tried.
+**When the cancellers move.** They were seated beside whoever had used the ticket in the winner. Now they fetch the other call instead, if it has that ticket open, has a newcomer, and fewer of their old list than they are (`overruling.rs`).
+A marked form of its test failed before.
+
+**What remains.** That cannot serve against the original, which never gives way, or a larger call, which the bars of the few would then bind. `nor_do_they_follow_more` is marked.
 By reading, a cancel that a channel's device repeats from an earlier call is still dated from the repeat.

@@ -179,22 +179,38 @@ fn the_founder_of_a_call_that_fetches_another_takes_its_newcomer_along() {
     });
 }
 
-/// The order of the ids picks which of the two regroups gives way.
+/// The order of the ids picks which of the two regroups goes first.
 #[test]
-fn those_who_have_cancelled_a_ticket_are_not_moved_in_beside_whoever_has_used_it_since() {
-    let hears = |seed| {
-        let mut call = Incident::by_hand_with(7, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
-        gather(&mut call, 6, false);
-        let ticket = call.advance(1_000).invite(3);
-        call.split(&["0-2", "3-5", "6"]).make("5", "kill").advance(5_000);
-        (0..5).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
-        cancel(call.advance(1_000), 0).split(&["0-2", "3-6"]).join("6", &ticket);
-        call.within(5_000, |it| it.members(3).contains(&6));
-        assert!(merged(call.advance(1_000)) >= 5, "they have not merged");
-        call.last_played_if_any(6, 0).is_some()
-    };
-    let leaks = Vec::from_iter((0..6).filter(|&seed| hears(seed)));
+fn those_who_have_cancelled_a_ticket_follow_no_fewer_who_have_seated_somebody_on_it_since() {
+    for_seeds(0..6, |seed| {
+        for (is_cancelled_first, members) in [(false, 6), (true, 5)] {
+            let settings = format!("seed = {seed}\nnetwork.delay_ms = 10");
+            let mut call = Incident::by_hand_with(7, &settings);
+            gather(&mut call, 6, false);
+            let ticket = call.advance(1_000).invite(3);
+            call.split(&["0-2", "3-6"]).make("5", "kill").advance(5_000);
+            (0..5).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+            for is_cancel in [is_cancelled_first, !is_cancelled_first] {
+                match is_cancel {
+                    true => cancel(call.advance(1_000), 0),
+                    false => call.join("6", &ticket).advance(3_000),
+                };
+            }
+            assert!(call.members(3).contains(&6));
+            assert_eq!(merged(&mut call), members);
+            assert_eq!(call.last_played_if_any(6, 0).is_none(), is_cancelled_first);
+        }
+    });
+}
+
+/// The original never gives way.
+#[test]
+fn nor_do_they_follow_more() {
+    let (mut call, _) = regrouped();
+    let ticket = call.invite(0);
+    cancel(&mut call, 3).split(&["0-2,5", "3,4"]).join("5", &ticket);
+    assert!(merged(call.becomes_call_of("0-2,5", 3_000)) >= 5, "they have not merged");
     muster_known::issue("A cancel can come to nothing at a merge", "it hears", || {
-        assert!(leaks.is_empty(), "it hears them on seeds {leaks:?}");
+        assert!(!call.hears(5, 3), "it hears them");
     });
 }
