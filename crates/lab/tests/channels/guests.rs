@@ -206,3 +206,18 @@ fn a_covered_guest_is_cleared_where_it_sits_by_an_open_ticket_and_not_by_a_cance
     holder_returns(site.restart("5", "intact"), &[], &[5]);
     holder_returns(invite(&mut site, 3, 5), &[5], &[]);
 }
+
+/// Those who vote the bar cannot tell whether the other side's guest came before it or after.
+#[test]
+fn nor_one_from_between_the_split_and_the_bar() {
+    let mut site = shift(1);
+    gather(&mut site, "0-4");
+    invite(site.split(&["0,1", "2-5"]).advance(6_000), 2, 5).command(0, Peer::regroup).unwrap();
+    follow(&mut site, 1);
+    expel(site.advance(2_000), &[0, 1], 2);
+    site.heal().advance(10_000).vote("3-5", true).advance(10_000);
+    assert!(site.hears(3, 0) && site.hears(5, 3));
+    muster_known::issue("A guest can be shut out wrongly", "does not hear", || {
+        assert!(site.hears(5, 0), "the guest does not hear");
+    });
+}
