@@ -14,7 +14,7 @@
 
 ## Still open: the log says that a scout left
 
-A view does not tell its leave from a hang-up. A second signed act, `StepOut`, was tried for a seat that is not the person's. The scout then no longer "left", but the test's control failed: a real hang-up had no `left` either. That was not traced, and the change was not kept. There is no marked test.
+A view does not tell its leave from a hang-up. A second signed act, `StepOut`, was tried for a seat that is not the person's. The scout then no longer "left", but the test's control failed: a real hang-up had no `left` either. The change was not kept. `the_chain_tells_a_scout_that_gave_up_from_a_hang_up` shows the bug.
 
 ## Later: a hang-up and then a closing
 

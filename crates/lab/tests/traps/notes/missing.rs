@@ -35,8 +35,8 @@ fn both_sides_of_a_merge_miss_the_lost_of_each_until_they_come_back() {
     }
 }
 
-#[test]
-fn a_scout_who_gives_up_its_seat_is_missing_and_has_not_hung_up() {
+/// Peer 3 has tried the call of 0 to 2, and has gone back to 4.
+fn after_a_scout_has_given_up() -> Incident {
     let mut call = Incident::by_hand(5);
     let ticket = call.start(0, false);
     call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["0-2", "3-4"]).advance(4_000);
@@ -49,7 +49,38 @@ fn a_scout_who_gives_up_its_seat_is_missing_and_has_not_hung_up() {
     call.split(&["0-3", "4"]).advance(20_000);
     let (scout, view) = (call.device(3), call.status(0).unwrap().view.unwrap());
     assert!(view.seat(&scout).is_none(), "the scene needs it gone");
-    assert_eq!(missed(&mut call, 0, [3]), [true]);
+    call
+}
+
+#[test]
+fn a_scout_who_gives_up_its_seat_is_missing_and_has_not_hung_up() {
+    assert_eq!(missed(&mut after_a_scout_has_given_up(), 0, [3]), [true]);
+}
+
+#[test]
+fn the_chain_tells_a_scout_that_gave_up_from_a_hang_up() {
+    let mut call = after_a_scout_has_given_up();
+    let (scout, leaver) = (call.device(3), call.device(2));
+    let mut left = Vec::new();
+    call.command(2, Peer::leave).unwrap();
+    for (_, event) in call.advance(3_000).take_events() {
+        if let muster_node::Event::Committed(passage) = event {
+            let last = passage.previous().map(|it| &**it);
+            let link = passage.links(last)[0].encode();
+            let fates = muster_node::ChainLink::follow(last, &link, true).unwrap().fates;
+            left.extend(
+                fates.into_iter().filter(|it| it.1 == muster_node::Fate::Left).map(|it| it.0),
+            );
+        }
+    }
+    assert!(left.contains(&leaver), "a hang-up is not in the chain");
+    muster_known::issue(
+        "The log can say that somebody left who did not",
+        "the scout has left",
+        || {
+            assert!(!left.contains(&scout), "the scout has left");
+        },
+    );
 }
 
 #[test]
