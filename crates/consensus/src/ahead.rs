@@ -10,7 +10,7 @@
 use muster_base::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Accepted, Acceptor, Act, Change, Step, View, Warranted};
+use crate::{Accepted, Acceptor, Change, Step, View, Warranted};
 
 /// A vote is cast so many views ahead at most.
 pub const MAX_AHEAD: usize = 2;
@@ -83,7 +83,7 @@ impl Ahead {
     pub fn allows(open: &[(&View, &Step)], changes: &[Change]) -> bool {
         let changes_one_seat = |change: &Change| match change {
             Change::Seat(..) | Change::Ahead => true,
-            Change::Act(signed) => matches!(signed.act, Act::Leave(_)),
+            Change::Act(signed) => signed.act.gives_up_seat(),
             Change::Drop(_) | Change::Expel(_) => false,
         };
         // The oldest may be decided first, and the limits must then hold from the next.

@@ -136,6 +136,15 @@ pub enum Act {
     Head(ViewNumber, Option<Heading>),
     /// Those at these places among this view's dropped have hung up in a relative, and need a ticket.
     Strike(ViewNumber, crate::Seats),
+    /// The same as a leave, but nobody has hung up: the person is in a relative.
+    StepOut(ViewNumber),
+}
+
+impl Act {
+    /// Whether its signer goes.
+    pub fn gives_up_seat(&self) -> bool {
+        matches!(self, Self::Leave(_) | Self::StepOut(_))
+    }
 }
 
 /// An act, signed by the member.
@@ -161,7 +170,7 @@ impl SignedAct {
     /// Whether it would change `view`.
     pub fn applies(&self, view: &View) -> bool {
         view.seat(&self.device).is_some_and(|seat| match self.act {
-            Act::Leave(since) => seat.since == since,
+            Act::Leave(since) | Act::StepOut(since) => seat.since == since,
             Act::CancelTickets(ticket) => view.tickets.contains(&ticket),
             Act::Strike(basis, _) => basis == view.number,
             Act::Head(basis, heading) => {

@@ -132,7 +132,7 @@ impl Change {
     pub fn subjects(&self, view: &View) -> Vec<DeviceId> {
         match self {
             Change::Seat(request, _) => vec![request.claim.device],
-            Change::Act(SignedAct { device, act: Act::Leave(_), .. }) => vec![*device],
+            Change::Act(SignedAct { device, act, .. }) if act.gives_up_seat() => vec![*device],
             Change::Act(_) | Change::Ahead => vec![],
             Change::Drop(silence) => silence.dropped(view),
             Change::Expel(mandate) => vec![mandate.question.subject],
@@ -175,7 +175,7 @@ impl Change {
                         (next.course.since, next.course.heading) = (next.number, heading)
                     }
                     Act::Strike(_, places) => strike(view, next, places),
-                    Act::Leave(_) | Act::CancelTickets(_) => {}
+                    Act::Leave(_) | Act::StepOut(_) | Act::CancelTickets(_) => {}
                 }
             }
             Change::Drop(silence) => {

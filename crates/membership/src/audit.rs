@@ -51,6 +51,8 @@ pub enum Fate {
     Returned,
     /// It hung up.
     Left,
+    /// It gave up a seat that it held while its person was in a relative.
+    SteppedOut,
     /// A majority could not reach it.
     Dropped,
     /// A majority barred it.
@@ -143,6 +145,7 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
         Change::Seat(request, _) if known(&request.claim.device) => (Fate::Returned, None),
         Change::Seat(_, mandate) => (Fate::Joined, mandate.as_ref()),
         Change::Act(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
+        Change::Act(SignedAct { act: Act::StepOut(_), .. }) => (Fate::SteppedOut, None),
         Change::Act(_) | Change::Ahead => return Vec::new(),
         Change::Drop(_) => (Fate::Dropped, None),
         Change::Expel(mandate) => (Fate::Expelled(mandate.question.cause), Some(mandate)),

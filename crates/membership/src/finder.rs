@@ -27,6 +27,8 @@ pub(crate) struct Finder {
     pub lookout: Lookout,
     /// This is not the person's own branch, which looks for the whole call.
     pub is_idle: bool,
+    /// We give up our seat here while the person is in a relative.
+    pub steps_out: bool,
     /// Until when packets that waited through a sleep may make it seem that we have a quorum.
     rests_until: Time,
     /// Where a relative's knock, or else a datagram that we could not open, came from.

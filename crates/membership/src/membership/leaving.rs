@@ -56,8 +56,10 @@ impl Membership {
         }
     }
 
-    /// Gives up a call that the person never got into. False if that was done already.
-    pub fn withdraw(&mut self, now: Time) -> bool {
+    /// Gives up a call that the person never got into, and says so if they are `elsewhere`, in a relative.
+    /// False if that was done already.
+    pub fn withdraw(&mut self, now: Time, elsewhere: bool) -> bool {
+        self.finder.steps_out = elsewhere;
         match self.intent {
             Intent::In if !self.presence.is_quorate() => {
                 self.set_intent(Intent::Withdrawing { since: now })
@@ -119,6 +121,7 @@ impl Membership {
 
     pub(super) fn set_intent(&mut self, intent: Intent) {
         (self.intent, self.leave_dropped_at, self.stirred) = (intent, None, true);
+        self.finder.steps_out &= !intent.is_in();
         self.telling.heed(None);
         self.notes.leaving = !intent.wants_in();
         if let Some(post) = self.post.as_mut().filter(|_| !intent.wants_in()) {
@@ -207,7 +210,12 @@ impl Membership {
             }
             (_, Some(_)) if self.is_stranger() => {}
             (_, Some(seat)) => {
-                self.acts.sign(self.call, Act::Leave(seat.since), &self.who.identity)
+                // A second kind of act for one seat would only compete with the first.
+                let acts = [Act::Leave(seat.since), Act::StepOut(seat.since)];
+                if !self.acts.any(|it| acts.contains(it)) {
+                    let act = acts[usize::from(self.finder.steps_out)];
+                    self.acts.sign(self.call, act, &self.who.identity)
+                }
             }
             (Intent::Rejoining, None) => {
                 self.asks_anew = true;

@@ -125,8 +125,7 @@ impl Stretch {
 /// Whether `change` may record a hang-up of `device`. A strike does not say whose.
 fn may_see_off(change: &Change, device: &DeviceId) -> bool {
     let Change::Act(signed) = change else { return false };
-    matches!(signed.act, Act::Strike(..))
-        || matches!(signed.act, Act::Leave(_)) && signed.device == *device
+    matches!(signed.act, Act::Strike(..)) || signed.act.gives_up_seat() && signed.device == *device
 }
 
 impl Stage {

@@ -46,6 +46,8 @@ pub struct Outcome {
     pub cause: Option<Cause>,
     /// The link shows that devices could give their `yeses` without asking their people.
     pub is_upheld: bool,
+    /// It has given up its seat while its person was in a related call.
+    pub elsewhere: bool,
     pub yeses: Vec<DeviceId>,
 }
 
@@ -78,12 +80,12 @@ impl Auditor {
             let (event, cause) = match fate {
                 Fate::Joined => (Happening::Joined, None),
                 Fate::Returned => (Happening::Returned, None),
-                Fate::Left => (Happening::Left, None),
+                Fate::Left | Fate::SteppedOut => (Happening::Left, None),
                 Fate::Dropped => (Happening::Dropped, None),
                 Fate::Expelled(cause) => (Happening::Expelled, Some(cause)),
             };
             let is_upheld = cause.is_some_and(|cause| cause != Cause::Person);
-            Outcome { device, event, cause, is_upheld, yeses }
+            Outcome { device, event, cause, is_upheld, elsewhere: fate == Fate::SteppedOut, yeses }
         };
         let view = self.last.insert(view);
         Ok(LinkFacts {
@@ -121,7 +123,7 @@ impl Auditor {
                 frozen::Fate::Expelled | frozen::Fate::Upheld => Happening::Expelled,
             };
             let is_upheld = matches!(fate, frozen::Fate::Upheld);
-            Outcome { device, event, cause: None, is_upheld, yeses }
+            Outcome { device, event, cause: None, is_upheld, elsewhere: false, yeses }
         };
         let frozen::Finding { call, name, hash, seats, absent, barred, ancestors, voters, .. } =
             found;

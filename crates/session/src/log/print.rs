@@ -45,6 +45,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         Happening::Present => format!("In the call: {members}"),
         Happening::Joined => format!("{name} joined"),
         Happening::Returned => format!("{name} came back"),
+        Happening::Left if row.elsewhere => {
+            format!("{name} was in a related call, and gave up this seat")
+        }
         Happening::Left => format!("{name} left"),
         Happening::Dropped => format!("{name} was cut off, and dropped"),
         Happening::Expelled if row.cause == Some(Cause::Notice) => {
@@ -87,7 +90,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         what += &format!(": {}", printable(path));
     }
     if row.gap {
-        what += ". The log lacks some joins and leaves before this";
+        what += ". Views are missing before this, so perhaps the log lacks some joins and leaves";
     }
     if row.late {
         what = format!("(earlier) {what}");
@@ -145,6 +148,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
             if row.late { "late" } else { "" }.to_owned(),
             match has_unknown_cause(row) {
                 true => "unknown".to_owned(),
+                false if row.elsewhere => "elsewhere".to_owned(),
                 false => word(row.cause)?,
             },
             word(row.state)?,

@@ -27,6 +27,9 @@ pub struct Row {
     /// The log lacks views between its earlier rows and this list.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub gap: bool,
+    /// Whoever has left had not hung up, and was in a related call.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub elsewhere: bool,
     pub call: String,
     pub call_name: String,
     /// None for talk, which may span many views.
@@ -364,9 +367,10 @@ impl Story {
                 self.rows.push(Row { parent: Some(id.clone()), ..row });
             }
         }
-        for Outcome { device, event, cause, is_upheld, yeses } in outcomes {
+        for Outcome { device, event, cause, is_upheld, elsewhere, yeses } in outcomes {
             let (device, members) = (device.to_string(), self.names_of(&voters));
-            let mut row = Row { members, cause, ..self.about(line, event, device.clone()) };
+            let mut row =
+                Row { members, cause, elsewhere, ..self.about(line, event, device.clone()) };
             *if is_upheld { &mut row.upheld_by } else { &mut row.approved_by } =
                 self.names_of(&yeses);
             let notices_until = match cause {
@@ -494,6 +498,7 @@ impl Story {
                     | LogEntry::Spoke { late: true, .. }
             ) || line.entry.is_recovered(),
             gap: false,
+            elsewhere: false,
             call: line.call.clone(),
             call_name: self.name.clone(),
             view: self.chain.number(),

@@ -74,13 +74,7 @@ fn the_chain_tells_a_scout_that_gave_up_from_a_hang_up() {
         }
     }
     assert!(left.contains(&leaver), "a hang-up is not in the chain");
-    muster_known::issue(
-        "The log can say that somebody left who did not",
-        "the scout has left",
-        || {
-            assert!(!left.contains(&scout), "the scout has left");
-        },
-    );
+    assert!(!left.contains(&scout), "the scout has left");
 }
 
 #[test]

@@ -86,7 +86,10 @@ impl Call {
         let (successor, (since, from_view), leads) = match self.branches[at].role {
             _ if self.branches[at].is_over() => return false,
             Role::Own => return false,
-            Role::Tried(_) => return !is_sought && self.branches[at].membership.withdraw(now),
+            Role::Tried(_) => {
+                let is_elsewhere = self.own().is_some_and(|own| own.membership.wants_in());
+                return !is_sought && self.branches[at].membership.withdraw(now, is_elsewhere);
+            }
             Role::Left { successor, since, leads } => (successor, since, leads),
         };
         let is_free = crossing.is_none() && self.own().is_some_and(|own| own.id() == successor);
