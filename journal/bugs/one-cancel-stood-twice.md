@@ -14,4 +14,6 @@ Reading a log drops the cancels that are covered, and the form joins another log
 **Tests.** `one_cancel_of_an_alert_that_was_raised_again_is_one_row` was seen to fail. `two_cancels_that_were_both_missed_are_two_rows` is its control. The form has a unit test, which was not run without the fix.
 
 **Cost.** One more field in the log, and nothing on the wire. Screens and events still show cancelled, raised, cancelled within a moment, which ends in the true state.
-Two rows stay on a device that the first alert did not name, since no cancel is owed to it.
+
+**Still open.** Two rows stay on a device that the first alert did not name. A true cancel may never be sent to it, so dropping a row there could lose one.
+`one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert` is marked, and showed it in 6 of 6 runs.

@@ -20,7 +20,7 @@ A first attempt was given up because its control failed: a real hang-up had no `
 That attempt also chose the act by whether the branch is shown. Now the call says whether the person is elsewhere.
 
 `the_chain_tells_a_scout_that_gave_up_from_a_hang_up` was seen to fail. It reads the chain, and no test with real processes prints the row.
-The act is as long as a leave. A scout that restarts or whose branch is closed before the act is recorded signs a plain leave, as before. No test shows that.
+The act is as long as a leave. A scout that restarts or whose branch is closed before the act is recorded signs a plain leave, as before. `a_scout_that_restarts_has_not_hung_up` is marked for the first: the record does not say why the seat is being given up.
 
 ## Later: a hang-up and then a closing
 

@@ -100,3 +100,30 @@ fn a_press_that_nobody_could_hear_is_in_its_author_s_log() {
     story.sort();
     assert_eq!(story, ["press", "raised"]);
 }
+
+#[test]
+fn one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert() {
+    // Word of the cancel nearly always outruns the second alert.
+    muster_known::issue("The log can have a wrong row", "one cancel has two rows", || {
+        for _ in 0..10 {
+            let story = story_of_a_newcomer_who_misses_the_second_alert();
+            assert_eq!(story, ["raised", "raised", "cancelled"], "one cancel has two rows");
+        }
+    });
+}
+
+fn story_of_a_newcomer_who_misses_the_second_alert() -> Vec<String> {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let ([_anns, _bobs], [ann, _], cy) = (call_of(&devices), &devices, Device::new("Cy"));
+    ann.ask(&["alert"]);
+    let cys = cy.join(&ann.invite(&[]));
+    eventually(|| (story(&cy) == ["raised"]).then_some(()));
+    std::thread::sleep(Duration::from_millis(1_100));
+    drop(cys);
+    let last = ann.ask(&["alert"])["id"].clone();
+    ann.ask(&["alert", "--cancel"]);
+    let mut cys = cy.start(&["join"]);
+    cys.until("alert", |it| it["id"] == last && it["state"] == "cancelled");
+    stop(cys);
+    story(&cy)
+}

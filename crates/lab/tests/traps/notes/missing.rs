@@ -35,8 +35,8 @@ fn both_sides_of_a_merge_miss_the_lost_of_each_until_they_come_back() {
     }
 }
 
-/// Peer 3 has tried the call of 0 to 2, and has gone back to 4.
-fn after_a_scout_has_given_up() -> Incident {
+/// Peer 3 is trying the call of 0 to 2, which 4 cannot reach.
+fn with_a_scout_seated() -> Incident {
     let mut call = Incident::by_hand(5);
     let ticket = call.start(0, false);
     call.join("1-4", &ticket).becomes_call_of("0-4", 3_000).split(&["0-2", "3-4"]).advance(4_000);
@@ -46,6 +46,12 @@ fn after_a_scout_has_given_up() -> Incident {
     }
     call.heal().drop_datagrams(|from, to, _| from.max(to) == 4 && from.min(to) < 3);
     call.within(40_000, |call| call.members(0).contains(&3));
+    call
+}
+
+/// It has gone back to 4.
+fn after_a_scout_has_given_up() -> Incident {
+    let mut call = with_a_scout_seated();
     call.split(&["0-3", "4"]).advance(20_000);
     let (scout, view) = (call.device(3), call.status(0).unwrap().view.unwrap());
     assert!(view.seat(&scout).is_none(), "the scene needs it gone");
@@ -57,13 +63,10 @@ fn a_scout_who_gives_up_its_seat_is_missing_and_has_not_hung_up() {
     assert_eq!(missed(&mut after_a_scout_has_given_up(), 0, [3]), [true]);
 }
 
-#[test]
-fn the_chain_tells_a_scout_that_gave_up_from_a_hang_up() {
-    let mut call = after_a_scout_has_given_up();
-    let (scout, leaver) = (call.device(3), call.device(2));
+/// Whether the chains say of each of these peers that it has hung up.
+fn have_left<const N: usize>(call: &mut Incident, peers: [usize; N]) -> [bool; N] {
     let mut left = Vec::new();
-    call.command(2, Peer::leave).unwrap();
-    for (_, event) in call.advance(3_000).take_events() {
+    for (_, event) in call.take_events() {
         if let muster_node::Event::Committed(passage) = event {
             let last = passage.previous().map(|it| &**it);
             let link = passage.links(last)[0].encode();
@@ -73,8 +76,24 @@ fn the_chain_tells_a_scout_that_gave_up_from_a_hang_up() {
             );
         }
     }
-    assert!(left.contains(&leaver), "a hang-up is not in the chain");
-    assert!(!left.contains(&scout), "the scout has left");
+    peers.map(|it| left.contains(&call.device(it)))
+}
+
+#[test]
+fn the_chain_tells_a_scout_that_gave_up_from_a_hang_up() {
+    let mut call = after_a_scout_has_given_up();
+    call.command(2, Peer::leave).unwrap();
+    assert_eq!(have_left(call.advance(3_000), [2, 3]), [true, false]);
+}
+
+#[test]
+fn a_scout_that_restarts_has_not_hung_up() {
+    let mut call = with_a_scout_seated();
+    call.split(&["0-3", "4"]).advance(500).restart("3", "intact").advance(20_000);
+    let left = have_left(&mut call, [3]);
+    muster_known::issue("The log can have a wrong row", "the scout has left", || {
+        assert_eq!(left, [false], "the scout has left")
+    });
 }
 
 #[test]
