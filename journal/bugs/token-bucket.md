@@ -22,3 +22,7 @@ lifting of a plain cap that had just been lowered. Bundles are longer meanwhile.
 
 **Failed try.** Comparing the trains of 5 s, by 4.5 standard errors. That was enough until bundles became full after any queue. Fewer
 trains then met one, and the real story lost 4 to 12% in most runs, though the lab's did not. It is now 20 s, and 3.
+
+**A thin margin.** `lone_talker_on_thin_uplink` failed once in CI, with 96%, on a loaded machine. Its losses were all in the first 9 s of talk, of which the story forgives 4, and none came after.
+By reading, the bucket was proved late: that takes three standard errors, which jitter widens. Six runs each, in turn, gave 99 to 100% on 0.6.0, and 97 to 100% and 97 to 101% on two builds of 0.7.0.
+The code that finds caps is the same in all three, but so few runs do not rule out a small shift. Nothing was changed.
