@@ -10,7 +10,7 @@ use std::time::Duration;
 use muster_base::Time;
 use muster_net::Alias;
 
-use super::{Common, Link, Path, STALL};
+use super::{Common, FEW, Link, Path, STALL};
 use crate::table::Slot;
 
 impl Link {
@@ -109,7 +109,8 @@ impl Link {
     pub fn handle_offer(&mut self, now: Time, bridge: Slot, common: &mut Common) {
         let talks =
             now - common.talked_at < 2 * STALL && (self.has_streamed(now) || self.is_cut(now));
-        let is_tried = self.tried_relay_at.is_some_and(|at| now - at < STALL / 2);
+        let is_tried = !self.are_offers_blind(now, common)
+            && self.tried_relay_at.is_some_and(|at| now - at < STALL / 2);
         let is_diverted = talks && self.divert(now, bridge, common);
         if !is_diverted && !is_tried {
             self.add_errand(Path::Relay(bridge), None);
@@ -117,6 +118,17 @@ impl Link {
                 self.probe(now, common);
             }
         }
+    }
+
+    /// Notes an offer. If they keep coming while we hear the peer, the cut is one way, and most who
+    /// offer do not hear us either. The quickest is then the same in every round, so each must be tried.
+    fn are_offers_blind(&mut self, now: Time, common: &Common) -> bool {
+        let since = self.offered.filter(|it| now - it.1 < 8 * STALL).map_or(now, |it| it.0);
+        self.offered = Some((since, now));
+        let has_way = self.paths.relay().is_some() && self.paths.is_relay_proven;
+        let is_one_way = !has_way && self.seen_directly_at > since;
+        let is_cheap = common.uplink.links <= FEW && common.has_room(now);
+        is_one_way && is_cheap && now - since > self.round_trip(common).timeout()
     }
 
     /// We have lost the peer, and the member in `bridge` says that it has heard it since.
