@@ -146,6 +146,11 @@ impl Presence {
             };
             // Nobody is more in touch with us than the hub is.
             let touched_at = touched_at(index).min(heard_us_at);
+            // A hub that knows less than the last does not take back what that one said.
+            let last = self.words.get(&seat.incarnation).filter(|it| it.restarted == restarted);
+            let said = last.and_then(|it| it.touched_at).filter(|_| !self.is_large());
+            let touched_at =
+                said.filter(|at| touched_at < Some(earlier(*at, 2 * BEAT))).or(touched_at);
             let contact = self.contacts.get(&seat.incarnation);
             if contact.and_then(|it| it.status_at).is_none_or(|told| told + PROBE_EVERY < at)
                 || seat.device == sender
