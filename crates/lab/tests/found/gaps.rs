@@ -38,8 +38,39 @@ found! {
     offered_dead_relay;
     camp_cut_in_mid_talk;
     bridged_after_a_stall;
+    dropped_pair_is_cut: shows("Nobody relays for a dropped member", [BridgedGap], 10.5..=11.6) up to 900;
     hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
     far_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
     farthest_hidden_site: may_show("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
     hidden_from_each_talker: shows("A bridge between sites is found late", [BridgedGap, Gap], 2.9..=20.0) up to 1000;
+}
+
+/// Each bug shows on about one seed in eight, so nine seeds could miss it.
+fn holds_on_forty_seeds(name: &str) {
+    for seed in 1..=40 {
+        let report = crate::play(crate::load(name, Some(seed)));
+        assert_eq!(crate::fault(&report, &[]), None, "seed {seed}: {report}");
+    }
+}
+
+#[test]
+fn a_silent_member_behind_a_one_way_cut_is_not_dropped() {
+    holds_on_forty_seeds("one_way_in_silence");
+}
+
+#[test]
+fn nor_is_it_dropped_on_the_word_of_a_hub_that_knows_less() {
+    holds_on_forty_seeds("one_way_as_the_leader_restarts");
+}
+
+/// About one seed in twenty shows it.
+#[test]
+fn nor_on_slow_links() {
+    muster_known::issue("A one-way cut can drop a silent member", "who was in reach", || {
+        for seed in 1..=200 {
+            let report = crate::play(crate::load("one_way_in_silence_far", Some(seed)));
+            let dropped = report.violations.iter().find(|it| it.detail.contains(" dropped "));
+            assert!(dropped.is_none(), "seed {seed}: {dropped:?}");
+        }
+    });
 }
