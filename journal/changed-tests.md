@@ -1013,3 +1013,47 @@ It built nothing, so "has a sabotage" means that it read one. Figures are from i
 A second speaker had 58 in time for 52, which fits five overdue frames and one on the boundary. The first speaker's last two are not explained, and counts cannot show that all 63 followed the commit.
 
 Three later changes were accepted: `cf785ce7`, `210cd96a` and `9dd7ae99`. **`c4a6e1af` was not,** and stands all the same. It marks a gap in the first second of `left_call_gains_a_companion`, which 0.5.0 does not have on seeds 1 to 8, so it [may be a regression](bugs/bad-link-keeps-a-backhaul-full.md).
+
+## The changes for 0.7.0
+
+The judge was a model that wrote none of the product. It read each change to an existing test, mark or checker in the diff from `38cca8a8` to `dd8c80f4`.
+It built nothing, so the sabotages are their authors' reports. Figures are from its own runs of the simulator.
+
+**None is refused.** No test of 0.6.0 is gone, and none has a new or wider mark. No scenario changed, and nothing in `.ci`.
+
+### Looser, with a reason that holds
+
+| Commit | Change | Why | Does it still catch the fault? |
+| --- | --- | --- | --- |
+| `70227df8` | A yes that a scout signs counts towards the majority for a bar | It was signed, and other devices' own yeses always counted | It catches too few yeses, and has a sabotage for that. **It would pass a scout that says yes with no notice or bar.** Counting the yes only if the scout knew of one would mend that |
+| `dd22be97` | A call that has ended has a newest view again, once its person is shown one | The alarm was false, as below | Yes. Forged records show the alarm for a note after the end, and for an older view after the return |
+| `c92f1ff1` | A regrouper's late seat must have existed, and need not last 3 s | The frozen call that it demanded was a bug | Yes, by one sabotage of three. Another guard held in the other two. It listens every 10 ms, for 100 |
+
+### No looser
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `a3c908e4` | A roll call owes its missing through any disk | **Stricter.** It has a sabotage, and ends what was left of the excuse of `4e8c485c` |
+| `2609a6a7` | Four of eight uphold no bar, and five do | **Stricter: the test was wrong.** It demanded that three people expel |
+| `899de989` | A first vote is really lost, and the second must be open | **Stricter.** Its last check had passed on an empty list. It has a sabotage |
+| `1c8783db` | In five tests of a late yes, a newcomer's no loses the vote | **As strict.** Their set-up was a mended bug, and the loss is now asserted. **Only two failed under the one sabotage.** Two of the others demand the bar that the late yes makes. The third is shown by no sabotage |
+| `75098e42`, `f74b0525` | Three tests of a busy gateway do not wait for `say` | **As strict: the tests were wrong.** They demanded success before anything was aired. Two sleep for what `say` took, and the serial one demands success after the airing. There is no sabotage |
+| `614cc022` | The tests' rig keeps only a connection that has answered | **As strict.** The cause of the reset is a guess |
+| `885cfc28` and others | Five tests lose their marks: guests alone, the undecided, a leaver's text, a lost alert, and a roll call's names | **Stricter.** Four also gain cases or assertions. Guests never met, and a leaver who has restarted too, have narrower marks |
+| Several | Tests and checks follow datagrams of version 6, homes of format 8, and new signatures | **As strict.** A search found none that still looks for an old first byte, and format 7 keeps its files |
+| `364766a8`, `909b962f` | CI gains slices with roll calls and with guests | **Stricter.** The second judges neither `time` nor `progress`, and passes a run that stopped early |
+| `b6cb2c7c`, `613fe62f` | Two new tests follow the page's requests and words | **As strict** |
+| `6c799512` | A new marked test of cancels is replaced | **Stricter.** Its case must now hold, with a control. The case that is left has the mark |
+| `b1554a94` | A new test allows 1.4 s | **Stricter.** It had passed without its fix. The margin is about 0.2 s on one side, and 0.1 s on the other |
+
+One new mark, "A guest can be shut out wrongly", is [the cost of a fix](seventh-release-search.md) of this release.
+
+### The alarms that were called false
+
+| Seed | Verdict |
+| --- | --- |
+| 30000000000224 | **False.** View 16 was the last chosen. Peer 3's call ended at 8.310 s, was shown again at 8.403 s, and it sealed at 8.613 s. The new checker holds on those same events, so no change of timing hides it |
+| 100000002001248 | **False, with one step inferred.** At 5.489 s the speaker installed a view that seats the listener, and sealed four frames. It had no notice before that instant, or the alarm would have had other words. The timeline does not show the notice. That it came after the frames is inferred: a new key and the motion to expel follow them, and no later frame is played. Ordering one instant by its place in the record would settle it |
+| 100000001000573, 794 and 1040 | **False.** Each was played 15 s longer. The killed device was dropped after 1.6 to 1.9 s, and every promise held. 0.6.0 stops early on them too. The other unchecked seeds were not replayed |
+
+Seed 100000002001248 still raises its alarm. It also breaks `progress`, as it does on 0.6.0: two people wait for a seat for over 26 s. That is not traced.
