@@ -1,7 +1,7 @@
 //! A merge takes everybody along, and nobody before their call has voted.
 
 use muster_lab::sim::Incident;
-use muster_node::{Peer, Ticket};
+use muster_node::{Opening, Peer, Ticket};
 
 use crate::disks::{HANGS, call_of, set_disk};
 use crate::seeds::for_seeds;
@@ -159,16 +159,36 @@ fn six_who_regroup_at_once_end_in_one_call() {
         let network = "network = { delay_ms = 40, jitter_ms = 1, loss_percent = 1 }";
         let mut call = Incident::by_hand_with(7, &format!("seed = {seed}\n{network}"));
         call.fall_silent().issue_cards("0-6", &["MED"]).show_lan("0-6", 0);
-        call.join_channel("0-6", "MED", muster_node::Opening::WithCompany);
+        call.join_channel("0-6", "MED", Opening::WithCompany);
         call.within(10_000, |call| (0..7).all(|it| call.members(it).len() == 7));
         call.advance(1_000).make("0-6", "kill").restart("0,1", "intact").restart("2-5", "empty");
         call.issue_cards("2-5", &["MED"]).show_lan("0-5", 0);
-        call.join_channel("0-5", "MED", muster_node::Opening::WithCompany).advance(3_500);
+        call.join_channel("0-5", "MED", Opening::WithCompany).advance(3_500);
         for turn in 0..6 {
             let person = (turn * [1, 5][seed as usize % 2] + seed as usize / 2) % 6;
             _ = call.command(person, Peer::regroup);
             call.advance(20 + (seed * 7919 + turn as u64 * 104_729) % 81);
         }
         call.within(22_000, |call| (0..6).all(|it| call.members(it) == [0, 1, 2, 3, 4, 5]));
+    });
+}
+
+/// The founder is suspended between its answer to the knock and its vote.
+#[test]
+fn a_newcomer_who_is_led_to_a_rival_does_not_freeze_the_founder_whom_it_asked_first() {
+    for_seeds(0..8, |seed| {
+        let mut call = Incident::by_hand_with(3, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        call.issue_cards("0-2", &["MED"]).show_lan("0-2", 0).join_channel(
+            "0",
+            "MED",
+            Opening::Alone,
+        );
+        call.within(3_000, |call| call.members(0) == [0]);
+        let first = call.calls(0);
+        call.join_channel("1", "MED", Opening::WithCompany)
+            .within(2_000, |it| it.calls(1) == first);
+        call.advance(12 + seed % 8 * 2).make("0", "pause").join_channel("2", "MED", Opening::Alone);
+        call.becomes_call_of("1,2", 5_000).make("0", "resume").advance(500);
+        call.becomes_call_of("0-2", 9_000);
     });
 }

@@ -114,6 +114,13 @@ impl Membership {
         !self.is_member() && self.petition.outstanding().is_some()
     }
 
+    /// Whether a member has taken that up, who may be alone. Any larger call can drop a silent seat.
+    pub fn may_be_seated_by_one(&self) -> bool {
+        self.awaits_first_seat()
+            && self.seeker.assured_since().is_some()
+            && self.view().is_none_or(|view| view.seats.len() == 1)
+    }
+
     /// Whether the person is a member, and has not given that up by hanging up and asking again.
     pub fn holds_place(&self) -> bool {
         self.is_member() && self.intent != Intent::Rejoining && !self.asks_anew

@@ -179,7 +179,10 @@ impl Call {
         old.membership.note_led_away();
         let post = old.membership.post();
         cx.actions.push_back(Action::Event(own, Event::Moved { successor: ticket.call() }));
-        if old.membership.is_off_hook() {
+        if old.membership.is_off_hook() && post.is_some() && old.membership.may_be_seated_by_one() {
+            // A channel's rivals all admit. The one that we asked may yet, and must get its seat back.
+            old.let_go(cx.actions);
+        } else if old.membership.is_off_hook() {
             old.close(cx.actions);
         } else {
             // Its leave has yet to be recorded, and until then it keeps its vote.
