@@ -110,7 +110,12 @@ impl Gateway {
             to_receive.lock().unwrap().pop_front().unwrap_or(hiss * noise)
         };
         feed(&mut it.process, 8_000, (0..).map(sample));
-        it.until(|event| event["event"] == "view");
+        // It is on the air before its view is saved, so what its radio has done by then is kept.
+        eventually(|| {
+            let mut events = it.events.lock().unwrap();
+            let at = events.iter().position(|event| event["event"] == "view")?;
+            events.extract_if(..=at, |event| event["event"] != "radio").last()
+        });
         it
     }
 

@@ -373,3 +373,17 @@ fn a_message_fails_if_a_gateway_dies_in_the_first_second_for_which_it_waits() {
     let _gateway = start();
     say.fails(12, "unreachable");
 }
+
+#[test]
+fn a_gateway_whose_source_has_ended_still_keys() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), BlindRig::start(6));
+    let (_anns, ticket) = ops(&ann);
+    let mut command = Gateway::command(&radio, &[&ticket, "--rigctld", &rig.address]);
+    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    let mut gateway = Process::adopt(command.spawn().unwrap());
+    gateway.child.stdin.take().unwrap().write_all(&[0; 8_000]).unwrap();
+    until_listeners_are(&ann, 1);
+    thread::sleep(Duration::from_secs(1));
+    let _message = begin_tune(&ann);
+    eventually(|| (rig.count("T 1") > 0).then_some(()));
+}
