@@ -264,6 +264,32 @@ def long_gap(history: History) -> None:
         heard["gap_ms"] = 501
 
 
+def long_message(history: History) -> Entry:
+    """The command of one that lasts for some seconds."""
+    commands = history.all("command")
+    return next(c for c in commands if c.data["line"][0] == "say" and c.data["seconds"] > 6)
+
+
+def silence(history: History, since: float, until: float) -> None:
+    for hearing in history.all("hearing"):
+        if since < hearing.at < until:
+            for heard in hearing.data["speakers"]:
+                heard["recent"] = 0
+
+
+def message_cut_short(history: History) -> None:
+    """Nobody gets its last second, so its sound ends early."""
+    command = long_message(history)
+    silence(history, history.end_of_message(command) - 1, command.at)
+
+
+def hole_in_a_hasty_message(history: History) -> None:
+    """`say` ends with its last frame, and a second is lost just before that."""
+    command = long_message(history)
+    command.at = history.end_of_message(command)
+    silence(history, command.at - 2, command.at - 1)
+
+
 def panic(history: History) -> None:
     start = history.all("start")[0]
     history.entries.append(Entry(start.at, start.who, "exit", {"status": 101}))
@@ -363,6 +389,8 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.minority_changes_nothing, leave_on_the_small_side),
     (judges.rekey_in_time, late_views),
     (judges.no_long_gap, long_gap),
+    (judges.no_long_gap, message_cut_short),
+    (judges.no_long_gap, hole_in_a_hasty_message),
     (judges.no_crash, panic),
     (logbook.rows_are_true, expelled_unasked),
     (logbook.a_majority_signed, one_voter),

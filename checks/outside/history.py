@@ -1,7 +1,7 @@
 """Questions about a finished record."""
 
 import math
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -23,6 +23,8 @@ SILENCERS = {"muting", "unverified", "disk_full"}
 SYNC_S = 0.1
 UNREPORTED_S = 0.25
 """For how long a peer may use a view before it reports it, if its log does not say."""
+LINGER_S = 2.0
+"""For how long `say` runs on after the last frame of its message."""
 TIME = attrgetter("at")
 
 
@@ -67,6 +69,22 @@ class History:
                 self._logged.setdefault((book.who, row["call"], row["view"]), at)
         self._seated: dict[tuple[str, float], set[str]] = {}
         self._seatings: dict[tuple[str | None, str], dict[str, list[Span]]] = {}
+        for command in self.all("command"):
+            if '"event":"message","state":"playing"' in command.data["out"]:
+                end = Entry(self.end_of_message(command), command.who, "muting", {})
+                insort(self.all("muting", command.who), end, key=TIME)
+
+    def end_of_message(self, command: Entry) -> float:
+        """When its sound was last heard. Silence before the command's last 2 s is still a gap."""
+        heard = (
+            hearing.at - 1 + 0.02 * speaker["recent"]
+            for hearing in self.all("hearing")
+            for speaker in hearing.data["speakers"]
+            if hearing.at < command.at + 1
+            and speaker["recent"]
+            and self.homes.get(speaker["device"]) == command.who
+        )
+        return max([command.at - LINGER_S, *heard])
 
     @property
     def has_twins(self) -> bool:

@@ -43,7 +43,6 @@ def record_of_the_day(scene: Scene) -> None:
         )
         tone = str(save_tone(scene.folder / "message.wav", seconds))
         replies = [speaker.command(verb, tone, "--call", SPELT) for verb in ("text", "say")]
-        scene.record.add(speaker.name, "muting")
         text = "a command takes a channel as the roster spells it"
         scene.claim(TOPIC, text, not any(reply.status for reply in replies), replies)
 

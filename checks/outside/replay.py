@@ -39,7 +39,6 @@ def replay_and_the_absent(scene: Scene) -> None:
 
     def speaks(*words: str) -> None:
         speaker.command(*words)
-        scene.record.add(speaker.name, "muting")
         time.sleep(1.5)
 
     def say(hertz: int) -> None:

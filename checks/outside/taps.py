@@ -7,7 +7,7 @@ from network import Network
 from notes import shows_alert
 from office import CHANNEL
 from presses import OTHER, TOPIC, Desk
-from scene import Scene
+from scene import PROGRESS_S, Scene, wait
 
 QUESTION_AT = "([x, y]) => document.elementFromPoint(x, y).closest('.card')?.innerText ?? ''"
 
@@ -47,6 +47,14 @@ def taps_on_questions(scene: Scene) -> None:
                     voter.command("vote", "no", guest.name)
 
 
+def went_where_it_should(shown: set[str], in_touch: tuple[bool, bool]) -> bool:
+    """To the chosen channel if a person there was in touch at the tap, and else to both.
+
+    `in_touch` is from just before the tap and just after. If they differ, it cannot be known.
+    """
+    return shown in [{OTHER} if was else {OTHER, CHANNEL} for was in in_touch]
+
+
 def urgent_and_end_of_shift(scene: Scene) -> None:
     """Urgent is tapped twice in a dead spot, and the peer crashes. Later the shift ends."""
     desk = Desk(scene)
@@ -58,21 +66,37 @@ def urgent_and_end_of_shift(scene: Scene) -> None:
             desk.page.locator(target).locator("visible=true").click()
         time.sleep(2)
 
+    def is_in_touch() -> bool:
+        (call,) = (call for call in laptop.status_of_calls() if call["call_name"] == OTHER)
+        return any(voter.name in call["in_touch"] for voter in desk.voters)
+
+    def showing() -> set[str]:
+        return {name for name, listener in listeners.items() if shows_alert(listener, laptop)}
+
     with desk.network, driver() as chromium:
         desk.start()
         desk.page = own_page(scene, chromium, laptop)
         desk.choose(OTHER)
         desk.network.split([laptop])
         time.sleep(scene.random.uniform(0, 3))
+        before = is_in_touch()
         desk.page.click("#urgent", click_count=2, delay=scene.random.uniform(60, 130))
         scene.soon(TOPIC, "a double tap raises an alert", lambda: bool(laptop.last("alert")))
+        in_touch = before, is_in_touch()
+        scene.figure("in touch before and after the tap", in_touch)
         desk.restart()
         desk.network.heal()
         desk.settle(4)
         text = "it outlasts a dead spot and a crash"
         scene.soon(TOPIC, text, lambda: shows_alert(listeners[OTHER], laptop))
-        text = "it goes only to the chosen channel"
-        scene.claim(TOPIC, text, not shows_alert(listeners[CHANNEL], laptop))
+        if not any(in_touch):
+            wait(lambda: CHANNEL in showing(), PROGRESS_S)
+        shown = showing()
+        text = "it goes only to the chosen channel, unless nobody there was in touch"
+        scene.claim(TOPIC, text, went_where_it_should(shown, in_touch), (shown, in_touch))
+        if in_touch[0] == in_touch[1]:
+            seen = not went_where_it_should(shown ^ {CHANNEL}, in_touch)
+            scene.claim("forged records", "a channel too many or too few is seen", seen)
         end_shift()
         scene.claim(TOPIC, "no shift ends under one's own alert", (laptop.home / "card").exists())
         laptop.command("alert", "--cancel")

@@ -100,7 +100,6 @@ def messages(scene: Scene) -> None:
             said = script.submit(speaker.command, "say", str(file), limit=20)
             time.sleep(2)
             yield
-        scene.record.add(speaker.name, "muting")
         time.sleep(1.5)
         status, frames = said.result().status, listener.frames(speaker, since)
         scene.claim(TOPIC, text, status == 0 and frames >= fewest, (status, frames))
