@@ -13,6 +13,8 @@ from scene import Scene, Skipped
 from tablets import give
 
 TOPIC = "upgrade"
+TICKET, HOME = "muster6", "8"
+"""How this release begins a ticket, and the version of its home."""
 
 
 def upgrade(scene: Scene) -> None:
@@ -30,6 +32,7 @@ def upgrade(scene: Scene) -> None:
         give(scene, office.revoke(tablet), members[0], tablet)
         scene.whole("revocation", "one notice expels the tablet", members)
         office.desk.command("org", "backup", backup)
+        ticket = members[0].ticket()
         # A log may lose its last 5 s.
         time.sleep(6)
         for person in everybody:
@@ -61,6 +64,14 @@ def upgrade(scene: Scene) -> None:
         members[0].kill()
         revive(office, members[0], "wiped")
         scene.whole(TOPIC, "an old card works on an empty disk", members)
+        fresh = members[1].ticket()
+    text = f"a ticket begins with {TICKET}"
+    scene.claim(TOPIC, text, fresh.startswith(TICKET), fresh[:12])
+    if not ticket.startswith(TICKET):
+        reply = scene.peer("latecomer").command("join", ticket, "--audio", "none")
+        scene.refused("an earlier release's ticket", 10, reply)
+    formats = {(peer.home / "format").read_text().split()[-1] for peer in everybody}
+    scene.claim(TOPIC, f"each home is converted to {HOME}", formats == {HOME}, formats)
     spare = scene.peer("spare-office")
     audit = spare.command("log", "--verify", str(export))
     scene.claim(TOPIC, "an old export verifies", audit.status == 0, audit.error)
