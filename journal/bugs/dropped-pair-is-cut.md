@@ -22,5 +22,5 @@ In the timelines of the marked test and of the last of these, the gap ends with 
 | --- | --- | --- |
 | 1000002016491, 1000002011458 | Gaps of 1.8 and 2.3 s after both ends move | [The known kind](movers-lose-each-other.md): whoever stayed put is still joining |
 | 1000002017668 | A late key, on 6 seeds of 8 | Most likely a false alarm. The peer is cut off from its call, and reaches only one that has regrouped. The checker's `served` does not ask which call serves it. The checker was left as it is |
-| 1000002019432 | A key that is 3.3 s late | Both members move, and one restarts. Not traced further |
-| 1000002007446 | A gap of 800 ms at a heal | The talker has just gone on in a regrouped call. Not traced further |
+| 1000002019432 | A key that is 3.3 s late | Both members move, and one restarts. Not traced further (`co_movers_miss_a_key`, marked) |
+| 1000002007446 | A gap of 800 ms at a heal | The talker has just gone on in a regrouped call. Not traced further (`regroups_as_the_cut_heals`, marked) |

@@ -17,6 +17,8 @@ On 60 seeds, the failures went from 11 to none at 5 ms, and from 24 to 6 at 70 m
 
 **Not taken.** Trying every offer from the first round left 1 failure of 60 at 70 ms. But it also changed runs with a plain cut or a lost packet, and three scenarios of `found` then failed. Those failures were not traced.
 
+**On the search.** With a trial build of this fix and [the next](stand-in-took-back-the-hubs-word.md), 6 of 1,000 seeds from 1000003000000 failed, against 8 without. That is within chance, and no seed failed anew.
+
 **Cost.** Up to eleven small challenges in a round.
 
 **What remains.** On slow links the second round can come too late (`nor_on_slow_links`, marked). Larger calls and radios still try one offer in a round.

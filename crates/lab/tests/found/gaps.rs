@@ -11,6 +11,7 @@ found! {
     co_movers_3;
     co_movers_unseated_third_1;
     co_movers_unseated_third_2: shows("Two who move together lose each other", [Gap], 4.4..=7.6);
+    co_movers_miss_a_key: may_show("Two who move together lose each other", [LateKey], 8.5..=8.7);
     co_movers_alone;
     move_together;
     hub_moves_in_a_camp;
@@ -71,6 +72,17 @@ fn nor_on_slow_links() {
             let report = crate::play(crate::load("one_way_in_silence_far", Some(seed)));
             let dropped = report.violations.iter().find(|it| it.detail.contains(" dropped "));
             assert!(dropped.is_none(), "seed {seed}: {dropped:?}");
+        }
+    });
+}
+
+/// About every other seed shows it.
+#[test]
+fn a_talker_who_regroups_as_the_cut_heals_is_heard() {
+    muster_known::issue("A regroup at a heal loses a word", " ms of peer 2, from 5.0", || {
+        for seed in 1..=16 {
+            let report = crate::play(crate::load("regroups_as_the_cut_heals", Some(seed)));
+            assert_eq!(crate::fault(&report, &[]), None, "seed {seed}");
         }
     });
 }
