@@ -11,4 +11,7 @@
 **Tried, and left out.** [A patch](../mute-after-a-queue.patch) holds the debt to one burst at the present pace. With it none of the 16 seeds had a drop.
 But `busload` failed, by a gap of 520 ms that ended 0.2 s after its mark, and there was no time to trace that. It did nothing for `six_regroups_at_once`: 21 of 40 seeds broke `progress`, against 18 on 0.6.0.
 
+That gap may not have been the patch's: the code under it [failed `busload` by the same 520 ms](stale-referrals-drew-knocks.md). The patch has not been tried since that was mended.
+It changes the timing on every full radio, so all of `found` must be played with it.
+
 **Wrong guesses.** A false cap that left control no room, and a loop of relays.

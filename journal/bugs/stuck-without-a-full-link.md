@@ -56,6 +56,15 @@ They are named by their last digits, from 100000001000000. Each takes another co
 | 1076 | A wait of 10.2 s. Not traced |
 | 840 | It holds now |
 
+## 0.6.0 against builds on the way to 0.7.0
+
+| Seeds, up to 12 peers | Played | `progress` | `time` | Alarms of safety |
+| --- | --- | --- | --- | --- |
+| 1,500 from 1000002000000 | 1,107 | 7 and 6 | 14 and 17 | 0 and 0 |
+| 500 from 100000001000000 | 360 | 13 and 12 | 8 and 8 | 6 and 0 |
+
+The figures of 0.6.0 count each seed's first violation, and the others count every promise that a seed broke. **For `progress` and `time` that is no more than luck.** No larger search was made, and none of calls of over 12.
+
 ## Not mended, and why
 
 The signer who has hung up would have to enter a successor in which it has no key, only to leave it. The revoked device would have to stay in a call after it knows that it is revoked.

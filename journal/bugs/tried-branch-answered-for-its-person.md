@@ -13,5 +13,7 @@
 **What is left.** The scenario breaks `time` or `progress`, outside its marks, on 21 of seeds 1 to 160 with 0.6.0, and on 19 just before this fix. Its backhaul of 624 kbit/s is full of downloads while several calls merge.
 So its nine seeds all pass on about one build in three, and one more byte in a common message decides which. A ticket's secret had gained such a byte, an empty list of cancels, which is now left out.
 That put `eight_camps` back on its old course too, and **mends nothing**: with the byte, a member missed a view's shards there, and lacked the key for 560 ms.
+Without the byte, `lab_dropped_follow_a_closing` failed on seed 4: a one-way cut took 560 ms to bridge. A longer alert then made it pass again, so that is **not mended** either.
+`six_regroups_at_once` likewise had a late key on its own seed for a few builds, which was not traced.
 
 **Cost.** None.
