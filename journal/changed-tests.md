@@ -1016,10 +1016,10 @@ Three later changes were accepted: `cf785ce7`, `210cd96a` and `9dd7ae99`. **`c4a
 
 ## The changes for 0.7.0
 
-The judge was a model that wrote none of the product. It read each change to an existing test, mark or checker in the diff from `38cca8a8` to `dd8c80f4`.
+The judge was a model that wrote none of the product. It read each change to an existing test, mark or checker in the diff from `38cca8a8` to `c53922a0`.
 It built nothing, so the sabotages are their authors' reports. Figures are from its own runs of the simulator.
 
-**None is refused.** No test of 0.6.0 is gone, and none has a new or wider mark. No scenario changed, and nothing in `.ci`.
+**None is refused.** No test of 0.6.0 is gone, and none has a new or wider mark. No older scenario changed, and nothing in `.ci`.
 
 ### Looser, with a reason that holds
 
@@ -1028,6 +1028,8 @@ It built nothing, so the sabotages are their authors' reports. Figures are from 
 | `70227df8` | A yes that a scout signs counts towards the majority for a bar | It was signed, and other devices' own yeses always counted | It catches too few yeses, and has a sabotage for that. **It would pass a scout that says yes with no notice or bar.** Counting the yes only if the scout knew of one would mend that |
 | `dd22be97` | A call that has ended has a newest view again, once its person is shown one | The alarm was false, as below | Yes. Forged records show the alarm for a note after the end, and for an older view after the return |
 | `c92f1ff1` | A regrouper's late seat must have existed, and need not last 3 s | The frozen call that it demanded was a bug | Yes, by one sabotage of three. Another guard held in the other two. It listens every 10 ms, for 100 |
+| `4b04848a` | From outside, a message ends with its last sound, but at most 2 s before `say` exits | `say` runs on for 2 s, which passed for a gap | Yes, by two forged records. **It would pass a `say` that exits with its last frame, if the end of the message is lost too.** Demanding that `say` lasts for its sound and 2 s would mend that |
+| `4b04848a` | An urgent tap in a dead spot goes to both channels if nobody was in touch | The manual of 0.6.0 says so, and the story demanded one | The chosen channel is always owed. **Either outcome passes if touch is lost during the tap,** as in three of its author's seven runs. It trusts the peer's own `in_touch`, and its forgery tries only the comparison. A tap at once and one after 5 s would mend both |
 
 ### No looser
 
@@ -1039,6 +1041,9 @@ It built nothing, so the sabotages are their authors' reports. Figures are from 
 | `1c8783db` | In five tests of a late yes, a newcomer's no loses the vote | **As strict.** Their set-up was a mended bug, and the loss is now asserted. **Only two failed under the one sabotage.** Two of the others demand the bar that the late yes makes. The third is shown by no sabotage |
 | `75098e42`, `f74b0525` | Three tests of a busy gateway do not wait for `say` | **As strict: the tests were wrong.** They demanded success before anything was aired. Two sleep for what `say` took, and the serial one demands success after the airing. There is no sabotage |
 | `614cc022` | The tests' rig keeps only a connection that has answered | **As strict.** The cause of the reset is a guess |
+| `46880c28` | A gateway's harness keeps what its radio did before its view was saved | **As strict.** It had thrown away an event that the tests wait for |
+| `c85fe5bb`, `6ca58de9` | CI plays `dishes` and `backhaul_storm`, and the upgrade checks tickets and homes | **Stricter.** The two are not held to their bounds of speed |
+| `56f30853`, `b76414f8` | Four new scenarios come with marks | **No older one is excused more.** The judge did not try them on 0.6.0 |
 | `885cfc28` and others | Five tests lose their marks: guests alone, the undecided, a leaver's text, a lost alert, and a roll call's names | **Stricter.** Four also gain cases or assertions. Guests never met, and a leaver who has restarted too, have narrower marks |
 | Several | Tests and checks follow datagrams of version 6, homes of format 8, and new signatures | **As strict.** A search found none that still looks for an old first byte, and format 7 keeps its files |
 | `364766a8`, `909b962f` | CI gains slices with roll calls and with guests | **Stricter.** The second judges neither `time` nor `progress`, and passes a run that stopped early |
