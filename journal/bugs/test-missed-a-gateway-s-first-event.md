@@ -9,3 +9,5 @@
 **Cause.** A gateway is on the air before its view is saved. The tests' harness forgot all events up to the view's. With each sync slowed by 100 ms or more, both failed in four of four runs.
 
 **Fix.** The harness keeps the radio's events. The product was right.
+
+The same slow disk failed `talk_waits_for_a_gateway_s_lost_network` in 10 of 10 runs. It spoke before its second listener had a seat, and `say` rightly gave 12. It now waits for both.

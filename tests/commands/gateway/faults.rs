@@ -66,7 +66,7 @@ impl Gateway {
     }
 }
 
-fn until_listeners_are(device: &Device, count: usize) {
+pub fn until_listeners_are(device: &Device, count: usize) {
     eventually(|| {
         (device.ask(&["status"])["calls"][0]["listeners"].as_array()?.len() == count).then_some(())
     });

@@ -196,6 +196,7 @@ fn talk_waits_for_a_gateway_s_lost_network() {
         let (far, ann) = (UdpSocket::bind("0.0.0.0:5004").unwrap(), &bridge.devices[0]);
         let bob = Device::new("Bob");
         let _bobs = Process::spawn(peer(&bob, &["join", &ann.invite(&[]), "--speaker", "out.wav"]));
+        super::faults::until_listeners_are(ann, 2);
         system("ip link delete lan1");
         bridge.until_sound_says("Still trying");
         say_tune(&bridge.devices[0], "Ops");
