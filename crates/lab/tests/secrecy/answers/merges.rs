@@ -6,7 +6,8 @@ use muster_lab::sim::{Incident, Options, Sim};
 use muster_node::{Event, Peer, Refusal};
 
 use super::polls;
-use crate::{call_of, move_to_expel};
+use crate::seeds::for_seeds;
+use crate::{call_of, gather, move_to_expel};
 
 fn bars(call: &mut Incident, member: usize, subject: usize) -> bool {
     let subject = call.device(subject);
@@ -193,4 +194,20 @@ fn whoever_has_regrouped_alone_is_told_once_of_their_expulsion() {
     let events = call.heal().advance(40_000).take_events();
     let told = events.iter().filter(|it| matches!(it, (3, Event::Refused(Refusal::Barred))));
     assert_eq!(told.count(), 1);
+}
+
+/// Their expulsion cancels the tickets, and its subject is no member of theirs any more.
+#[test]
+fn half_who_have_expelled_do_not_fetch_the_rest_past_their_bar() {
+    for_seeds(0..12, |seed| {
+        let mut call = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        gather(&mut call, 6, seed % 2 == 1);
+        call.advance(1_000).split(&["0-2", "3-5"]).advance(5_000);
+        (0..6).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+        move_to_expel(call.advance(1_000), 0, 5);
+        assert!(bars(call.vote("1,2", true).advance(2_000), 0, 5));
+        call.heal();
+        assert!((0..200).all(|_| !bars(call.advance(100), 3, 5)), "it is expelled");
+        assert_eq!(call.members(3).len(), 6);
+    });
 }
