@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use muster_base::{DeviceId, Identity, Incarnation, Random, Retry, Time, ms};
+use muster_base::{CallId, DeviceId, Identity, Incarnation, Random, Retry, Time, ms};
 use muster_consensus::MAX_TICKETS;
 
 use crate::ticket::{Giver, TicketSecret};
@@ -44,6 +44,8 @@ pub(crate) struct TicketBook {
     pub entered_by: Option<ViewNumber>,
     /// Those whose cancel in a relative we have last announced here.
     pub repeated: Vec<DeviceId>,
+    /// That relative.
+    pub repeated_from: Option<CallId>,
     /// Those who have been given a seat since, and have yet to be told of them.
     entrants: Vec<Incarnation>,
     /// What we have been told of the open ones, or know from drawing one.

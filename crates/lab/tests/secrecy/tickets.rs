@@ -214,3 +214,16 @@ fn nor_do_they_follow_more() {
         assert!(!call.hears(5, 3), "it hears them");
     });
 }
+
+/// The blackout takes the age of their own cancel, which the merge repeats.
+#[test]
+fn a_calls_own_cancel_strands_none_of_its_members_and_hides_no_earlier_one() {
+    for (have_others_cancelled, members) in [(false, 6), (true, 5)] {
+        let (mut call, ticket) = regrouped();
+        if have_others_cancelled {
+            cancel(&mut call, 0);
+        }
+        cancel(enter(&mut call, &ticket), 3).advance(2_000).restart("3-5", "intact");
+        assert_eq!(merged(call.advance(5_000)), members);
+    }
+}

@@ -70,6 +70,7 @@ impl Membership {
             Vec::from_iter(repeated.map(|it| (*it, relative.tickets.age(now, &start_of(it)))));
         if !repeated.is_empty() && self.presence.is_quorate() {
             self.tickets.repeated = repeated.iter().map(|it| it.0).collect();
+            self.tickets.repeated_from = Some(relative.call);
             self.tickets.handle_repeated(now, &repeated);
             self.send_to_members(now, net, &Message::Repeated(repeated));
         }
@@ -86,6 +87,9 @@ impl Membership {
     ) -> Option<Cancels> {
         let mut cancels = winner.tickets.known_cancels(now)?;
         cancels.retain(|_, age| !self.had_come(now, member, *age));
+        for ticket in self.own_cancels_in(winner) {
+            cancels.remove(&start_of(ticket));
+        }
         let is_stranger = |it: &DeviceId| {
             winner.view().is_some_and(|view| view.seat(it).is_none() && !view.dropped(it))
         };
@@ -93,6 +97,14 @@ impl Membership {
             cancels.extend(self.listed().filter(is_stranger).map(|it| (start_of(&it), None)));
         }
         Some(cancels)
+    }
+
+    /// The tickets that `winner` has cancelled only because this branch had. Whatever their age, those
+    /// cancels bear on nobody whom we list: our own door has enforced them.
+    fn own_cancels_in<'a>(&self, winner: &'a Self) -> impl Iterator<Item = &'a DeviceId> {
+        let view = self.view().filter(|_| winner.tickets.repeated_from == Some(self.call));
+        let repeated = winner.tickets.repeated.iter();
+        repeated.filter(move |it| view.is_some_and(|view| !view.tickets.contains(it)))
     }
 
     fn listed(&self) -> impl Iterator<Item = DeviceId> {
