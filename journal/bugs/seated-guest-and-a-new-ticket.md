@@ -11,4 +11,4 @@ And if that ticket had been cancelled, a restart cleared the guest all the same.
 
 **Test.** `a_covered_guest_is_cleared_where_it_sits_by_an_open_ticket_and_not_by_a_cancelled_one`, which was seen to fail at the cancelled ticket.
 
-**Cost.** One message to each member. A guest whose list is out of date must be given the ticket again.
+**Cost.** One message to each member. [A later fix](guests-ticket-weighed-at-the-wrong-time.md) covers a guest who starts with the ticket, or whose list is out of date.

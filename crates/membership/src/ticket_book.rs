@@ -28,6 +28,10 @@ pub(crate) struct TicketBook {
     held: Vec<(TicketSecret, Identity)>,
     /// Who gave the person their last ticket, in this call or a relative.
     pub inviter: Option<Giver>,
+    /// Who gave a guest a later one, which it has yet to see open.
+    pub unproven_inviter: Option<Giver>,
+    /// Who gave the one that we have yet to get a seat with, and the calls that listed us then.
+    pub inviter_at_door: Option<(Giver, Vec<CallId>)>,
     /// Those of our proposals for the next view.
     proposed: Vec<TicketSecret>,
     /// The public halves of those that the newest view has open.
@@ -207,6 +211,7 @@ impl TicketBook {
         self.note_cancelled(&earlier.cancelled);
         self.entered_at.extend(&earlier.entered_at);
         self.inviter = self.inviter.or(earlier.inviter);
+        self.unproven_inviter = self.unproven_inviter.or(earlier.unproven_inviter);
         let own = std::mem::replace(&mut self.held, earlier.held.clone());
         own.into_iter().for_each(|(secret, _)| self.learn(secret));
     }

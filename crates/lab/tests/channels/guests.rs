@@ -221,3 +221,102 @@ fn nor_one_from_between_the_split_and_the_bar() {
         assert!(site.hears(5, 0), "the guest does not hear");
     });
 }
+
+#[test]
+fn a_cancelled_ticket_does_not_clear_a_guest_who_starts_with_it() {
+    let mut site = next_shift(1);
+    let cancelled = site.advance(1_000).invite(3);
+    site.command(3, Peer::cancel_tickets).unwrap();
+    holder_returns(invite(&mut site, 2, 5), &[], &[5]);
+    holder_returns(site.restart("5", "intact").join("5", &cancelled), &[], &[5]);
+    let open = site.invite(3);
+    holder_returns(site.restart("5", "intact").join("5", &open), &[5], &[]);
+}
+
+#[test]
+fn a_ticket_given_in_a_dead_spot_is_judged_by_the_list_that_the_guest_comes_back_to() {
+    for is_open in [true, false] {
+        let mut site = next_shift(1);
+        holder_returns(invite(&mut site, 2, 5), &[], &[5]);
+        let cancelled = site.invite(3);
+        site.split(&["0-4", "5"]).advance(4_000).command(3, Peer::cancel_tickets).unwrap();
+        let ticket = if is_open { site.advance(1_000).invite(3) } else { cancelled };
+        site.join("5", &ticket).advance(2_000).heal().advance(8_000);
+        assert!(site.hears(5, 3));
+        assert_eq!(site.last_played_if_any(5, 0).is_some(), is_open);
+    }
+}
+
+/// Person 5 has been the guest of person 3. It loses touch at each step of coming on the expelled's ticket.
+#[test]
+fn a_former_guest_is_covered_though_its_ticket_is_cancelled_before_it_sees_its_seat() {
+    let hears = |cut_after: &u64| {
+        let mut site = next_shift(1);
+        let ticket = hang_up(invite(&mut site, 3, 5), 5).invite(2);
+        site.join("5", &ticket).advance(*cut_after).split(&["0-4", "5"]).advance(1_000);
+        site.command(3, Peer::cancel_tickets).unwrap();
+        holder_returns(site.advance(1_000).heal().advance(8_000), &[], &[]);
+        site.last_played_if_any(5, 0).is_some()
+    };
+    let leaks = Vec::from_iter((0..150).step_by(10).filter(hears));
+    assert!(leaks.is_empty(), "it hears if cut off after {leaks:?} ms");
+}
+
+/// The call still lists the guest, who has hung up in a dead spot and cannot know that.
+#[test]
+fn a_cancelled_ticket_does_not_clear_a_guest_whose_hang_up_was_not_heard() {
+    let mut site = next_shift(1);
+    let cancelled = site.advance(1_000).invite(3);
+    site.command(3, Peer::cancel_tickets).unwrap();
+    holder_returns(invite(&mut site, 2, 5), &[], &[5]);
+    hang_up(site.split(&["0-4", "5"]).advance(4_000), 5).restart("5", "intact");
+    site.join("5", &cancelled).heal().advance(10_000);
+    assert_eq!(site.last_played_if_any(5, 0), None, "it has heard");
+}
+
+#[test]
+fn nor_one_who_has_missed_a_closing() {
+    let mut site = next_shift(1);
+    invite(&mut site, 2, 5).split(&["0-4", "5"]).advance(4_000);
+    let cancelled = site.restart("2-4", "intact").advance(8_000).invite(3);
+    site.command(3, Peer::cancel_tickets).unwrap();
+    site.advance(1_000).restart("5", "intact").join("5", &cancelled).heal().advance(10_000);
+    holder_returns(&mut site, &[], &[]);
+    assert_eq!(site.last_played_if_any(5, 0), None, "it has heard");
+}
+
+/// Person 5 was killed as the guest of person 1, so its last view of the earlier shift still lists it.
+#[test]
+fn so_is_a_former_guest_who_never_hung_up() {
+    let hears = |cut_after: &u64| {
+        let mut site = shift(1);
+        invite(&mut site, 1, 5).make("5", "kill").advance(4_000);
+        expel(&mut site, &[0, 1], 2);
+        hang_up(hang_up(site.advance(1_000), 0), 1);
+        gather(site.join_channel("3", MED, Alone), "2-4");
+        let (ticket, heard) = (site.advance(1_000).invite(2), site.last_played_if_any(5, 0));
+        site.restart("5", "intact").join("5", &ticket).advance(*cut_after);
+        site.split(&["0-4", "5"]).advance(1_000).command(3, Peer::cancel_tickets).unwrap();
+        holder_returns(site.advance(1_000).heal().advance(8_000), &[], &[]);
+        site.last_played_if_any(5, 0) > heard
+    };
+    let leaks = Vec::from_iter((0..80).step_by(10).filter(hears));
+    assert!(leaks.is_empty(), "it hears if cut off after {leaks:?} ms");
+}
+
+/// Person 5 is out of range while its call goes into a larger one.
+#[test]
+fn a_cancelled_ticket_does_not_clear_a_guest_who_has_missed_a_merge() {
+    let mut site = shift(1);
+    site.issue_cards("6,7", &[MED]).show_lan("6,7", 0);
+    expel(&mut site, &[0, 1], 2);
+    hang_up(hang_up(site.advance(1_000), 0), 1).split(&["2,3,5", "0,1,4,6,7"]);
+    gather(site.join_channel("3", MED, Alone), "2,3");
+    gather(site.join_channel("4", MED, Alone), "4,6,7");
+    let cancelled = site.advance(1_000).invite(4);
+    site.command(4, Peer::cancel_tickets).unwrap();
+    invite(&mut site, 2, 5).split(&["0-4,6,7", "5"]).becomes_call_of("2-4,6,7", 20_000);
+    site.advance(2_000).restart("5", "intact").join("5", &cancelled).heal().advance(10_000);
+    holder_returns(&mut site, &[], &[]);
+    assert_eq!(site.last_played_if_any(5, 0), None, "it has heard");
+}

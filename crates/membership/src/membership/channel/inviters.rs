@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_base::{DeviceId, Incarnation, Retry, Time};
+use muster_base::{CallId, DeviceId, Incarnation, Retry, Time};
 use muster_keys::Holder;
 use muster_net::Net;
 
@@ -13,7 +13,7 @@ use crate::message::Message;
 use crate::papers::{Invited, MAX_NAMED, Papers};
 use crate::ticket::Giver;
 use crate::tuning::{GUEST_LIFE, PROBE_EVERY};
-use crate::{MAX_MEMBERS, Memento, View};
+use crate::{MAX_MEMBERS, Memento, Ticket, View};
 
 /// How many members are asked at a time about a host who is not there, and how many times at most.
 const ASKED: usize = 4;
@@ -34,10 +34,9 @@ pub(super) struct Inviters {
 
 impl Membership {
     pub(super) fn trace_inviters(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        if !self.is_guest() {
+        if !self.is_guest() || !self.weigh_new_ticket(view) {
             return;
         }
-        self.weigh_new_ticket(view);
         let (giver, own) = (self.own_giver(), &self.barring.hosts.own);
         if own.line.as_ref().is_none_or(|it| it.giver != giver) {
             let saved = self.invited(&self.me.0).filter(|it| it.giver == giver).cloned();
@@ -58,19 +57,45 @@ impl Membership {
         }
     }
 
-    /// No door tests a ticket that a member is given, and nobody asks that member again. So it counts
-    /// only if it is open, and then all are told.
-    fn weigh_new_ticket(&mut self, view: &View) {
-        let (given, own) = (self.own_giver(), &mut self.barring.hosts.own);
-        let Some(old) = own.line.as_ref().map(|it| it.giver).filter(|it| *it != given) else {
-            return;
-        };
-        match given.is_open_in(view) {
-            true => own
-                .askers
-                .extend(view.seats.iter().map(|it| it.incarnation).filter(|it| *it != self.me.1)),
-            false => self.tickets.inviter = Some(old),
+    /// Whether our last view has us seated or dropped, so that we may be let back in with no ticket.
+    pub fn may_return_unasked(&self) -> bool {
+        self.view().is_some_and(|it| it.seat(&self.me.0).is_some() || it.dropped(&self.me.0))
+    }
+
+    /// Notes that a seat proves `ticket` good, but in the calls that are `listing` us and their successors.
+    pub fn rely_on(&mut self, ticket: &Ticket, listing: &[CallId]) {
+        self.tickets.inviter_at_door = ticket.inviter().map(|it| (it, listing.to_vec()));
+    }
+
+    /// No door tests the ticket of a guest who is listed. So that one replaces a line only once we see it
+    /// open while in touch with the call. False while we wait for that touch, and must name no line.
+    fn weigh_new_ticket(&mut self, view: &View) -> bool {
+        if let Some((giver, listing)) = self.tickets.inviter_at_door.take()
+            && Some(giver) == self.tickets.inviter
+            && !listing.iter().any(|it| *it == self.call || self.descends_from(*it))
+        {
+            self.tickets.unproven_inviter = None;
+            return true;
         }
+        let line = self.barring.hosts.own.line.as_ref().or_else(|| self.invited(&self.me.0));
+        let Some(old) = line.map(|it| it.giver) else { return true };
+        if let Some(given) = self.tickets.inviter.filter(|it| *it != old) {
+            (self.tickets.inviter, self.tickets.unproven_inviter) = (Some(old), Some(given));
+        }
+        if !self.tickets.unproven_inviter.is_some_and(|it| it.is_open_in(view)) {
+            return true;
+        }
+        if !self.presence.is_quorate() || self.seeker.is_knocking() {
+            return false;
+        }
+        self.tickets.inviter = self.tickets.unproven_inviter.take();
+        // Members ask only once for each seat.
+        let own = &mut self.barring.hosts.own;
+        if own.line.is_some() {
+            let seats = view.seats.iter().map(|it| it.incarnation);
+            own.askers.extend(seats.filter(|it| *it != self.me.1));
+        }
+        true
     }
 
     /// Adds to our line each host who was in good standing until we saw it barred.
