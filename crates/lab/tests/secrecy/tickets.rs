@@ -227,3 +227,17 @@ fn a_calls_own_cancel_strands_none_of_its_members_and_hides_no_earlier_one() {
         assert_eq!(merged(call.advance(5_000)), members);
     }
 }
+
+/// No record says who gave a ticket, so after the blackout each could be the other's guest.
+#[test]
+fn two_newcomers_of_a_member_whom_the_winner_lists_go_along_after_a_blackout() {
+    let (mut call, _) = regrouped();
+    let ticket = call.invite(3);
+    enter(&mut call, &ticket).join("6", &ticket).becomes_call_of("3-6", 3_000).advance(2_000);
+    cancel(&mut call, 0).advance(1_000).restart("3-6", "intact").advance(5_000);
+    let members = merged(&mut call);
+    assert!(members >= 5, "they have not merged");
+    muster_known::issue("A merge can strand a newcomer", "are left out", || {
+        assert_eq!(members, 7, "they are left out");
+    });
+}
