@@ -211,3 +211,28 @@ fn half_who_have_expelled_do_not_fetch_the_rest_past_their_bar() {
         assert_eq!(call.members(3).len(), 6);
     });
 }
+
+/// These are the seeds under 300 that show it.
+#[test]
+fn three_regroups_merge_though_one_has_expelled_the_dead() {
+    let merges = |seed: u64| {
+        let mut call = Incident::by_hand_with(5, &format!("seed = {seed}\nnetwork.delay_ms = 40\nnetwork.jitter_ms = 5"));
+        gather(&mut call, 4, false);
+        call.advance(1_000).split(&["0", "1,4", "2", "3"]).make("3", "kill").advance(5_000);
+        (0..3).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+        let ticket = call.advance(1_000).invite(1);
+        call.join("4", &ticket).becomes_call_of("1,4", 5_000);
+        move_to_expel(&mut call, 0, 3);
+        call.advance(1_000 + seed * 37 % 1_000).heal();
+        for peer in [1, 2, 4].repeat(10) {
+            if polls(call.advance(400), peer).iter().any(|it| it.mine.is_none()) {
+                call.vote(&peer.to_string(), true);
+            }
+        }
+        call.advance(10_000).is_call_of("0-2,4")
+    };
+    let apart = Vec::from_iter([24, 64, 85, 133, 160, 255].into_iter().filter(|&it| !merges(it)));
+    muster_known::issue("Three calls that merge at once can leave somebody out", "apart", || {
+        assert!(apart.is_empty(), "they stay apart on seeds {apart:?}");
+    });
+}
