@@ -139,3 +139,20 @@ Release builds of `dfecfb3c` and `c4a6e1af`, without LTO, took turns three times
 | Its violations | 0, 0, 0 | **6, 9, 2** |
 
 On six cores the split now fails in every run. Only the counts were kept, and the gaps make `time` the likely promise. The older checker excused its own gaps of over 500 ms, so the counts do not compare, but the gaps are longer too. CI still gives the split sixteen cores. [A later trace](bugs/heal-starves-sixty-on-six-cores.md) found no regression.
+
+## The fixes of 0.7.0
+
+Release builds of `dfecfb3c` and `9679e5d7`, without LTO, took turns three times on an idle machine of 32 cores. Each turn played two scenarios with real processes, on their default seeds, under its own checker. No run broke a promise, and every run of the split missed a bound of speed.
+
+| | `dfecfb3c` | `9679e5d7` |
+| --- | --- | --- |
+| `rekey_storm`: slowest to be on the air, ms | 207, 226, 257 | 208, 207, 207 |
+| Its slowest rekey, ms | 104, 105, 154 | 104, 102, 104 |
+| Its longest gap, ms | 60, 60, 60 | 60, 60, 60 |
+| Its CPU for each frame, µs | 17.5, 15.9, 17.6 | 15.6, 15.5, 17.3 |
+| `split_33_27`: slowest to be on the air, ms | 615, 743, 695 | 616, 659, 595 |
+| Its slowest rekey, ms | 163, 179, 137 | 137, 159, 177 |
+| Its longest gap, ms | 220, 240, 180 | 280, 200, 240 |
+| Its CPU for each frame, µs | 16.3, 16.3, 17.9 | 16.5, 18.1, 18.9 |
+
+The ranges overlap in every row. Neither scenario has notes, guests or regroups, which most of these fixes touch. Each bug's file says what its fix costs there.

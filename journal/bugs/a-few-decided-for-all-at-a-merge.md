@@ -22,4 +22,4 @@ Somebody who used an old ticket just before its cancel needs a new one too.
 The rule now holds only if the expulsion was the call's first step, and either its last voter is alone or the relative seats the barred already. The tester's script then passed twice.
 Taking the rule out failed three other tests of one person's bar. Asking only for the first step was not enough, since a closing's first view has many voters.
 Only the tester's script shows this: the repository has no test of it yet. By reading, a majority's bar from a first step is still left behind if all its other voters have hung up.
-One person [can still expel at a merge](../testers-of-the-sixth-release.md).
+In 0.6.0 one person [could still expel at a merge](../testers-of-the-sixth-release.md).

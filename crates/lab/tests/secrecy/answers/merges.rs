@@ -216,7 +216,10 @@ fn half_who_have_expelled_do_not_fetch_the_rest_past_their_bar() {
 #[test]
 fn three_regroups_merge_though_one_has_expelled_the_dead() {
     let merges = |seed: u64| {
-        let mut call = Incident::by_hand_with(5, &format!("seed = {seed}\nnetwork.delay_ms = 40\nnetwork.jitter_ms = 5"));
+        let mut call = Incident::by_hand_with(
+            5,
+            &format!("seed = {seed}\nnetwork.delay_ms = 40\nnetwork.jitter_ms = 5"),
+        );
         gather(&mut call, 4, false);
         call.advance(1_000).split(&["0", "1,4", "2", "3"]).make("3", "kill").advance(5_000);
         (0..3).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
@@ -234,5 +237,29 @@ fn three_regroups_merge_though_one_has_expelled_the_dead() {
     let apart = Vec::from_iter([24, 64, 85, 133, 160, 255].into_iter().filter(|&it| !merges(it)));
     muster_known::issue("Three calls that merge at once can leave somebody out", "apart", || {
         assert!(apart.is_empty(), "they stay apart on seeds {apart:?}");
+    });
+}
+
+/// The order of the ids picks who scouts.
+#[test]
+fn whom_only_one_person_has_barred_is_not_told_of_an_expulsion() {
+    let is_told = |seed| {
+        let mut call = Incident::by_hand_with(4, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        gather(&mut call, 4, false);
+        call.advance(1_000).split(&["0", "1", "2", "3"]).advance(5_000);
+        [0, 3].into_iter().for_each(|peer| _ = call.command(peer, Peer::regroup).unwrap());
+        move_to_expel(call.advance(1_000), 0, 3);
+        call.split(&["0", "1-3"]);
+        for peer in [1, 2] {
+            call.advance(2_000).command(peer, Peer::regroup).unwrap();
+        }
+        call.becomes_call_of("1-3", 10_000).advance(1_000).take_events();
+        let events = call.heal().advance(8_000).vote("1,2", false).advance(10_000).take_events();
+        assert!(call.members(1).contains(&3));
+        events.iter().any(|it| matches!(it, (3, Event::Refused(Refusal::Barred))))
+    };
+    let told = Vec::from_iter((0..12).filter(|&seed| is_told(seed)));
+    muster_known::issue("A member can be told wrongly of an expulsion", "it is told", || {
+        assert!(told.is_empty(), "it is told on seeds {told:?}");
     });
 }

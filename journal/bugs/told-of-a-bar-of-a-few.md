@@ -1,0 +1,13 @@
+# A member is told of an expulsion that only a few have voted
+
+**Open,** and new in 0.7.0. **Found by** a tester (a model), with real processes, in 4 runs of 4.
+
+**How it shows.** One person regroups alone and bars a member. At the heal the others say no and keep that member, who has meanwhile read "this device has been expelled from the call".
+
+**Cause.** The fix that tells a lone regrouper of a real expulsion reports any bar that a scout meets.
+
+**Failed try.** Staying silent if `would_be_overruled_by` holds. The same seed of six was still told. The likely reason is that a refused scout has no view of the other call to weigh, which was not checked.
+
+**Why the fix stays.** Without it somebody who is really expelled is told nothing, and goes on believing that the others are only out of reach.
+
+**Test.** `whom_only_one_person_has_barred_is_not_told_of_an_expulsion` is marked.
