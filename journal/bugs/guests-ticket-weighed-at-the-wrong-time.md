@@ -26,3 +26,5 @@ It took three wrong tries, each shown by a test in `crates/lab/tests/channels/gu
 
 **What remains,** by reading. The guest only infers whether a door has tested its ticket. One who was listed, but needs a ticket all the same, is open to the first fault.
 One who is seated untested in a relative that is no descendant is open to the second. Neither was reproduced: the tests of a missed merge and of an unheard hang-up have never failed.
+
+**Open, and new with this fix.** The ticket that is kept aside is not saved, so a restart before the guest is back in range forgets it, and the guest stays covered. A tester (a model) showed that in 2 runs of 2. `a_ticket_given_in_a_dead_spot_outlasts_a_restart` is marked.

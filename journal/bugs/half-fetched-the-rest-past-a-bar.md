@@ -10,6 +10,9 @@
 
 **Test.** `half_who_have_expelled_do_not_fetch_the_rest_past_their_bar`, which failed on 7 seeds of 12.
 
-**Cost.** Such a call can again be moved in beside a newcomer of the other's, whom it would have asked about or refused.
+**Cost.** Such a call can again be moved in beside a newcomer of the other's, whom it would have refused. The next tester showed that in 5 tries of 5 where the smaller call ranked first, against 4 of 12 before this fix and 2 of 2 on 0.6.0.
+The stranger hears them. `nor_do_they_follow_fewer_once_they_have_expelled_somebody` is marked. Dropping the guard only for a bar on somebody who has a seat in the other call might mend it, and was not tried, as the protocol was frozen.
+
+**Rerun.** The first tester's four scripts passed in all of 54 tries.
 
 **Not mended, by reading.** Each side counts its own newcomers and the other's scouts for itself, so two equal halves can each set out to fetch the other.

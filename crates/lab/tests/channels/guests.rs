@@ -320,3 +320,15 @@ fn a_cancelled_ticket_does_not_clear_a_guest_who_has_missed_a_merge() {
     holder_returns(&mut site, &[], &[]);
     assert_eq!(site.last_played_if_any(5, 0), None, "it has heard");
 }
+
+#[test]
+fn a_ticket_given_in_a_dead_spot_outlasts_a_restart() {
+    let mut site = next_shift(1);
+    holder_returns(invite(&mut site, 2, 5), &[], &[5]);
+    let ticket = site.split(&["0-4", "5"]).advance(4_000).invite(3);
+    site.join("5", &ticket).advance(2_000).restart("5", "intact").heal().advance(8_000);
+    assert!(site.hears(5, 3));
+    muster_known::issue("A guest can be shut out wrongly", "does not hear", || {
+        assert!(site.last_played_if_any(5, 0).is_some(), "the guest does not hear");
+    });
+}

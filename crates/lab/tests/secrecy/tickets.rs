@@ -241,3 +241,29 @@ fn two_newcomers_of_a_member_whom_the_winner_lists_go_along_after_a_blackout() {
         assert_eq!(members, 7, "they are left out");
     });
 }
+
+/// The order of the ids picks which of the two regroups goes first.
+#[test]
+fn nor_do_they_follow_fewer_once_they_have_expelled_somebody() {
+    let hears = |seed| {
+        let mut call = Incident::by_hand_with(11, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        gather(&mut call, 10, false);
+        let ticket = call.advance(1_000).invite(5);
+        call.split(&["0-4", "5-10"]).make("7-9", "kill").advance(5_000);
+        (0..7).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+        crate::move_to_expel(call.advance(1_000), 0, 4);
+        call.vote("1,2", true).becomes_call_of("0-3", 3_000);
+        cancel(call.make("4", "kill"), 0).advance(1_000).join("10", &ticket).advance(3_000);
+        assert!(call.members(5).contains(&10));
+        call.heal().advance(10_000);
+        if !call.status(5).unwrap().polls.is_empty() {
+            call.vote("5,6", true);
+        }
+        assert!(merged(&mut call) >= 6, "they have not merged");
+        call.last_played_if_any(10, 0).is_some()
+    };
+    let leaks = Vec::from_iter((0..6).filter(|&seed| hears(seed)));
+    muster_known::issue("A cancel can come to nothing at a merge", "it hears", || {
+        assert!(leaks.is_empty(), "it hears them on seeds {leaks:?}");
+    });
+}
