@@ -9,8 +9,9 @@ All testers were models, with real processes. After [the first four](fixes-that-
 | The operator's tools | 16 scripts | 1 | Live upgrades under kills and full disks, and 29 saved homes |
 | The first batch | 6 | 4 | About 200 random runs of notes |
 | The second batch | 7 | 6 | 117 random runs, and 144 merges |
+| The last batch | 2 | 2 | Both are open. The alerts that seemed to lack a row were no loss |
 
-**Every tester found new bugs, and two in five came from recent fixes.** Merges of regrouped calls are where fixes breed most. Expect more there.
+**Every tester found new bugs, and two in five were new or worse through recent fixes.** Merges of regrouped calls are where fixes breed most. Expect more there.
 Most finds are mended, each with a file in [bugs](bugs). The rest are in the README's known issues, or below.
 
 ## Shown, and with no marked test
@@ -31,6 +32,7 @@ Most finds are mended, each with a file in [bugs](bugs). The rest are in the REA
 - After the upgrade, a second holder of a bar gave a covered guest a text.
 - `say` exits with 12 though a gateway has aired all of it.
 - A returner's log lacks one view's step, and so marks a gap, though no join or leave is missing.
+- A merge with `--ask` had not finished, and showed no poll, 10 s after its heal, on a loaded machine.
 - `org backup` can convert a home to version 8 before its first start.
 - The random runs of the core raised alarms on 17 promises, of time and progress above all. Those that were read looked like known issues or starved cores. Not all were read. One, of secrecy, looked like a paused peer's backlog.
 
