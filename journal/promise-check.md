@@ -6,6 +6,73 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The check of 0.7.0
+
+**One view, the disk and the minority held, and so did the log, texts and alerts. Secrecy raised one alarm, which was no leak. Time broke in both splits of 33/27, and a regression there is not ruled out.**
+
+The judge was a model that wrote none of the product. The build was a release build of `6f284a47`, without link-time optimisation. The seed was 770013.
+Each story was played once, on a shared 32-core virtual machine with a load of 20 to 150. Small stories had four cores, four at a time at most, and the calls of 50 and 60 had eight. A first start was stopped after 20 s, unjudged, to get off cores that were in use.
+
+It played all 80 stories: `small` (66), `browsers` (6), `large` (4), the three turmoils, and `upgrade` from 0.6.0. It did not play `checks/networks`, `checks/faults`, `checks/maps` or `checks/devices`. Nothing ran on several machines, on a radio or on Windows.
+**Most of what 0.7.0 mends is [not judged from outside](../checks/outside/PROMISES.md#what-070-added):** of its 29 rows, six are, and those only in part.
+
+| Promise | Checks | Broken |
+| --- | --- | --- |
+| One view | 43,818 | 0 |
+| Secrecy | 249,889 | 1 |
+| Disk | 18,050 | 0 |
+| Minority | 1,032 | 0 |
+| Time | 219,186 | 5,551 |
+| The log | 60,739 | 0 |
+| Texts and alerts | 11,561 | 0 |
+| The page | 43 | 0 |
+| The upgrade | 23 | 0 |
+| Forged records that must be caught | 90 | 0 |
+
+Every other claim of a story held.
+
+| Alarm | Trace | Verdict |
+| --- | --- | --- |
+| Secrecy, in `rough_night` | A member of the majority was stopped for 0.8 s, just after the view that dropped three. At the heal, 5 s later, it played 10 frames of one of those, who had no new seat yet. The speaker's own view seated it | **No leak:** B3 and B4 held. The rule also demands that the listener lists the speaker, and is unchanged. By the code, a member who doubts its quorum just after a drop listens to the dropped as companions. That step is inferred. Those files are as in 0.6.0, and the manual does not name the case |
+| Time, 7 times, in `split_33_27` | Gaps of up to 621 ms, all before the split | **Real.** See below |
+| Time, 5,544 times, in `split_33_27_on_a_channel` | Gaps of up to 1,597 ms: 3,020 before the split, 63 in it and 2,452 after the heal. Nine times a seated talker went unheard for over 2 s | **Real.** See below |
+
+Both storms of 50 held, with 327 and 352 ms. The longest gap of any other story that is judged for time was 493 ms, in `ticket_rounds`.
+
+### The call of 60, against 0.6.0
+
+Those two stories ran at a load of over 100. They were played again on the same eight cores, by turns with another build. No rule but time broke in any run.
+
+| Longest gap, ms | Load | 0.6.0, played first | `6f284a47` |
+| --- | --- | --- | --- |
+| On a channel, seed 770013 | 49 to 60 | **1,007** | **1,252** |
+| On a channel, seed 770014 | 30 | **566** | **1,135** |
+| On a channel, seed 770015 | 30 to 39 | **759** | **872** |
+| By ticket, seed 770013 | 41 to 51 | 375 | **1,149** |
+| By ticket, seed 770014 | 28 to 31 | 470 | **649** |
+
+**The new build was worse in all five pairs,** and took 5 to 19% more CPU before the heal. But the builds are not alike: 0.6.0 was its release's own, whose profile has link-time optimisation, and the story nearly fills its cores.
+At a load of 20 to 25, `6f284a47` held by ticket on both seeds, with 313 and 389 ms. A like build from the start of the last day's fixes then had 332 and 479 ms.
+So want of CPU is the likely cause. **The test that would settle it was not run:** both releases, built alike, on a quiet machine. The split on a channel held in no run of either.
+
+### Rules that changed
+
+`4b04848a` replaced the rules by which four stories failed in the check of 0.6.0.
+
+- **A message ends with its last sound,** and no sooner than 2 s before `say` does. Two new forged records show that a lost tail and a hole are still caught.
+- **An urgent press in a dead spot** must reach one channel if `status` has a person in touch, and both if not. The story forges the other outcome. If touch is lost during the tap, either passes: that is about a fifth of its draws.
+
+Since `say` runs on for 2 s, the recorder of `record_of_the_day` is now killed 2 s after a message. That story no longer tests a crash at the end of one.
+
+### A trial on an earlier build
+
+`small` and `browsers` were first played on a build from about half an hour before, on two cores, mostly with seed 7003.
+
+| Alarm | Trace | Verdict |
+| --- | --- | --- |
+| Secrecy, in `three_sites` | After a heal a speaker caught up by view 11, which seated a visitor beside it. The visitor played 17 frames in the first 385 ms of that view | **False,** as in the check of 0.5.0. The rule takes a speaker who is `cut_off` to know of its drop, and is unchanged |
+| Three floods, in `floods` | Gaps of 119 to 319 ms, where 100 are allowed, while another story shared the two cores | Not traced. It held at `6f284a47`, on four |
+
 ## The check of 0.6.0
 
 **One view, secrecy, the disk and the minority held, and so did texts and alerts. Time broke once, by a known issue. Four stories fail by rules of the check that are out of date.**
