@@ -1062,3 +1062,5 @@ One new mark, "A guest can be shut out wrongly", is [the cost of a fix](seventh-
 | 100000001000573, 794 and 1040 | **False.** Each was played 15 s longer. The killed device was dropped after 1.6 to 1.9 s, and every promise held. 0.6.0 stops early on them too. The other unchecked seeds were not replayed |
 
 Seed 100000002001248 still raises its alarm. It also breaks `progress`, as it does on 0.6.0: two people wait for a seat for over 26 s. That is not traced.
+
+**Not judged by anybody else:** `checks/networks` leaves out the two forgeries of a message that `4b04848a` added. None of its stories plays a message, so they cannot be made there, and it failed for that alone. `checks/outside` still demands both.

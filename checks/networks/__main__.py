@@ -66,12 +66,14 @@ PROVEN = set(EVERYWHERE) - {
     judges.only_the_seated_hear,
     judges.the_barred_hear_nothing,
 }
-# Nor does any fill a disk.
+# Nor does any fill a disk, or play a message.
 UNMADE = {
     forgeries.full_and_in_its_old_view,
     forgeries.full_and_in_its_old_seat,
     forgeries.full_and_hearing_an_old_view,
     forgeries.full_and_live_before_its_seat,
+    forgeries.message_cut_short,
+    forgeries.hole_in_a_hasty_message,
 }
 
 
