@@ -10,8 +10,8 @@ use muster_base::{Time, wire};
 use crate::Transmit;
 use crate::datagram::MAX_DATAGRAM;
 
-const HAIL: &[u8] = b"\x6emuster?";
-const REPLY: &[u8] = b"\x6f";
+const HAIL: &[u8] = b"\x7emuster?";
+const REPLY: &[u8] = b"\x7f";
 /// No reply is longer.
 const LENGTH: usize = 32;
 

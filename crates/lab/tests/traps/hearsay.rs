@@ -7,7 +7,7 @@ use crate::call_by_hand;
 /// Seems to be a multicast of `call`, from behind the longest queue that can be claimed.
 fn claim_of_a_queue(call: CallId) -> Vec<u8> {
     let tag = &Digest::of("muster group", &call).0[3..5];
-    [&[0x65], tag, &[0, 0, u8::MAX], &[0; 120]].concat()
+    [&[0x75], tag, &[0, 0, u8::MAX], &[0; 120]].concat()
 }
 
 /// One who is alone in a call believes such claims, and all of a device's calls share their pacing.
