@@ -8,7 +8,7 @@ use muster_node::{
     sound_out, try_port,
 };
 use muster_session::failure::{Failure, Reason};
-use muster_session::network::{NetworkState, Refusals, SAME_VERSION, list, other_version};
+use muster_session::network::{NetworkState, OtherVersion, Refusals, SAME_VERSION, list};
 use muster_session::report::Report;
 
 use super::Check;
@@ -62,7 +62,8 @@ impl Examination<'_> {
         }));
         for one in &found {
             let Some(version) = one.other_version else { continue };
-            let other = Check::ok("version", other_version(one.address, version));
+            let other =
+                Check::ok("version", OtherVersion { address: one.address, version }.describe());
             let wanted = given.contains(&one.address) || named.contains(&one.address);
             check(if wanted {
                 other.fail(Reason::OtherVersion, SAME_VERSION)

@@ -9,7 +9,7 @@ use muster_node::Home;
 use serde_json::json;
 
 use crate::organisation::Office;
-use crate::support::{Device, PATIENCE};
+use crate::support::{Device, PATIENCE, eventually};
 
 /// A later version, as far as this one has laid it down: it turns away our knocks and hails.
 fn later_peer() -> String {
@@ -44,6 +44,24 @@ fn a_peer_of_another_version_is_named_and_is_told() {
     let mut reply = [0; 64];
     let length = knocker.recv(&mut reply).unwrap();
     assert_eq!(&reply[..length], b"\0muster\x07");
+}
+
+#[test]
+fn status_names_a_peer_of_another_version_until_that_is_upgraded() {
+    let (ann, bob) = (Device::enrolled("Ann", "A1", "MED"), Device::enrolled("Bob", "B1", "LOG"));
+    let older = UdpSocket::bind("127.0.0.1:0").unwrap();
+    older.set_read_timeout(Some(PATIENCE)).unwrap();
+    let address = older.local_addr().unwrap().to_string();
+    let (mut anns, _) = ann.up(&["--via", &address]);
+    let (_, from) = older.recv_from(&mut [0; 1_500]).unwrap();
+    older.send_to(b"\0muster\x02", from).unwrap();
+    anns.next("other_version");
+    assert_eq!(ann.ask(&["status"])["other_versions"], json!([{"address": address, "version": 2}]));
+    assert!(ann.words(&["status"]).contains(&format!("{address} runs an older version")));
+
+    drop(older);
+    let _upgraded = bob.up(&["--listen", &address]);
+    eventually(|| (ann.ask(&["status"])["other_versions"] == json!([])).then_some(()));
 }
 
 #[test]

@@ -120,9 +120,31 @@ impl MemberPath {
     }
 }
 
-pub fn other_version(address: SocketAddr, version: u8) -> String {
-    let age = if version > WIRE_VERSION { "a newer" } else { "an older" };
-    format!("The device at {address} runs {age} version of Muster.")
+/// A neighbour that speaks another wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OtherVersion {
+    pub address: SocketAddr,
+    pub version: u8,
+}
+
+impl OtherVersion {
+    pub fn describe(&self) -> String {
+        let age = if self.version > WIRE_VERSION { "a newer" } else { "an older" };
+        format!("The device at {} runs {age} version of Muster.", self.address)
+    }
+
+    /// One warning for all of them.
+    pub fn warning(all: &[Self]) -> Option<String> {
+        match all {
+            [] => None,
+            [one] => Some(format!("{} {SAME_VERSION}", one.describe())),
+            _ => Some(format!(
+                "The devices at {} run another version of Muster. They get no talk, text or alert \
+                 from this one.",
+                list(all.iter().map(|it| it.address))
+            )),
+        }
+    }
 }
 
 pub fn list(addresses: impl IntoIterator<Item = impl ToString>) -> String {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::notes::*;
 use crate::check::Check;
 use crate::failure::Failure;
-use crate::network::{MemberPath, NetworkState};
+use crate::network::{MemberPath, NetworkState, OtherVersion};
 use crate::org::{Cardholder, Disowned, OrgReport, Vetting};
 use crate::ring_news::{MissedRing, RingNews};
 
@@ -225,6 +225,11 @@ pub enum Report {
         device: String,
         listen: String,
         card: Option<Cardholder>,
+        /// Whether that card is known, or said, to be revoked.
+        #[serde(default)]
+        revoked: bool,
+        #[serde(default)]
+        other_versions: Vec<OtherVersion>,
         calls: Vec<CallState>,
         sound: Vec<SoundState>,
         channels: Vec<ChannelState>,
@@ -249,10 +254,7 @@ pub enum Report {
         address: Option<std::net::SocketAddr>,
     },
     /// A neighbour speaks another wire format.
-    OtherVersion {
-        address: std::net::SocketAddr,
-        version: u8,
-    },
+    OtherVersion(OtherVersion),
     /// What `doctor` asks of a running peer.
     Network(NetworkState),
     /// One of the doctor's results.

@@ -8,7 +8,7 @@ use muster_node::Kind;
 
 use crate::failure::Reason;
 use crate::names::tag;
-use crate::network;
+use crate::network::{self, OtherVersion};
 use crate::report::{
     CallState, ChannelPlace, ChannelState, Heard, HowEnded, MessageState, PhaseReport, PollReport,
     RadioState, Report, SpeakerReport, ViewReport,
@@ -19,6 +19,7 @@ use crate::ring_news::{MissedRing, RingNews};
 const MAX_NAMES: usize = 8;
 pub const UNPROVEN_OFFER: &str = "Somebody with a ticket says that this call has gone on, but cannot prove it. Your next press takes their word.";
 pub const VOTED_OUT: &str = "The members have voted to expel this device from the call.";
+pub const REVOKED: &str = "Those who know that keep this device off their channels, and cannot ring it. Ask for a new card.";
 const OFFER: &str = "Others have gone on in a new call. `muster regroup` follows them.";
 const UNVERIFIED: &str = "Nobody has vouched for who is in this call, so your \
     microphone is closed. Check who is in it before you talk.";
@@ -69,6 +70,8 @@ impl Narrator {
                 device,
                 listen,
                 card,
+                revoked,
+                other_versions,
                 calls,
                 sound,
                 channels,
@@ -84,7 +87,11 @@ impl Narrator {
                     .collect();
                 let sound: String =
                     sound.iter().map(|part| format!("\n{}", part.message)).collect();
-                let card: String = card.iter().map(|card| format!("\n{card}")).collect();
+                let card: String = (card.iter().map(ToString::to_string))
+                    .chain(revoked.then(|| format!("This card is revoked. {REVOKED}")))
+                    .chain(OtherVersion::warning(other_versions))
+                    .map(|line| format!("\n{line}"))
+                    .collect();
                 let desk = desk(channels, ring.as_deref(), missed);
                 return Some(introduce(name, device, listen) + &card + &sound + &desk + &calls);
             }
@@ -125,10 +132,7 @@ impl Narrator {
             Report::LookedUp { host, address: None } => {
                 return Some(format!("Cannot look up {host}. Still trying."));
             }
-            Report::OtherVersion { address, version } => {
-                let other = network::other_version(*address, *version);
-                return Some(format!("{other} {}", network::SAME_VERSION));
-            }
+            Report::OtherVersion(other) => return OtherVersion::warning(&[*other]),
             Report::Check(check) => return Some(check.describe()),
             Report::Path(path) => return Some(format!("{:20}{}", "", path.describe())),
             Report::Error(_) | Report::Network(_) => return None,

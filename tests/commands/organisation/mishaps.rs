@@ -93,3 +93,17 @@ fn an_office_s_peer_starts_with_every_revocation_of_its_register() {
     let _peer = office.device.up(&[]);
     assert!(office.device.words(&["notice"]).contains("Z1"));
 }
+
+#[test]
+fn status_says_that_the_card_is_revoked() {
+    let office = Office::new(ROSTER);
+    let (ann, sam) = (office.member("A1"), office.member("S1"));
+    sam.ask(&["notice", &office.revoke("A1")]);
+    let mut sams = sam.start(&["join", "MED-1", "--open"]);
+    let address = sams.next("started")["listen"].as_str().unwrap().to_owned();
+    sams.next("view");
+    let (mut anns, _) = ann.up(&["--via", &address]);
+    anns.until("ended", |ended| ended["reason"] == "revoked");
+    assert_eq!([&ann, &sam].map(|it| it.ask(&["status"])["revoked"].clone()), [true, false]);
+    assert!(ann.words(&["status"]).contains("This card is revoked."));
+}

@@ -7,6 +7,7 @@ use muster_base::{CallId, DeviceId, Time};
 use muster_link::{Hail, Hails, Mismatches};
 use muster_membership::{Neighbours, Route};
 
+use super::other_versions::OtherVersions;
 use super::{Action, Peer};
 
 /// How often the calls are asked whom they have met, and typed addresses are hailed at first.
@@ -15,15 +16,13 @@ const ROUND: Duration = Duration::from_secs(1);
 const EAGER_ROUNDS: u32 = 600;
 /// After that, hails only keep a NAT open, which commonly takes one in 30 s.
 const KEEP_OPEN: Duration = Duration::from_secs(15);
-/// How many neighbours of another version are named in one run of a peer.
-const MAX_OTHER_VERSIONS: usize = 8;
 
 /// What keeps the list current, and the way to typed addresses open.
 #[derive(Default)]
 pub(super) struct Upkeep {
     hails: Hails,
     mismatches: Mismatches,
-    other_versions: Vec<(SocketAddr, u8)>,
+    pub other_versions: OtherVersions,
     remember_at: Time,
     /// Whether what is saved of the neighbours has changed since the host last took it.
     pub unsaved: bool,
@@ -119,30 +118,27 @@ impl Peer {
         self.widths.is_narrow(address)
     }
 
-    /// The first few neighbours that have said that they speak another wire format, and which.
-    /// It only grows.
-    pub fn other_versions(&self) -> &[(SocketAddr, u8)] {
-        &self.upkeep.other_versions
+    /// A few of the neighbours in reach that speak another wire format, and which.
+    pub fn other_versions(&self) -> impl Iterator<Item = (SocketAddr, u8)> {
+        self.upkeep.other_versions.list()
     }
 
     pub(super) fn handle_other_version(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         self.actions.extend(self.upkeep.mismatches.reply(now, from, datagram).map(Action::Send));
-        let known = &mut self.upkeep.other_versions;
         if let Some(version) = Mismatches::replied(datagram)
-            && known.len() < MAX_OTHER_VERSIONS
-            && known.iter().all(|(at, _)| *at != from)
             && self.neighbours.ranked().contains(&from)
         {
-            known.push((from, version));
+            self.upkeep.other_versions.handle_mismatch(from, version);
         }
     }
 
     /// Returns whether the datagram is a hail, or the reply to one.
     pub(super) fn handle_hail(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some(reply) = self.upkeep.hails.reply(now, from, datagram) else {
-            return Hail::replied(datagram)
-                .map(|(hail, _)| self.widths.handle_reply(now, hail))
-                .is_some();
+            let Some((hail, _)) = Hail::replied(datagram) else { return false };
+            self.upkeep.other_versions.handle_own_version(from);
+            self.widths.handle_reply(now, hail);
+            return true;
         };
         self.actions.push_back(Action::Send(reply));
         // It may be a member whom we cannot reach first.
@@ -174,6 +170,8 @@ impl Peer {
         if now >= self.upkeep.remember_at {
             self.remember_members(now);
         }
+        let others = self.upkeep.other_versions.poll_hails(now);
+        self.actions.extend(others.into_iter().map(|to| Action::Send(Hail::default().send(to))));
         if self.upkeep.hail_at.is_some_and(|at| now >= at) {
             let gap = if self.upkeep.rounds < EAGER_ROUNDS { ROUND } else { KEEP_OPEN };
             (self.upkeep.hail_at, self.upkeep.rounds) = (Some(now + gap), self.upkeep.rounds + 1);

@@ -10,7 +10,7 @@ use crate::names::sort;
 use crate::report::{CallState, ChannelPlace, ChannelState};
 use crate::ring_news::{RingNews, RingProgress};
 use crate::session::{Glance, Level};
-use crate::wording::{sentence, without_commands};
+use crate::wording::{REVOKED, sentence, without_commands};
 
 /// What a person with a card can do besides talking.
 #[derive(Clone, PartialEq, Serialize)]
@@ -137,9 +137,7 @@ impl RingScene {
 /// What a peer that is in no call is there for.
 pub fn standby(desk: Option<&Desk>, glance: &Glance) -> Banner {
     if glance.revoked {
-        let detail = "Those who know that keep this device off their channels, and cannot ring it. \
-                      Ask for a new card.";
-        return Banner::new(Mood::Bad, "Card revoked", detail);
+        return Banner::new(Mood::Bad, "Card revoked", REVOKED);
     }
     // A channel that the person has left since, or that has no call, is no longer news.
     let tiles = || desk.iter().flat_map(|desk| &desk.channels);

@@ -9,6 +9,7 @@ use super::desk::{self, Desk, RingScene};
 use super::notes::NotesScene;
 use crate::failure::Failure;
 use crate::names::sort;
+use crate::network::OtherVersion;
 use crate::report::{CallState, MotionReport, Report};
 use crate::session::Glance;
 use crate::wording::{self, sentence, without_commands};
@@ -73,6 +74,7 @@ impl Scene {
             faults.push(format!("{} is muted, so you will not hear an answer.", tile.name));
         }
         faults.extend(warnings(glance, chosen));
+        faults.extend(OtherVersion::warning(&glance.other_versions));
         faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
         Self {
             me: glance.name.clone(),

@@ -291,7 +291,6 @@ fn is_news(report: &Report) -> bool {
         _ => matches!(
             report,
             Report::NoPage(_)
-                | Report::OtherVersion { .. }
                 | Report::LookedUp { .. }
                 | Report::RecordLost { .. }
                 | Report::SettingLost { .. }

@@ -7,6 +7,7 @@ use muster_node::{CallId, CallStatus, Context, Refusal};
 use super::Session;
 use super::call::ShownCall;
 use crate::failure::Failure;
+use crate::network::OtherVersion;
 use crate::org::Cardholder;
 use crate::report::{CallNotes, CallState, ChannelState, Report, SharingReport, Unsent};
 use crate::ring_news::{MissedRing, RingNews};
@@ -23,6 +24,7 @@ pub struct Glance {
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
     pub revoked: bool,
+    pub other_versions: Vec<OtherVersion>,
     /// The names of the calls that have put this device out, and why.
     pub put_out: Vec<(String, Failure)>,
     pub ring: Option<RingNews>,
@@ -67,7 +69,8 @@ impl Session {
             other_notes: self.notes_besides(cx, &Vec::from_iter(calls.iter().map(|it| it.0))),
             calls,
             channels: self.channels(cx),
-            revoked: self.is_disowned || cx.peer.notices().revokes(&self.device),
+            revoked: self.is_revoked(cx),
+            other_versions: self.whereabouts.other_versions.clone(),
             put_out: Vec::from_iter(self.put_out.clone()),
             ring: cx.peer.current_ring().map(RingNews::new),
             missed: self.standby.desk.missed(cx.now),
@@ -95,6 +98,8 @@ impl Session {
             device: self.device.to_string(),
             listen: self.listen.clone(),
             card: cx.peer.card().map(Cardholder::of),
+            revoked: self.is_revoked(cx),
+            other_versions: self.whereabouts.other_versions.clone(),
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
             channels: self.channels(cx).unwrap_or_default(),
             ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
@@ -106,6 +111,10 @@ impl Session {
                 .map(|status| self.state(cx, &self.calls[&status.call], status))
                 .collect(),
         })
+    }
+
+    fn is_revoked(&self, cx: &Context) -> bool {
+        self.is_disowned || cx.peer.notices().revokes(&self.device)
     }
 
     fn state(&self, cx: &Context, call: &ShownCall, status: &CallStatus) -> CallState {

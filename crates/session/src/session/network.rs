@@ -7,7 +7,7 @@ use muster_node::{Alias, Context, Handle, Peer, Route, SocketFault, View};
 use super::Session;
 use super::typed::Typed;
 use crate::names::label;
-use crate::network::{MemberPath, NetworkState, Refusals};
+use crate::network::{MemberPath, NetworkState, OtherVersion, Refusals};
 use crate::report::Report;
 
 #[derive(Default)]
@@ -19,8 +19,8 @@ pub struct NetworkWatch {
     pub(super) typed: Vec<Typed>,
     /// The peer's best address, when last looked at.
     address: Option<SocketAddr>,
-    /// How many neighbours of another version have been reported.
-    other_versions: usize,
+    /// As last reported.
+    pub(super) other_versions: Vec<OtherVersion>,
 }
 
 impl Session {
@@ -35,9 +35,11 @@ impl Session {
     }
 
     pub(super) fn report_other_versions(&mut self, cx: &Context) {
-        for &(address, version) in &cx.peer.other_versions()[self.whereabouts.other_versions..] {
-            self.whereabouts.other_versions += 1;
-            self.audience.announce(Report::OtherVersion { address, version });
+        let now =
+            cx.peer.other_versions().map(|(address, version)| OtherVersion { address, version });
+        let before = std::mem::replace(&mut self.whereabouts.other_versions, now.collect());
+        for new in self.whereabouts.other_versions.iter().filter(|it| !before.contains(it)) {
+            self.audience.announce(Report::OtherVersion(*new));
         }
     }
 
