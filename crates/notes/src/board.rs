@@ -5,6 +5,7 @@ mod cancels;
 mod lore;
 mod order;
 mod roll;
+mod room;
 mod saving;
 mod twins;
 mod writing;
@@ -18,20 +19,20 @@ use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use self::absence::Absence;
+pub use self::cancels::{Cancel, Ending};
 pub(crate) use self::lore::Fact;
 use self::lore::Lore;
 pub(crate) use self::order::Moment;
 pub(crate) use self::roll::tenure;
 use self::roll::{Company, Roll};
 pub use self::roll::{RollLine, Sighting};
+use self::room::MAX_HELD;
 pub use self::saving::Page;
 use self::saving::Saving;
 use self::writing::Allowance;
 pub use self::writing::{NoteError, Writer};
 use crate::note::{Body, Devices, Note, NoteId};
 
-/// The most notes that are kept, besides those that stand or that nobody else has.
-const MAX_HELD: usize = 1_000;
 /// So many ids outlive their notes, so that none is taken for new.
 const MAX_GONE: usize = 8_000;
 
@@ -56,6 +57,8 @@ pub struct Board {
     /// What each call was last known as. Its notes may outlive it.
     titles: BTreeMap<Origin, (CallId, String)>,
     allowance: Allowance,
+    /// See [`Self::keep_since`].
+    kept_since: Option<Time>,
     written: u32,
     saving: Saving,
     news: VecDeque<(Origin, News)>,
@@ -67,6 +70,8 @@ pub struct Held {
     pub note: Arc<Note>,
     pub(crate) marks: Marks,
     saved: bool,
+    /// Of our own: receipts that are not counted until our disk has them, and whether it is writing each.
+    uncounted: BTreeMap<DeviceId, bool>,
     /// The disk has failed to take it, or hangs.
     pub(crate) is_refused: bool,
     /// A text is neither shown nor sent until the disk has answered, or a crash could double it.
@@ -172,6 +177,7 @@ impl Board {
             lore,
             titles,
             allowance,
+            kept_since: None,
             written,
             saving,
             news,
@@ -346,7 +352,7 @@ impl Board {
             }
         });
         if is_news && is_ours {
-            self.tell_count(id);
+            self.count_once_saved(now, id, device);
         }
         is_news
     }
@@ -440,26 +446,6 @@ impl Board {
         self.gone.push_back(id);
         self.gone.drain(..self.gone.len().saturating_sub(MAX_GONE));
     }
-
-    /// The call that has most loses its oldest. Of the older half, those that everybody has go first.
-    fn make_room(&mut self) {
-        if self.held.len() <= MAX_HELD {
-            return;
-        }
-        let is_kept =
-            |it: &Held| it.stands() && !it.marks.cleared || self.is_unsent(it) || !it.is_told;
-        let spare = self.all().filter(|held| !is_kept(held));
-        let mut counts = BTreeMap::<Origin, usize>::new();
-        spare.clone().for_each(|held| *counts.entry(held.note.origin).or_default() += 1);
-        let is_full = counts.values().sum::<usize>() > MAX_HELD;
-        let most = counts.into_iter().max_by_key(|(_, count)| *count);
-        let Some((origin, count)) = most.filter(|_| is_full) else { return };
-        let older = spare.filter(|it| it.note.origin == origin).take(count.div_ceil(2));
-        if let Some(id) = older.min_by_key(|it| !it.owed().is_empty()).map(|it| it.note.id()) {
-            self.remove(id);
-            self.saving.note_gone(id);
-        }
-    }
 }
 
 impl Held {
@@ -469,6 +455,7 @@ impl Held {
             note: note.clone(),
             marks,
             saved: false,
+            uncounted: BTreeMap::new(),
             is_refused: false,
             is_told: true,
             came_at: now,
@@ -549,7 +536,13 @@ impl Held {
 
     /// Of our own note: how many have saved it, and of how many.
     pub fn count(&self) -> (usize, usize) {
-        (self.marks.got.len(), self.marks.got.len() + self.marks.owed.len())
+        let got = self.marks.got.len();
+        (got - self.uncounted.len(), got + self.marks.owed.len())
+    }
+
+    /// Of our own note: those whom that count still waits for.
+    pub fn waiting(&self) -> impl Iterator<Item = &DeviceId> {
+        self.marks.owed.iter().chain(self.uncounted.keys())
     }
 
     /// Of our own note: the people who have answered, in order. A recorder is none.

@@ -12,6 +12,6 @@ mod courier;
 mod envelope;
 mod note;
 
-pub use board::{Board, Held, News, NoteError, Page, RollLine, Sighting, Writer};
+pub use board::{Board, Cancel, Ending, Held, News, NoteError, Page, RollLine, Sighting, Writer};
 pub use courier::{Courier, Scope};
 pub use note::{Alert, Body, MAX_TEXT, Note, NoteId, Position};

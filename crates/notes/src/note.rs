@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Deref;
 
-use muster_base::{DeviceId, Digest, Identity, Incarnation, Name, Origin, Signature};
+use muster_base::{DeviceId, Digest, Identity, Incarnation, Name, Origin, Signature, wire};
 use serde::{Deserialize, Serialize};
 
 /// The most characters in a text.
@@ -119,8 +119,13 @@ impl Note {
         is_good.then_some(Ok(Self { id, content, signature }))
     }
 
-    /// The note that these bytes begin with, if they are one as it is saved.
-    pub(crate) fn at_start_of(bytes: &[u8]) -> Option<Self> {
+    /// The note with its signature, as it is saved.
+    pub fn signed(&self) -> Vec<u8> {
+        wire::encode(self)
+    }
+
+    /// The note that these bytes begin with, if they are [one](Self::signed) and its signature holds.
+    pub fn from_signed(bytes: &[u8]) -> Option<Self> {
         let (Self { id, content, signature }, _) = postcard::take_from_bytes(bytes).ok()?;
         Self::check(content, signature, |found| found != id)?.ok()
     }

@@ -258,3 +258,38 @@ fn everybody_writes_at_once_and_all_of_it_arrives_with_no_gap() {
     let report = call.finish();
     assert!(report.radio_drops == 0 && report.timed.gap_ms.max <= Some(300.0), "{report}");
 }
+
+#[test]
+fn a_count_that_has_been_shown_outlasts_a_power_cut() {
+    let mut call = Incident::with_members(5);
+    call.make("0", "text")
+        .within(500, |call| texts(call, 0).len() == 1 && count(call, 0) == (4, 4));
+    call.make("0", "power_loss").advance(3_000).make("4", "leave").advance(1_000);
+    assert_eq!(count(call.restart("0", "intact").advance(9_000), 0), (4, 4));
+    call.finish();
+}
+
+#[test]
+fn no_text_is_dropped_while_a_member_lacks_it_and_one_too_many_is_refused() {
+    let mut call = Incident::by_hand(4);
+    let ticket = call.fall_silent().start(0, false);
+    call.join("1-3", &ticket).advance(3_000).split(&["0-1", "2-3"]);
+    let text = |call: &mut Incident, author| {
+        let text = (Body::Text("road closed".into()), 0);
+        call.command(author, |peer, now, id| peer.write_note(now, id, text, None)).err()
+    };
+    for round in 0..1_000 {
+        assert_eq!(text(call.advance(1_000), 0), None);
+        assert_eq!((round < 100).then(|| text(&mut call, 1)).flatten(), None);
+    }
+    assert_eq!(text(call.advance(1_000), 0), Some(NoteError::TooManyWait));
+    call.make("1", "kill").heal().advance(120_000);
+    assert_eq!([2, 3].map(|it| held(&mut call, it, |_| Some(())).len() >= 1_000), [true; 2]);
+    call.restart("1", "intact").advance(30_000);
+    for author in [0, 1] {
+        let own = call.device(author);
+        let lacked = |it: &Held| (it.note.author == own && it.count() != (3, 3)).then_some(());
+        assert_eq!(held(&mut call, author, lacked).len(), 0);
+    }
+    assert_eq!(text(&mut call, 0), None);
+}

@@ -7,7 +7,7 @@ use super::{Disk, Store, StoreError, disk, is_damage};
 use crate::{Board, CallId, DeviceId, Peer, Time, Write};
 
 pub(crate) const NOTES: &str = "notes";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const DAMAGED: &str = "notes.damaged";
 /// What the checks start from, so that no other file is taken for this one.
 const ID: CallId = CallId(*b"muster's notes  ");

@@ -1,41 +1,91 @@
-//! An end that no note can bring: that of an alert which the disk had lost, or whose call has ended.
+//! Cancels, and the ends that no note can bring: that of an alert which the disk had lost, or whose call
+//! has ended.
 
 use std::collections::BTreeSet;
 
-use muster_base::{DeviceId, Identity, Origin, Time};
+use muster_base::{DeviceId, Identity, Origin, Signature, Time};
+use muster_consensus::View;
+use serde::{Deserialize, Serialize};
 
 use super::{Board, Held};
 use crate::note::{Body, NoteId};
 
+const PURPOSE: &str = "muster dated cancel";
+
+/// An author's word that its person has ended an alert or a roll call.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cancel {
+    /// One raising of it.
+    pub alert: NoteId,
+    /// The raising that then stood in that call.
+    pub last: NoteId,
+    /// When, in seconds since 1970 by the author's clock.
+    pub stamp: i64,
+    pub(super) signature: Signature,
+}
+
+/// How an alert or a roll call was ended by its person.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ending {
+    /// The raising that then stood in that call. It tells one cancel from another, on every device alike.
+    pub last: NoteId,
+    /// Its proof, unless we have only been told.
+    pub cancel: Option<Cancel>,
+}
+
+impl Cancel {
+    pub(super) fn sign(identity: &Identity, alert: NoteId, last: NoteId, stamp: i64) -> Self {
+        Self { alert, last, stamp, signature: identity.sign(PURPOSE, &(alert, last, stamp)) }
+    }
+
+    /// Whether this device has signed it.
+    pub fn is_by(&self, author: &DeviceId) -> bool {
+        author.signed(PURPOSE, &(self.alert, self.last, self.stamp), &self.signature)
+    }
+}
+
 impl Board {
+    /// How a note that we hold was cancelled. `None` while it stands, or if another has only replaced it.
+    pub fn ending(&self, id: NoteId) -> Option<Ending> {
+        let note = &self.get(id).filter(|it| it.note.body.can_stand() && !it.stands())?.note;
+        let signed = |id| self.cancel_of(id)?.cancel().filter(|it| it.is_by(&note.author));
+        if let Some(cancel) = signed(id) {
+            return Some(Ending { last: cancel.last, cancel: Some(cancel) });
+        }
+        let mut others = self.all().map(|it| &it.note);
+        let last = match others.find(|it| it.author == note.author && it.ends.contains(&id)) {
+            Some(end) => (end.body == Body::End).then(|| end.ends[0])?,
+            None => {
+                (self.cancel_of(id).is_some() || !self.has_standing_like(note)).then_some(id)?
+            }
+        };
+        Some(Ending { last, cancel: signed(last) })
+    }
+
     /// Ends the alerts and roll calls that members have given back to us, if our person has since
     /// ended such a note there, or written another. Call it after the couriers have worked.
     pub fn end_outdated(&mut self, now: Time, identity: &Identity) {
         for id in std::mem::take(&mut self.given_back) {
             let Some(lost) = self.get(id).filter(|it| it.stands()) else { continue };
             let (origin, body) = (lost.note.origin, &lost.note.body);
+            let view = self.companies.get(&origin).map(|it| &*it.view);
+            // A life that follows the end's gets only the keys of later views.
             let covers_it = |end: &&Held| {
                 let ended = end.note.ends.first().and_then(|id| self.get(*id));
                 end.is_like(origin, self.me, &Body::End)
                     && ended.is_some_and(|it| it.is_like(origin, self.me, body))
-                    && self.is_surely_before(now, lost, end)
+                    && (lost.has_earlier_key(end, view) == Some(true)
+                        || end.is_written_after(lost, now, view))
             };
-            let stamp = self.all().find(covers_it).map(|end| end.note.stamp);
-            let is_replaced = self.standing(origin, body).any(|it| it.is_written_after(lost, now));
-            stamp.inspect(|stamp| self.cancel(identity, origin, *stamp, id));
-            if stamp.is_some() || is_replaced {
+            let end = self.all().find(covers_it).map(|end| (end.note.ends[0], end.note.stamp));
+            let is_replaced =
+                self.standing(origin, body).any(|it| it.is_written_after(lost, now, view));
+            end.inspect(|end| self.cancel(identity, origin, id, *end));
+            if end.is_some() || is_replaced {
                 self.end(now, id);
                 self.save_by(now, id);
             }
         }
-    }
-
-    /// A note is at least as old as its givers say, so the age of the `end` must be first-hand.
-    /// And a life that follows the end's gets only the keys of later views.
-    fn is_surely_before(&self, now: Time, lost: &Held, end: &Held) -> bool {
-        let ages = lost.age(now).zip(end.age(now)).filter(|_| !end.is_second_hand);
-        let view = self.companies.get(&end.note.origin).map(|it| &*it.view);
-        ages.is_some_and(|(lost, end)| lost > end) || lost.has_earlier_key(end, view) == Some(true)
     }
 
     /// Whether a member who `shows` these may be told that `held` is over. Without the one that has
@@ -85,9 +135,47 @@ impl Board {
 }
 
 impl Held {
-    /// What this process has written follows what it had to be given, unless its home has been copied.
-    fn is_written_after(&self, lost: &Self, now: Time) -> bool {
+    /// What this process has written follows what it has had to be given. Only a copy of its home can
+    /// have written since, which a later key or a younger age shows.
+    fn is_written_after(&self, lost: &Self, now: Time, view: Option<&View>) -> bool {
         let age = self.age(now).filter(|_| !self.is_second_hand);
-        age.is_some_and(|age| lost.age(now).is_none_or(|lost| lost > age))
+        age.is_some_and(|age| match lost.age(now) {
+            Some(lost) => lost > age,
+            None => self.has_earlier_key(lost, view) != Some(true),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_base::{CallId, Incarnation, Name};
+
+    use super::*;
+    use crate::Writer;
+
+    fn writer<'a>(identity: &'a Identity, name: &'a Name) -> Writer<'a> {
+        let (incarnation, origin) = (Incarnation([4; 32]), CallId([3; 16]).origin());
+        let (readers, withheld) = Default::default();
+        Writer { identity, name, incarnation, origin, readers, withheld, stamp: 7 }
+    }
+
+    #[test]
+    fn whoever_has_only_an_earlier_raising_knows_the_cancel_as_all_do_and_no_roll_pushes_it_out() {
+        let (identity, name) = (&Identity::from_seed(&[1; 32]), &"Ann".parse().unwrap());
+        let [mut author, mut reader] = [identity.device(), DeviceId([2; 32])].map(Board::new);
+        let now = Time::default() + muster_base::ms(2_000);
+        let [first, last] = [Time::default(), now]
+            .map(|at| author.write(at, writer(identity, name), Body::ALERT).unwrap());
+        assert_eq!(author.ending(first.id()), None);
+        author.withdraw(now, writer(identity, name), &Body::ALERT).unwrap();
+        reader.add(now, first.clone(), false);
+        reader.learn(now, first.origin, &Vec::from_iter(author.cancel_of(first.id())));
+        for n in 0..1_100u16 {
+            let device = DeviceId(std::array::from_fn(|at| n.to_le_bytes()[at % 2]));
+            reader.note_listed(&last, device, name.clone());
+        }
+        let Ending { last: named, cancel } = reader.ending(first.id()).unwrap();
+        assert_eq!([named, author.ending(last.id()).unwrap().last], [last.id(); 2]);
+        assert!(cancel.is_some_and(|it| it.stamp == 7 && it.is_by(&first.author)));
     }
 }

@@ -8,10 +8,10 @@ use muster_base::{CallId, DeviceId, Digest, Identity, Name, Origin, Signature, T
 use muster_consensus::{Absentee, Seat, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
-use super::Board;
+use super::{Board, Cancel};
 use crate::note::{Note, NoteId};
 
-/// The most facts that are kept, of all calls.
+/// The most cancels that are kept, of all calls, and the most other facts.
 const MAX_FACTS: usize = 1_000;
 const PURPOSE: &str = "muster cancel";
 
@@ -21,10 +21,20 @@ pub(crate) struct Fact {
     /// The note that is over, or a [`seat_id`].
     pub about: NoteId,
     /// By that note's author. It is checked once the note is at hand.
-    signature: Option<Signature>,
+    proof: Proof,
     missing: Option<Missing>,
     /// Later facts rank higher, and the lowest is forgotten first.
     pub rank: i64,
+}
+
+/// Its first two are saved as releases up to 0.7 saved an optional signature.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Proof {
+    None,
+    /// Of the bare id.
+    Bare(Signature),
+    /// The rest of a [`Cancel`].
+    Cancel(Signature, NoteId, i64),
 }
 
 /// A person whom one branch of a call does not list as dropped, and who has not hung up.
@@ -51,7 +61,21 @@ pub(super) struct Lore(BTreeMap<Origin, BTreeMap<(NoteId, NoteId), Fact>>);
 impl Fact {
     /// Tells it from every other.
     pub fn print(&self) -> NoteId {
-        self.signature.map_or(self.about, |it| NoteId(*it.0.first_chunk().expect("it is longer")))
+        match self.proof {
+            Proof::None => self.about,
+            Proof::Bare(it) | Proof::Cancel(it, ..) => {
+                NoteId(*it.0.first_chunk().expect("it is longer"))
+            }
+        }
+    }
+
+    pub fn cancel(&self) -> Option<Cancel> {
+        let Proof::Cancel(signature, last, stamp) = self.proof else { return None };
+        Some(Cancel { alert: self.about, last, stamp, signature })
+    }
+
+    fn is_signed(&self) -> bool {
+        !matches!(self.proof, Proof::None)
     }
 
     /// That the person who gives up this seat is still in a relative of the call.
@@ -66,22 +90,29 @@ impl Fact {
 
     /// It has no rank until it is kept.
     fn bare(about: NoteId) -> Self {
-        Self { about, signature: None, missing: None, rank: 0 }
+        Self { about, proof: Proof::None, missing: None, rank: 0 }
     }
 
     fn is_by(&self, author: &DeviceId) -> bool {
-        self.signature.is_some_and(|it| author.signed(PURPOSE, &self.about, &it))
+        match self.proof {
+            Proof::Bare(signature) => author.signed(PURPOSE, &self.about, &signature),
+            _ => self.cancel().is_some_and(|it| it.is_by(author)),
+        }
     }
 }
 
 impl Lore {
-    /// Whether it is new. The call that has most loses its oldest.
+    /// Whether it is new. The call that has most of its kind loses its oldest.
     pub fn insert(&mut self, origin: Origin, fact: Fact) -> bool {
+        let is_signed = fact.is_signed();
+        let is_like = |it: &Fact| it.is_signed() == is_signed;
+        let count = |facts: &BTreeMap<_, Fact>| facts.values().filter(|it| is_like(it)).count();
         let facts = self.0.entry(origin).or_default();
         let is_new = facts.insert((fact.about, fact.print()), fact).is_none();
-        if self.0.values().map(BTreeMap::len).sum::<usize>() > MAX_FACTS
-            && let Some(most) = self.0.values_mut().max_by_key(|it| it.len())
-            && let Some((&oldest, _)) = most.iter().min_by_key(|(_, it)| it.rank)
+        if self.0.values().map(count).sum::<usize>() > MAX_FACTS
+            && let Some(most) = self.0.values_mut().max_by_key(|it| count(it))
+            && let Some((&oldest, _)) =
+                most.iter().filter(|it| is_like(it.1)).min_by_key(|(_, it)| it.rank)
         {
             most.remove(&oldest);
             self.0.retain(|_, facts| !facts.is_empty());
@@ -139,11 +170,18 @@ impl Board {
         self.cancel_of(note.id()).map(|fact| self.keep(note.origin, fact)).is_some()
     }
 
-    /// Signs that our note has been ended, unless we have.
-    pub(super) fn cancel(&mut self, identity: &Identity, origin: Origin, stamp: i64, id: NoteId) {
+    /// Signs that our note has been ended, unless we have: with the `last` one, at this date.
+    pub(super) fn cancel(
+        &mut self,
+        identity: &Identity,
+        origin: Origin,
+        id: NoteId,
+        (last, stamp): (NoteId, i64),
+    ) {
         if self.cancel_of(id).is_none() {
-            let (signature, rank) = (identity.sign(PURPOSE, &id), self.next_rank(origin));
-            let fact = Fact { signature: Some(signature), rank: rank.max(stamp), ..Fact::bare(id) };
+            let signature = Cancel::sign(identity, id, last, stamp).signature;
+            let (proof, rank) = (Proof::Cancel(signature, last, stamp), self.next_rank(origin));
+            let fact = Fact { proof, rank: rank.max(stamp), ..Fact::bare(id) };
             for origin in [vec![origin], self.calls_to_tell(id)].concat() {
                 self.keep(origin, fact.clone());
             }

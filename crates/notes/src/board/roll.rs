@@ -254,6 +254,13 @@ impl Held {
 }
 
 impl Company {
+    /// All who have a seat, or may come back to one.
+    pub fn listed(&self) -> Devices {
+        let seated = self.view.seats.iter().map(|it| it.device);
+        let dropped = self.view.absent.iter().filter(|it| it.dropped).map(|it| it.device);
+        seated.chain(dropped).chain(self.left_behind.keys().copied()).collect()
+    }
+
     fn after(before: Option<Self>, view: &Arc<View>) -> Self {
         let (mut left_behind, mut machines, mut seen) =
             <(BTreeMap<_, _>, Devices, Devices)>::default();

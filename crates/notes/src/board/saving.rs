@@ -1,13 +1,13 @@
 //! The board on disk: a list of changes, which is written afresh once most of it is outdated.
 //!
-//! A note, and what a person has done, are written at once. What others have said of it can be
-//! learnt again, so that waits a moment for company.
+//! A note, and what a person has done, are written at once. So is a receipt before it is counted, since its
+//! sender may never be met again. The rest can be learnt again, and waits a moment for company.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, Origin, Time, ms, wire};
+use muster_base::{CallId, DeviceId, Origin, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Fact, Held, Marks, Memory, MoreMarks, News};
@@ -15,6 +15,8 @@ use crate::note::{Note, NoteId};
 
 /// How long marks wait.
 const LAZE: Duration = ms(2_000);
+/// How long a receipt waits for the next, while more are due.
+const GATHERING: Duration = ms(50);
 /// How long a disk that has failed is let be, unless there is a new note.
 const RETRY: Duration = ms(2_000);
 /// A write counts as failed once it has been looked at so often, a second apart. The time for which the
@@ -119,7 +121,7 @@ impl Board {
     /// Takes every note that is whole in a damaged `file`. Each bears its author's signature, so
     /// nothing else need be trusted. Their marks are lost.
     pub fn salvage(&mut self, now: Time, file: &[u8]) {
-        let notes = Vec::from_iter((0..file.len()).filter_map(|at| Note::at_start_of(&file[at..])));
+        let notes = Vec::from_iter((0..file.len()).filter_map(|at| Note::from_signed(&file[at..])));
         for note in notes.into_iter().map(Arc::new) {
             self.take_back(now, &note);
         }
@@ -167,6 +169,7 @@ impl Board {
         saving.writing =
             Some(std::mem::take(&mut saving.awaited).into_iter().chain(unsaved).collect());
         (saving.due_at, saving.looks) = (None, (0, now + LOOK));
+        self.held.values_mut().flat_map(|it| it.uncounted.values_mut()).for_each(|it| *it = true);
         Some(Page { entry, replaces })
     }
 
@@ -238,6 +241,22 @@ impl Board {
             }
         }
         told.into_iter().for_each(|id| self.mark_told(now, id));
+        let count = |held: &mut Held| {
+            let counted = held.uncounted.extract_if(.., |_, is_written| *is_written || !saved);
+            (counted.count() > 0).then(|| held.note.id())
+        };
+        let counted = Vec::from_iter(self.held.values_mut().filter_map(count));
+        counted.into_iter().for_each(|id| self.tell_count(id));
+    }
+
+    /// Counts the receipt of `device`. A disk that fails cannot hold that up, and its person is told of it.
+    pub(super) fn count_once_saved(&mut self, now: Time, id: NoteId, device: DeviceId) {
+        let is_writable = self.is_writable();
+        let waits = |it: &&mut Held| is_writable && it.got().contains(&device);
+        let Some(held) = self.get_mut(id).filter(waits) else { return self.tell_count(id) };
+        held.uncounted.insert(device, false);
+        let wait = if held.owed().is_empty() { Duration::ZERO } else { GATHERING };
+        self.save_by(now + wait, id);
     }
 
     /// Until that is written, a crash has the text told again.

@@ -61,6 +61,11 @@ pub enum NoteError {
     /// The call has.
     #[error("too many texts are going round this call: wait a few seconds, so that voice has room")]
     TooBusy,
+    /// As many of our texts as can be kept have yet to reach a member.
+    #[error(
+        "too many texts still wait for somebody in this call: wait until they are back in reach, or regroup without them"
+    )]
+    TooManyWait,
     /// There is nothing to end or repeat.
     #[error("this device has no such text, alert or roll call")]
     NoSuchNote,
@@ -109,6 +114,9 @@ impl Board {
                     return Ok(note);
                 }
             }
+            Body::Text(_) if self.is_backlogged(writer.origin, &writer.readers) => {
+                return Err(NoteError::TooManyWait);
+            }
             Body::Text(_) | Body::RollCall => self.spend(now, &writer, &body)?,
             Body::End | Body::Missed { .. } | Body::Position(_) => {}
         }
@@ -144,14 +152,11 @@ impl Board {
                 writer.readers.insert(*device);
             }
         }
+        let &last = ends.first().ok_or(NoteError::NoSuchNote)?;
         // Somebody may have only a raising that is too old for the note to name.
-        let all =
-            self.all().filter(|it| !ends.is_empty() && it.is_like(writer.origin, self.me, like));
+        let all = self.all().filter(|it| it.is_like(writer.origin, self.me, like));
         for id in Vec::from_iter(all.map(|it| it.note.id()).chain(ends.iter().copied())) {
-            self.cancel(writer.identity, writer.origin, writer.stamp, id);
-        }
-        if ends.is_empty() {
-            return Err(NoteError::NoSuchNote);
+            self.cancel(writer.identity, writer.origin, id, (last, writer.stamp));
         }
         let end = self.sign(now, writer, ends, Body::End);
         self.carry_cancels();

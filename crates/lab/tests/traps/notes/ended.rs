@@ -80,3 +80,14 @@ fn a_cancel_reaches_a_holder_in_a_later_call() {
         site.within(2_000, |site| !stands(site) && unsent(site) == 0);
     }
 }
+
+#[test]
+fn a_cancel_ends_a_lost_alert_whose_holder_has_restarted_and_lost_a_merge() {
+    let mut call = Incident::with_members(7);
+    call.split(&["0-4", "5-6"]).advance(4_000).make("5", "regroup").becomes_call_of("5-6", 9_000);
+    call.make("5", "alert").advance(1_000).restart("5", "empty").split(&["0-5", "6"]);
+    call.restart("6", "intact").make("5", "join").becomes_call_of("0-5", 15_000);
+    call.make("5", "alert").advance(1_000).make("5", "cancel").advance(1_000);
+    call.heal().becomes_call_of("0-6", 20_000).advance(12_000);
+    assert_eq!([0, 5, 6].map(|it| alerts(&mut call, it)), [0; 3]);
+}

@@ -90,7 +90,7 @@ impl Session {
         waiters.retain_mut(|waiter| {
             let (None, Some((call, until))) = (&waiter.reports, waiter.counts) else { return true };
             let is_done = cx.now >= until
-                || cx.peer.board().get(waiter.id).is_none_or(|it| it.owed().is_empty());
+                || cx.peer.board().get(waiter.id).is_none_or(|it| it.waiting().next().is_none());
             if is_done {
                 waiter.sink.send(self.delivered(cx, call, waiter.id));
             }

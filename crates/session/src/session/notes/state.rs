@@ -179,7 +179,7 @@ impl Session {
             mine,
             read: mine || held.is_answered(),
             count: mine.then(|| self.count(cx, held, name)),
-            waiting: held.owed().iter().filter(|_| mine).map(|it| name(it, None).subject).collect(),
+            waiting: held.waiting().filter(|_| mine).map(|it| name(it, None).subject).collect(),
             away: self.away(held).map(|it| name(it, None).subject).collect(),
             is_pressing: mine && is_lacked && !held.is_cleared(),
         }

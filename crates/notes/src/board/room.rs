@@ -1,0 +1,92 @@
+//! Which notes go when the board is full. A text that somebody in its call still lacks is none of them:
+//! its author is refused another instead.
+
+use std::collections::BTreeMap;
+
+use muster_base::{DeviceId, Origin, Time};
+
+use super::{Board, Held};
+use crate::note::{Devices, NoteId};
+
+/// The most notes that are kept though nobody needs them.
+pub(super) const MAX_HELD: usize = 1_000;
+/// The most of our own texts that may wait for the members of one call.
+const MAX_WAITING: usize = 1_000;
+/// The most notes that are kept for others' sake.
+const MAX_RESERVE: usize = 8_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    /// It is only history.
+    Spare,
+    /// The log or a reader lacks it, but we cannot refuse more like it: it is another's, or of a call
+    /// that we are not in.
+    Reserve,
+    Kept,
+}
+
+impl Board {
+    /// Keeps the notes that have come since this time, which the log may still lack.
+    pub fn keep_since(&mut self, since: Option<Time>) {
+        self.kept_since = since;
+    }
+
+    /// Whether as many of our texts as can be kept wait for any of these `readers`.
+    pub(super) fn is_backlogged(&self, origin: Origin, readers: &Devices) -> bool {
+        let own = self.all().filter(|it| (it.note.origin, it.note.author) == (origin, self.me));
+        own.filter(|it| it.awaited_by().any(|it| readers.contains(it))).count() >= MAX_WAITING
+    }
+
+    pub(super) fn make_room(&mut self) {
+        if self.held.len() <= MAX_HELD {
+            return;
+        }
+        let listed = BTreeMap::from_iter(self.companies.iter().map(|(of, it)| (*of, it.listed())));
+        let needs = Vec::from_iter(self.all().map(|it| (self.need_of(it, &listed), it)));
+        let with = |need| needs.iter().filter(move |it| it.0 == need).map(|it| it.1);
+        let gone = [(Need::Spare, MAX_HELD), (Need::Reserve, MAX_RESERVE)]
+            .map(|(need, most)| excess(with(need).collect(), most));
+        for id in gone.concat() {
+            self.remove(id);
+            self.saving.note_gone(id);
+        }
+    }
+
+    fn need_of(&self, held: &Held, listed: &BTreeMap<Origin, Devices>) -> Need {
+        let listed = listed.get(&held.note.origin);
+        let is_awaited = held.awaited_by().any(|it| listed.is_none_or(|all| all.contains(it)));
+        if held.stands() && !held.marks.cleared
+            || self.is_unsent(held)
+            || !held.is_told
+            || is_awaited && listed.is_some() && held.note.author == self.me
+        {
+            Need::Kept
+        } else if is_awaited || self.kept_since.is_some_and(|since| held.came_at >= since) {
+            Need::Reserve
+        } else {
+            Need::Spare
+        }
+    }
+}
+
+impl Held {
+    /// Of a text: the readers who have not even been shown it.
+    fn awaited_by(&self) -> impl Iterator<Item = &DeviceId> {
+        let owed = self.owed().iter().filter(|_| self.note.body.length() > 0);
+        owed.filter(|it| !self.was_shown_by(it))
+    }
+}
+
+/// Those of the `notes` that must go, if only the `most` may stay. The call that has most loses its
+/// oldest. Of the older half, those that everybody has go first.
+fn excess(notes: Vec<&Held>, most: usize) -> Vec<NoteId> {
+    let mut calls = BTreeMap::<Origin, Vec<&Held>>::new();
+    notes.iter().for_each(|held| calls.entry(held.note.origin).or_default().push(held));
+    let next = |_| {
+        let notes = calls.values_mut().max_by_key(|it| it.len())?;
+        let older = &notes[..notes.len().div_ceil(2)];
+        let place = older.iter().position(|it| it.owed().is_empty()).unwrap_or(0);
+        Some(notes.remove(place).note.id())
+    };
+    (most..notes.len()).filter_map(next).collect()
+}
