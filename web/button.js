@@ -2,12 +2,14 @@
 
 import { drawBanner, find, findButton, write } from "./draw.js";
 import { hint } from "./hint.js";
-import { unfinishedBox } from "./typing.js";
+import { takeBackSpace, unfinishedBox } from "./typing.js";
 
 /** @import { Send, TalkButton } from "./scene.js" */
 
 /** How long after a key has pressed a button, Space may still be meant for that button. */
 const AGAIN_MS = 3000;
+/** Where a tap of Space types, or presses a button, it talks once it has been held for this long. */
+const HELD_MS = 300;
 /** A headline with more letters is set smaller, since a channel's name may differ only at its end. */
 const LONG = 30;
 
@@ -32,6 +34,8 @@ export function wireButton(send) {
   let holder;
   /** When a key last pressed some other button. */
   let keyedAt = -Infinity;
+  /** Runs while Space is down, and may yet be a tap. */
+  let undecided = 0;
 
   /** @param {number | string} by */
   function press(by) {
@@ -47,8 +51,19 @@ export function wireButton(send) {
     send("release");
   }
 
-  /** Space talks from anywhere, unless the keyboard is on another control. @param {KeyboardEvent} e */
-  function isTalkKey({ key, target }) {
+  /** @param {boolean} isHeld */
+  function decide(isHeld) {
+    if (undecided && isHeld && !talk.disabled) {
+      takeBackSpace();
+      press(" ");
+    }
+    clearTimeout(undecided);
+    undecided = 0;
+  }
+
+  /** Whether it talks at once: it does unless the keyboard is on another control. @param {KeyboardEvent} e */
+  function isTalkKey({ key, target, defaultPrevented }) {
+    if (defaultPrevented) return false;
     if (target === talk) return key === " " || key === "Enter";
     // Held on these, it would act when it is let go: just as the person stops talking.
     const control = ":is(button, input):not(#open, #safety *)";
@@ -75,7 +90,13 @@ export function wireButton(send) {
     keyedAt = detail === 0 && target !== talk ? performance.now() : -Infinity;
   });
   addEventListener("keydown", (event) => {
-    if (!isTalkKey(event)) return;
+    const isSpace = event.key === " ";
+    decide(isSpace && event.repeat);
+    if (isSpace && holder === " ") return event.preventDefault();
+    if (!isTalkKey(event)) {
+      if (isSpace && !event.repeat) undecided = window.setTimeout(decide, HELD_MS, true);
+      return;
+    }
     event.preventDefault();
     if (event.repeat) return;
     // The focus falls to the page when its button goes, as a vote's does once it is answered.
@@ -85,10 +106,14 @@ export function wireButton(send) {
     press(event.key);
   });
   addEventListener("keyup", (event) => {
-    if (isTalkKey(event)) event.preventDefault();
+    if (event.key === " ") decide(false);
+    if (isTalkKey(event) || holder === event.key) event.preventDefault();
     release(event.key);
   });
-  addEventListener("blur", () => release());
+  addEventListener("blur", () => {
+    decide(false);
+    release();
+  });
   document.addEventListener("visibilitychange", () => release());
   open.onclick = () => send(mutes ? "mute" : { on: [call, "open"] });
 

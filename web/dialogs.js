@@ -23,7 +23,8 @@ let opener = null;
 
 for (const dialog of document.querySelectorAll("dialog")) {
   dialog.onclose = () => {
-    if (opener instanceof HTMLElement && !document.querySelector("dialog[open]")) opener.focus();
+    if (opener instanceof HTMLElement && !document.querySelector("dialog[open], #talk:focus"))
+      opener.focus();
   };
   if (dialog.role === "alertdialog") continue;
   addEventListener("keydown", ({ key }) => key === "Escape" && dialog.close());

@@ -7,6 +7,8 @@ const REST_MS = 1500;
 /** The box that was last typed in. @type {HTMLInputElement | undefined} */
 let box;
 let typedAt = -Infinity;
+/** Undoes what the last Space has typed. */
+let undo = () => {};
 
 addEventListener("keydown", followKey, true);
 addEventListener("submit", finish, true);
@@ -14,6 +16,20 @@ addEventListener("submit", finish, true);
 /** The box that the person has not finished with, if it is still in sight. */
 export function unfinishedBox() {
   return box?.value && box.closest("dialog[open]") ? box : undefined;
+}
+
+/** The Space that is down was meant to talk. */
+export const takeBackSpace = () => undo();
+
+/** @param {unknown} input */
+function undoing(input) {
+  if (!(input instanceof HTMLInputElement) || input.selectionStart === null) return () => {};
+  const { value, selectionStart, selectionEnd } = input;
+  return () => {
+    input.value = value;
+    input.setSelectionRange(selectionStart, selectionEnd);
+    input.dispatchEvent(new Event("input", { bubbles: true }));
+  };
 }
 
 function finish() {
@@ -24,6 +40,8 @@ function finish() {
 function followKey(event) {
   const { key, target, timeStamp } = event;
   if (event.ctrlKey || event.metaKey) return;
+  if (key === " " && event.repeat) return;
+  if (key === " ") undo = undoing(target instanceof HTMLInputElement ? target : box);
   const isLetter = [...key].length === 1;
   const goesOn = timeStamp < typedAt + REST_MS || (key !== " " && isLetter && unfinishedBox());
   if (target instanceof HTMLInputElement && target.selectionStart !== null) {
@@ -37,9 +55,9 @@ function followKey(event) {
   else if (key === "Backspace") box.value = [...box.value].slice(0, -1).join("");
   else if (key !== "Enter") return;
   event.preventDefault();
-  event.stopImmediatePropagation();
+  // The talk button sees whether a Space is held.
+  if (key !== " ") event.stopImmediatePropagation();
   box.dispatchEvent(new Event("input", { bubbles: true }));
   box.focus();
-  // A Space that is held must come to talk.
   if (key !== " ") typedAt = timeStamp;
 }

@@ -63,3 +63,41 @@ test("Space talks on a channel that the keyboard has just chosen", async (t) => 
     await page.keyboard.up("Space");
   }
 });
+
+test("a held Space talks wherever the keyboard is, and does nothing else", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const page = await (await new Peer(t, "Ben").up()).page();
+  const state = () =>
+    page.evaluate(() => [...document.querySelectorAll("dialog[open]")].map(({ id }) => id));
+  /** @param {string} where */
+  const talks = async (where) => {
+    await sees(page, "Hold to talk");
+    const before = await state();
+    await page.keyboard.down("Space");
+    await sees(page, "Talking");
+    // As a keyboard repeats it.
+    await page.keyboard.down("Space");
+    await page.keyboard.up("Space");
+    assert.equal(await settled(page), "Hold to talk", where);
+    assert.deepEqual(await state(), before, where);
+  };
+  await button(page, "Join with a ticket").press("Enter");
+  await page.getByLabel("Paste the ticket").fill(ana.ask("invite").ticket);
+  await page.keyboard.press("Enter");
+  await sees(page, "2 in the call.");
+  await talks("after joining");
+  for (const name of ["Replay", "Roll call", "Invite", "Hang up"]) {
+    await button(page, name).press("Enter");
+    await page.locator("dialog[open]").waitFor();
+    await talks(name);
+    await page.keyboard.press("Escape");
+    await talks(`after ${name}`);
+  }
+  await button(page, "Texts").press("Space");
+  await page.keyboard.type("half a thought");
+  await talks("in a draft");
+  await page.keyboard.type("s");
+  await page.locator("#texts .close").evaluate((/** @type {HTMLElement} */ it) => it.click());
+  await talks("after a draft");
+  assert.equal(await page.getByLabel("Your text").inputValue(), "half a thoughts");
+});

@@ -16,8 +16,8 @@ import { recordOutput, synthesize } from "./speech.js";
 /** @import { TestContext } from "node:test" */
 /** @import { Locator, Page } from "playwright-core" */
 
-/** Only a test that has already failed waits this long. */
-const PATIENCE_MS = 60_000;
+/** Only a test that has already failed waits this long. Shorten it to see one fail. */
+const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 60_000);
 export const TABLET = { width: 1180, height: 820 };
 export const LAPTOP = { width: 1366, height: 657 };
 export const PHONE = { width: 390, height: 844 };
