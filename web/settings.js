@@ -15,6 +15,14 @@ const MAX_CARD = 200_000;
 const RESTART_MS = 10_000;
 const NO_CODE = { text: null, several: false };
 const UNDONE = "Muster did not answer, so that may not have been done. Try again.";
+/** A question, what comes of a yes, and its button. @type {[string, string, string]} */
+const DELETE = ["Delete what has not been sent?", "that is lost for good", "Delete it and go on"];
+/** @type {typeof DELETE} */
+const CUT_OFF = [
+  "Cut this handset off?",
+  "its person can neither talk nor hear until they have scanned the new code",
+  "Cut it off and pair",
+];
 
 const dialog = findAs(document, "#settings", HTMLDialogElement);
 const card = findAs(document, "#card", HTMLDialogElement);
@@ -77,10 +85,11 @@ export function wireSettings(sendGesture, tellProblem) {
     const act = typeof last === "object" && "anyway" in last ? last.anyway[0] : last;
     if (!act) return;
     turnTo();
+    const [question, outcome, verb] = typeof act === "object" && "pair" in act ? CUT_OFF : DELETE;
     confirm({
-      question: "Delete what has not been sent?",
-      detail: `${loss} If you go on, that is lost for good.`,
-      grave: { verb: "Delete it and go on", act: () => send({ anyway: [act, loss] }) },
+      question,
+      detail: `${loss} If you go on, ${outcome}.`,
+      grave: { verb, act: () => send({ anyway: [act, loss] }) },
       applies: (it) => !it.ending,
     });
   }

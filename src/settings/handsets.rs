@@ -173,6 +173,11 @@ impl Handsets {
         })
     }
 
+    /// The same for a new pairing, which puts its person out of touch until they have scanned the code.
+    pub fn loss_by_pairing(&self, id: &str) -> Option<String> {
+        self.loss(id).filter(|_| is_paired(&self.folder.join(id)))
+    }
+
     /// Has it hang up, and deletes its identity, its card and its log.
     pub fn remove(&self, id: &str) -> Result<(), Failure> {
         let handset = lock(&self.running).remove(id).ok_or_else(unknown)?;

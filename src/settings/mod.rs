@@ -139,7 +139,10 @@ impl Settings for DeviceSettings {
                     name.trim().parse().map_err(|it| Reason::NotPossible.because(it))?;
                 return handsets()?.pair(&handsets()?.add(&name)?);
             }
-            Act::Pair(id) => return handsets()?.pair(&id),
+            Act::Pair(id) => match handsets()?.loss_by_pairing(&id).filter(|it| *it != told) {
+                Some(words) => return Ok(json!({"loss": words})),
+                None => return handsets()?.pair(&id),
+            },
             Act::RemoveHandset(id) => match handsets()?.loss(&id).filter(|it| *it != told) {
                 Some(words) => return Ok(json!({"loss": words})),
                 None => handsets()?.remove(&id)?,

@@ -303,6 +303,24 @@ test("Pair again puts a phone out, though no other scans the code", async (t) =>
   await phone.locator("#ending").waitFor();
 });
 
+test("Pair again asks before it cuts off somebody who has called for help", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  await eventually("the name is known", () => lan.lookUp(new URL(page).hostname) === lan.near);
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await button(phone, /^Alert$/).tap();
+  await confirm(phone, "Raise the alert");
+  await sees(phone, "Your ALERT");
+  await button(desk, "This device").press("Enter");
+  await button(desk, "Pair again: Hal").press("Enter");
+  await sees(desk, "its person may need help");
+  await sleep(1500);
+  assert(await phone.locator("#ending").isHidden());
+  await confirm(desk, "Cut it off and pair");
+  await phone.locator("#ending").waitFor();
+});
+
 test("a handset counts as a listener only while its player runs", async (t) => {
   const { lan, desk } = await laptopOnLan(t);
   const { certificate, page } = await addHandset(desk, "Hal");
