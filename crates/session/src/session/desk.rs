@@ -133,6 +133,7 @@ impl Session {
         if self.keeps_button() {
             self.keep_button(cx);
         }
+        self.unmute_for_help(cx);
         self.standby.desk.save(cx);
     }
 

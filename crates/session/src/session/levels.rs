@@ -76,6 +76,10 @@ impl Session {
                 Reason::NotOnCard.because(format!("{channel} is not on this device's card"))
             );
         }
+        if change.muted == Some(true) && self.awaits_help(cx, &channel) {
+            let problem = format!("your alert stands on {channel}, and you must hear its answer");
+            return Err(Reason::NotPossible.because(problem));
+        }
         let old = self.level(&channel);
         let level = Level {
             muted: change.muted.unwrap_or(old.muted),
@@ -85,6 +89,23 @@ impl Session {
         self.standby.desk.set_level(channel.clone(), level);
         self.standby.desk.save(cx);
         Ok(Report::Level { channel: channel.to_string(), level })
+    }
+
+    /// No channel is muted while this device's alert stands on it, however that has come there.
+    pub(super) fn unmute_for_help(&mut self, cx: &Context) {
+        for channel in cx.peer.card().map_or(&[][..], |card| card.channels()) {
+            let level = self.level(channel);
+            if level.muted && self.awaits_help(cx, channel) {
+                self.standby.desk.set_level(channel.clone(), Level { muted: false, ..level });
+            }
+        }
+    }
+
+    fn awaits_help(&self, cx: &Context, channel: &Channel) -> bool {
+        self.on(channel).is_some_and(|(call, _)| {
+            let mut notes = cx.peer.board().notes(call.origin());
+            notes.any(|it| it.is_standing_alert() && it.note.author == self.device)
+        })
     }
 
     /// A recorder or gateway takes all in full, whatever a person once set on its home.
