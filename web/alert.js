@@ -4,11 +4,11 @@ import { confirm } from "./dialogs.js";
 import { find, findButton } from "./draw.js";
 import { isHandset } from "./secret.js";
 
-/** @import { Act, Scene, Send } from "./scene.js" */
+/** @import { Act, Scene, Send, ShownCard } from "./scene.js" */
 
 /** How long the peer may take to show it before the person is told that it has not. */
 const PATIENCE_MS = 700;
-const KEY = "unraised";
+const [KEY, OWNER] = ["unraised", "unraised-by"];
 /** Only a handset's newest window acts, so that one takes over the duty. */
 const storage = isHandset ? localStorage : sessionStorage;
 
@@ -22,6 +22,10 @@ let isShown = false;
 /** How many acts have gone by this line, how many the peer has taken, and which was the last alert. */
 let [sent, taken, awaited] = [0, 0, 0];
 let timer = 0;
+/** Whose the device was at the last scene. @type {{device: string, name: string} | null} */
+let holder = JSON.parse(storage.getItem(OWNER) ?? "null");
+/** Who called for help in vain, before the device passed to somebody else. */
+let orphan = "";
 warning.hidden = unraised.size === 0;
 addEventListener("storage", ({ key, newValue }) => key === KEY && !newValue && settle(true));
 
@@ -44,6 +48,7 @@ export function followAlert(act, hasGone) {
   if (request === "cancel_alert") settle(true);
   if (request !== "alert" && request !== "urgent") return;
   storage.setItem(KEY, JSON.stringify([...unraised.add(call)]));
+  storage.setItem(OWNER, JSON.stringify(holder));
   [isShown, awaited] = [false, sent];
   clearTimeout(timer);
   timer = window.setTimeout(() => warning.toggleAttribute("hidden", false), PATIENCE_MS);
@@ -59,7 +64,12 @@ export function noteReceipt(done) {
 }
 
 /** Raises again what a broken line may have lost. @param {Scene} scene @param {Send} send */
-export function pursueAlerts({ calls, notes, ending }, send) {
+export function pursueAlerts({ me, calls, notes, ending }, send) {
+  if (holder && holder.device !== notes.device && unraised.size > 0) {
+    orphan = holder.name;
+    settle(true);
+  }
+  holder = { device: notes.device, name: me };
   for (const call of isLost ? [...unraised] : []) {
     send({ note: [calls.some(({ id }) => id === call) ? call : null, "alert"] });
   }
@@ -71,11 +81,19 @@ export function pursueAlerts({ calls, notes, ending }, send) {
   isShown = notes.raised === false;
 }
 
+/** An alert is signed, so nobody else can raise it. But they can look for that person. @returns {ShownCard[]} */
+export function orphanedAlert() {
+  const headline = `${orphan} called for help from this page`;
+  const detail = "That alert may never have gone out, and the device is now somebody else's.";
+  const choices = [{ verb: "OK", act: () => (orphan = "") }];
+  return orphan ? [{ id: "orphan", mood: "bad", headline, detail, choices }] : [];
+}
+
 /** @param {boolean} isDone */
 function settle(isDone) {
   clearTimeout(timer);
   warning.hidden = true;
   if (!isDone) return;
   unraised.clear();
-  storage.removeItem(KEY);
+  for (const key of [KEY, OWNER]) storage.removeItem(key);
 }

@@ -1,79 +1,88 @@
-// The words that a person has typed. Each draft belongs to one call and one device, and outlasts a
-// reload. A text that was sent stays the person's until the peer shows that it has it.
+// The words that a person has typed. They belong to one call and one device, and every tab of this
+// browser shares them. Only the peer's showing a text, or the person, takes them away: whatever has
+// no box to be in is on a card.
 
-/** @import { Notes } from "./scene.js" */
+/** @import { Board, Notes } from "./scene.js" */
 
 /**
- * @typedef {object} Sent
+ * @typedef {object} Words
+ * @property {string} id
  * @property {string} origin
+ * @property {string} name Its call's.
  * @property {string} text
- * @property {string[]} known The texts that cannot be this one.
- * @property {boolean} isBack It has been put back in its draft, since the peer may lack it.
+ * @property {"draft" | "sent" | "doubted"} state The peer may never get one that is doubted.
+ * @property {string[] | null} known Once it has been sent: the texts that cannot be this one.
  */
-/** @typedef {{device: string, drafts: Record<string, string>, sent: Sent[]}} Kept */
 
-const KEY = "drafts";
+const KEY = "words";
 
-/** @type {Kept} */
-let kept = JSON.parse(sessionStorage.getItem(KEY) ?? "null") ?? {
-  device: "",
-  drafts: {},
-  sent: [],
-};
+/** @returns {{device: string, all: Words[]}} */
+const load = () => JSON.parse(localStorage.getItem(KEY) ?? "null") ?? { device: "", all: [] };
 
-export const draftOf = (/** @type {string} */ origin) => kept.drafts[origin] ?? "";
-
-/** @param {string} origin @param {string} text */
-export function keepDraft(origin, text) {
-  kept.drafts[origin] = text;
-  save();
+/** @param {(all: Words[]) => Words[]} change @param {string} [device] */
+function update(change, device) {
+  const kept = load();
+  const next = JSON.stringify({ device: device ?? kept.device, all: change(kept.all) });
+  if (next !== localStorage.getItem(KEY)) localStorage.setItem(KEY, next);
 }
 
-/** @param {string} origin @param {string} text @param {string[]} known */
-export function noteSent(origin, text, known) {
-  kept.sent = kept.sent.filter((it) => !it.isBack || it.origin !== origin);
-  kept.sent.push({ origin, text, known, isBack: false });
-  keepDraft(origin, "");
+/** @param {Words[]} all @param {string} origin */
+const draftIn = (all, origin) => all.find((it) => it.state === "draft" && it.origin === origin);
+
+export const draftOf = (/** @type {string} */ origin) => draftIn(load().all, origin)?.text ?? "";
+
+/** @param {{origin: string, name: string}} call @param {string} text */
+export function keepDraft({ origin, name }, text) {
+  update((all) => {
+    const old = draftIn(all, origin);
+    const id = old?.id ?? crypto.randomUUID();
+    const others = all.filter((it) => it !== old);
+    return text ? [...others, { id, origin, name, text, state: "draft", known: null }] : others;
+  });
 }
 
-/** Puts each text that the peer has not shown back in its own draft. Says if there was any. */
+/** @param {Board} board @param {string} text */
+export function noteSent({ origin, name, texts }, text) {
+  const [id, known] = [crypto.randomUUID(), texts.map((row) => row.id)];
+  update((all) => [...all, { id, origin, name, text, state: "sent", known }]);
+}
+
+/** @param {string} id */
+export function discard(id) {
+  update((all) => all.filter((it) => it.id !== id));
+}
+
+/** The peer has fallen silent, and may lack each text that it has not shown. */
+export function doubtSent() {
+  update((all) => all.map((it) => (it.state === "sent" ? { ...it, state: "doubted" } : it)));
+}
+
+/** The peer has refused something. If that was a text, it goes back to its box to be mended. */
 export function takeBack() {
-  const lost = kept.sent.filter(({ isBack }) => !isBack);
-  for (const sent of lost.reverse()) {
-    sent.isBack = true;
-    keepDraft(sent.origin, [sent.text, draftOf(sent.origin)].filter(Boolean).join(" "));
-  }
-  return lost.length > 0;
+  update((all) => {
+    for (const words of all.filter(({ state }) => state === "sent")) {
+      words.state = draftIn(all, words.origin) ? "doubted" : "draft";
+    }
+    return all;
+  });
 }
 
-/** The texts that are back, and have no box to be in. @param {Notes} notes */
-export function stranded({ boards }) {
-  const hasBox = (/** @type {Sent} */ sent) => boards.some(({ origin }) => origin === sent.origin);
-  return kept.sent.filter((sent) => sent.isBack && !hasBox(sent)).map(({ text }) => text);
+/** What the person would otherwise not know to be unsent. @param {Board[]} boards */
+export function unsent(boards) {
+  const hasBox = (/** @type {Words} */ it) => boards.some(({ origin }) => origin === it.origin);
+  return load().all.filter((it) => it.state === "doubted" || !hasBox(it));
 }
 
-/** Lets go of what the peer has taken. Says if the device has become somebody else's. @param {Notes} notes */
+/** Lets go of what the peer has taken, and of all that was somebody else's. @param {Notes} notes */
 export function settle({ device, boards }) {
-  if (device && device !== kept.device) {
-    const wasAnothers = kept.device !== "";
-    kept = { device, drafts: {}, sent: [] };
-    save();
-    return wasAnothers;
-  }
-  for (const sent of kept.sent) {
-    const { origin, text, known, isBack } = sent;
-    const rows = boards.find((board) => board.origin === origin)?.texts;
-    const row = rows?.find((it) => it.mine && it.text === text && !known.includes(it.id));
-    if (!row) continue;
-    kept.sent = kept.sent.filter((other) => other !== sent);
-    for (const other of kept.sent) other.known.push(row.id);
-    const draft = draftOf(origin);
-    const isStillThere = isBack && `${draft} `.startsWith(`${text} `);
-    keepDraft(origin, isStillThere ? draft.slice(text.length + 1) : draft);
-  }
-  return false;
-}
-
-function save() {
-  sessionStorage.setItem(KEY, JSON.stringify(kept));
+  if (device !== load().device) return update(() => [], device);
+  update((all) =>
+    all.filter(({ origin, text, known }) => {
+      const rows = boards.find((board) => board.origin === origin)?.texts;
+      const row =
+        known && rows?.find((it) => it.mine && it.text === text && !known.includes(it.id));
+      if (row) for (const other of all) other.known?.push(row.id);
+      return !row;
+    }),
+  );
 }

@@ -1,21 +1,19 @@
-// Alerts, texts, replay, the roll call and positions. The cards stay up whatever else is open.
+// Alerts, replay, the roll call and positions. The cards stay up whatever else is open.
 
-import { wireAlert } from "./alert.js";
+import { orphanedAlert, wireAlert } from "./alert.js";
 import { confirm, show } from "./dialogs.js";
-import { draftOf, keepDraft, noteSent, settle, takeBack } from "./drafts.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
+import { wireTexts } from "./texts.js";
 
-/** @import { Board, Call, Card, NoteRequest, Notes, Row, Send } from "./scene.js" */
+/** @import { Board, Call, Card, NoteRequest, Notes, Row, Scene, Send, ShownCard } from "./scene.js" */
 
 /** How often a position that has not changed is given to the peer again. */
 const REFIX_MS = 20_000;
 
-const [texts, talks, roll] = [
-  findAs(document, "#texts", HTMLDialogElement),
+const [talks, roll] = [
   findAs(document, "#talks", HTMLDialogElement),
   findAs(document, "#roll", HTMLDialogElement),
 ];
-const input = findAs(texts, "input", HTMLInputElement);
 
 /** @type {Notes} */
 export const NO_NOTES = {
@@ -31,6 +29,8 @@ export const NO_NOTES = {
 /** @param {Send} send */
 export function wireNotes(send) {
   let notes = NO_NOTES;
+  /** @type {Scene | undefined} */
+  let scene;
   /** The origin of the call whose dialog is open, which a move does not change. */
   let opened = "";
   let watch = 0;
@@ -42,37 +42,46 @@ export function wireNotes(send) {
   const ask = (/** @type {NoteRequest} */ request) =>
     send({ note: [board()?.call ?? null, request] });
 
-  for (const dialog of [texts, talks, roll])
-    findButton(dialog, ".close").onclick = () => dialog.close();
-  findAs(texts, "form", HTMLFormElement).onsubmit = (event) => {
-    event.preventDefault();
-    noteSent(opened, input.value, board()?.texts.map(idOf) ?? []);
-    ask({ text: input.value });
-    drawDraft();
-    // Or the next words would go to the Send button.
-    input.focus();
-  };
-  input.oninput = () => keepDraft(opened, input.value);
+  const texts = wireTexts(send);
+  for (const dialog of [talks, roll]) findButton(dialog, ".close").onclick = () => dialog.close();
   wireAlert(find(document, "#tickets"), send);
-  takeBack();
-
-  function drawDraft() {
-    if (input.value !== draftOf(opened)) input.value = draftOf(opened);
-  }
 
   /** @param {HTMLDialogElement} dialog @param {Board} of */
   function open(dialog, { origin }) {
     opened = origin;
-    drawDraft();
     show(dialog, (scene) => scene.notes.boards.some((it) => it.origin === origin));
     drawDialogs();
-    if (dialog !== texts) return;
-    find(texts, "ul").scrollTop = find(texts, "ul").scrollHeight;
-    input.focus();
   }
 
-  /** @param {HTMLElement} element @param {Card} card */
-  function drawCard(element, { call, mood, headline, detail, choices }) {
+  /** @param {Card} card @returns {ShownCard} */
+  function withActs(card) {
+    const act = (/** @type {Card["choices"][0]} */ { verb, request }) =>
+      request === "cancel_alert"
+        ? confirmNow({
+            question: "Cancel your alert?",
+            detail: "Everybody is told that it is over.",
+            grave: { verb, act: () => send({ note: [null, request] }) },
+            applies: (later) => later.notes.cards.some(({ id }) => id === card.id),
+          })
+        : send({ note: [card.call, request] });
+    return { ...card, choices: card.choices.map((it) => ({ verb: it.verb, act: () => act(it) })) };
+  }
+
+  /** The page's own come after the alerts. */
+  function drawCards() {
+    if (!scene) return;
+    const theirs = notes.cards.map(withActs);
+    const cards = [...orphanedAlert(), ...theirs];
+    cards.splice(cards.findLastIndex(({ mood }) => mood === "bad") + 1, 0, ...texts.cards(scene));
+    const pile = find(document, "#cards");
+    const isNew = cards[0]?.id !== pile.firstElementChild?.getAttribute("data-key");
+    write(find(document, "#pile"), cards.length > 1 ? `${cards.length} alerts and messages` : "");
+    drawList(pile, "note", cards, idOf, drawCard);
+    if (isNew) pile.scrollTop = 0;
+  }
+
+  /** @param {HTMLElement} element @param {ShownCard} card */
+  function drawCard(element, { mood, headline, detail, choices }) {
     element.dataset.mood = mood;
     element.role = mood === "bad" ? "alert" : "status";
     write(find(element, "strong"), headline);
@@ -82,21 +91,15 @@ export function wireNotes(send) {
       button.hidden = !choice;
       button.dataset.means = choice?.verb ?? "";
       write(button, choice?.verb ?? "");
-      if (!choice) return;
-      const act = () =>
-        send({ note: [choice.request === "cancel_alert" ? null : call, choice.request] });
-      const grave = { verb: choice.verb, act };
-      const question = {
-        question: "Cancel your alert?",
-        detail: "Everybody is told that it is over.",
-        grave,
+      button.onclick = () => {
+        choice?.act();
+        drawCards();
       };
-      const applies = (/** @type {{notes: Notes}} */ later) =>
-        later.notes.cards.some(({ id }) => id === element.dataset.key);
-      button.onclick =
-        choice.request === "cancel_alert" ? () => confirmNow({ ...question, applies }) : act;
     });
   }
+
+  // Typing goes on in a box that has just been taken away.
+  addEventListener("input", drawCards);
 
   /** @param {HTMLElement} element @param {Row} row */
   function drawRow(element, { who, detail }) {
@@ -107,30 +110,8 @@ export function wireNotes(send) {
   function drawDialogs() {
     const shown = board();
     if (!shown) return;
-    if (texts.open) drawTexts(shown);
     if (talks.open) drawTalks(shown);
     if (roll.open) drawRoll(shown);
-  }
-
-  /** @param {Board} shown */
-  function drawTexts(shown) {
-    const list = find(texts, "ul");
-    const isAtEnd = list.scrollTop + list.clientHeight >= list.scrollHeight - 8;
-    write(find(texts, "h2"), `Texts on ${shown.name}`);
-    write(find(texts, ".earlier"), shown.earlier ?? "");
-    drawList(list, "text", shown.texts, idOf, (element, text) => {
-      drawRow(element, text);
-      element.classList.toggle("mine", text.mine);
-      write(find(element, ".words"), text.text);
-      findButton(element, "button").hidden = !text.again;
-      findButton(element, "button").onclick = () => {
-        ask({ text_again: text.id });
-        input.focus();
-      };
-    });
-    if (isAtEnd) list.scrollTop = list.scrollHeight;
-    const last = shown.texts.at(-1);
-    if (last && shown.unread > 0 && !document.hidden) ask({ read: last.id });
   }
 
   /** @param {Board} shown */
@@ -199,18 +180,11 @@ export function wireNotes(send) {
   }
 
   return {
-    /** @param {Notes} next */
+    /** @param {Scene} next */
     draw(next) {
-      const isNew = next.cards[0]?.id !== notes.cards[0]?.id;
-      notes = next;
-      if (settle(notes)) for (const form of document.forms) form.reset();
-      drawDraft();
-      write(
-        find(document, "#pile"),
-        notes.cards.length > 1 ? `${notes.cards.length} alerts and messages` : "",
-      );
-      drawList(find(document, "#cards"), "note", notes.cards, idOf, drawCard);
-      if (isNew) find(document, "#cards").scrollTop = 0;
+      [scene, notes] = [next, next.notes];
+      texts.draw(notes);
+      drawCards();
       drawDialogs();
       followPosition();
     },
@@ -225,18 +199,13 @@ export function wireNotes(send) {
           ? `Texts (${own.unread}${own.earlier && own.unread === own.texts.length ? "+" : ""})`
           : "Texts",
       );
-      findButton(section, ".texts").onclick = () => open(texts, own);
+      findButton(section, ".texts").onclick = () => texts.open(own);
       findButton(section, ".talks").onclick = () => open(talks, own);
       findButton(section, ".roll").onclick = () => open(roll, own);
       wireAlert(section, send, { id, name });
     },
 
-    /** The peer has refused the last act, or may never have got it. Says if that may cost a text. */
-    handleProblem() {
-      const isAny = takeBack();
-      drawDraft();
-      return isAny;
-    },
+    handleRefusal: texts.handleRefusal,
   };
 }
 

@@ -10,7 +10,6 @@ import {
   showSafetyCodes,
   updateDialogs,
 } from "./dialogs.js";
-import { stranded } from "./drafts.js";
 import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
 import { askToRegroup, drawFrozen } from "./frozen.js";
 import { HandsetSound } from "./handset.js";
@@ -31,7 +30,6 @@ const PROBLEM_MS = 8000;
 const STALE_MS = 4000;
 /** A handset's sound tells of a loss in 3 s. After a shorter one, TCP may need this long. */
 const HANDSET_STALE_MS = 5000;
-const UNSENT = "This text may NOT have been sent, and its call has ended:";
 const NEW_PAGE = isHandset
   ? "If that lasts, have the laptop pair this handset again."
   : "For a new page, open Muster from this device's list of applications.";
@@ -122,7 +120,7 @@ function handle(data) {
     return call && showInvitation(word.invitation, call);
   }
   if ("problem" in word) {
-    notes.handleProblem();
+    notes.handleRefusal();
     return showProblem(word.problem);
   }
   hasEnded = word.scene.ending !== null;
@@ -149,7 +147,6 @@ function handleClose() {
   if (handset) settings?.reopen();
   handset?.handleClose();
   loseAlerts();
-  notes.handleProblem();
   if (hasEnded) return;
   end(isReplaced() ? REPLACED : LOST);
   isOutdated().then((outdated) => {
@@ -219,9 +216,8 @@ function draw(scene) {
   drawButton(button);
   drawUrgent(button, own);
   write(find(document, "#alarm"), scene.alarm ?? "");
-  notes.draw(scene.notes);
-  const unsent = ending ? [] : stranded(scene.notes).map((text) => `${UNSENT} ${text}`);
-  const texts = [...new Set([...unsent, problem, ...notices])].filter(Boolean);
+  notes.draw(scene);
+  const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
   // They may not all fit.
   write(find(document, "#count"), texts.length > 1 ? `${texts.length} notices` : "");

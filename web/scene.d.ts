@@ -109,11 +109,17 @@ export interface Card extends Banner {
   choices: { verb: string; request: NoteRequest }[];
 }
 
+/** A card as the page draws it. Some are its own. */
+export interface ShownCard extends Banner {
+  id: string;
+  choices: { verb: string; act: () => void }[];
+}
+
 export interface Board {
   call: string;
   origin: string;
   name: string;
-  texts: (Row & { text: string; mine: boolean; again: boolean })[];
+  texts: (Row & { text: string; mine: boolean; read: boolean; again: boolean })[];
   unread: number;
   earlier: string | null;
   talks: (Row & { number: number; mine: boolean; playing: boolean })[];

@@ -139,6 +139,15 @@ fn alerts_texts_and_the_roll_call_have_keys_and_a_stale_key_acknowledges_nothing
 }
 
 #[test]
+fn a_text_that_nobody_has_put_away_hides_no_later_one() {
+    let mut window = Window::open("");
+    window.devices[0].ask(&["text", "Lunch is at noon"]);
+    window.shows("Lunch is at noon");
+    window.devices[0].ask(&["text", "EVACUATE NOW"]);
+    window.shows("EVACUATE NOW");
+}
+
+#[test]
 fn the_board_marks_as_read_only_the_texts_that_it_has_drawn() {
     let mut window = Window::open("");
     (0..30).for_each(|number| _ = window.devices[0].ask(&["text", &format!("order-{number:02}")]));

@@ -34,10 +34,19 @@ pub fn label_among<'a>(
     name: &Name,
     device: impl Display,
 ) -> String {
-    let name = name.as_str();
+    label_of(names.map(Name::as_str), name.as_str(), device)
+}
+
+/// The same for anything that has a name and an id. `names` has its own too.
+pub fn label_of<'a>(names: impl Iterator<Item = &'a str>, name: &str, id: impl Display) -> String {
     let looks = Looks::of(name);
-    let namesakes = names.filter(|other| Looks::of(other.as_str()).resembles(looks));
-    if looks.misleads || namesakes.count() > 1 { tag(name, device) } else { name.to_owned() }
+    let namesakes = names.filter(|other| Looks::of(other).resembles(looks));
+    if looks.misleads || namesakes.count() > 1 { tag(name, id) } else { name.to_owned() }
+}
+
+/// Whether a reader could take one for the other.
+pub fn resemble(one: &str, other: &str) -> bool {
+    Looks::of(one).resembles(Looks::of(other))
 }
 
 /// What [`label_among`] gives for each of `people`, without comparing every pair.

@@ -113,7 +113,8 @@ impl Rows {
         let unread = spans.iter().find(|(.., read)| !read).map(|(rows, ..)| rows.start);
         let top = page.top.or(unread).unwrap_or(tail).min(tail);
         let drawn = top..texts.rows.len().min(top + room);
-        let seen = spans.iter().rfind(|(rows, ..)| rows.end <= drawn.end).map(|it| it.1.clone());
+        let seen = spans.iter().filter(|(rows, _, read)| !read && drawn.contains(&(rows.end - 1)));
+        let seen = seen.map(|it| it.1.clone()).collect();
         let up = if top > 0 { "   PageUp: earlier" } else { "" };
         let down = if top < tail { "   PageDown: later" } else { "" };
         self.text(&format!("Texts{up}{down}"), bold());

@@ -22,9 +22,9 @@ pub struct CardOnOffer(Option<(String, &'static str)>, u32);
 pub struct TextPage {
     /// The first row, unless it follows the newest.
     pub top: Option<usize>,
-    /// The rows that were last drawn, and the last text that ended in them or before.
+    /// The rows that were last drawn, and the unread texts that ended in them.
     pub drawn: Range<usize>,
-    pub seen: Option<String>,
+    pub seen: Vec<String>,
 }
 
 impl TerminalView {
@@ -47,9 +47,10 @@ impl TerminalView {
         {
             name.clone_from(&board.name);
         }
-        let seen = self.page.get_mut().seen.take();
-        if let Some((seen, board)) = seen.zip(self.board().filter(|it| it.unread > 0)) {
-            self.act(Gesture::Note(Some(board.call.clone()), NoteRequest::Read(seen)));
+        let seen = std::mem::take(&mut self.page.get_mut().seen);
+        let Some(call) = self.board().map(|board| board.call.clone()) else { return };
+        for id in seen {
+            self.act(Gesture::Note(Some(call.clone()), NoteRequest::Read(id)));
         }
     }
 

@@ -1,5 +1,7 @@
 //! Alerts, texts, roll calls and transmissions, as the screens show them.
 
+use std::cmp::Reverse;
+
 use serde::Serialize;
 
 use super::call_scene::title;
@@ -7,6 +9,12 @@ use super::scene::Mood;
 use crate::report::{CallState, NotesState, StandingState, TextState, TransmissionReport};
 use crate::session::{Glance, NoteRequest};
 use crate::wording::notes as words;
+
+/// So many of a call's unread texts have a card each. They are the newest, since nobody may be there to
+/// put the old ones away.
+const TEXT_CARDS: usize = 3;
+/// The rank of those cards.
+const TEXT: u8 = 4;
 
 /// `web/scene.d.ts` gives the same types to the page.
 #[derive(Clone, Default, PartialEq, Serialize)]
@@ -95,7 +103,9 @@ impl NotesScene {
     pub fn new(glance: &Glance) -> Self {
         let calls = || glance.calls.iter().map(|(_, call)| call);
         let several = glance.calls.len() > 1;
-        let listed = calls().map(|it| (&it.view.call, several.then(|| title(it)), &it.notes));
+        // A rung call is named after the other person, whom its cards name already.
+        let place = |call: &CallState| (several && !call.rung).then(|| title(call));
+        let listed = calls().map(|it| (&it.view.call, place(it), &it.notes));
         let others =
             glance.other_notes.iter().map(|it| (&it.call, Some(it.call_name.clone()), &it.notes));
         let all = listed.chain(others);
@@ -103,7 +113,11 @@ impl NotesScene {
         let raised = own.map(|alert| alert.saved).max();
         let mut cards =
             Vec::from_iter(all.flat_map(|(call, title, notes)| cards(call, title, notes)));
-        cards.sort_by_key(|(rank, _)| *rank);
+        // A sender's clock has no say in which text is the newest.
+        let arrival = |card: &Card| glance.unanswered.iter().rposition(|id| *id == card.id);
+        cards.sort_by_cached_key(|(rank, card)| {
+            (*rank, Reverse((*rank == TEXT).then(|| arrival(card))))
+        });
         Self {
             cards: cards.into_iter().map(|(_, card)| card).collect(),
             boards: calls().map(board).collect(),
@@ -152,18 +166,13 @@ fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card
         let answer = NoteRequest::AnswerRollCall(Some(roll.id.clone()));
         add(2, &roll.id, Mood::Doubtful, text, vec![("I am here", answer)]);
     }
-    let mut unread = texts.iter().filter(|text| !text.read);
-    if let Some(TextState { id, text, who, time, .. }) = unread.next() {
-        let more =
-            Some(unread.count()).filter(|more| *more > 0).map(|more| format!(" ({more} more)"));
-        let headline = format!(
-            "Text from {}{on}, {}{}",
-            who.subject,
-            words::clock(*time),
-            more.unwrap_or_default()
-        );
+    let unread = Vec::from_iter(texts.iter().filter(|text| !text.read));
+    for (earlier, text) in unread.into_iter().enumerate().rev().take(TEXT_CARDS) {
+        let TextState { id, text, who, time, .. } = text;
+        let more = if earlier > 0 { format!(" ({earlier} more)") } else { String::new() };
+        let headline = format!("Text from {}{on}, {}{more}", who.subject, words::clock(*time));
         add(
-            4,
+            TEXT,
             id,
             Mood::Calm,
             (headline, text.clone()),

@@ -20,6 +20,8 @@ pub struct Glance {
     pub calls: Vec<(CallId, CallState)>,
     /// What waits for the person in any other call, ended or not.
     pub other_notes: Vec<CallNotes>,
+    /// The ids of the others' notes that are unanswered, in the order in which they came here.
+    pub unanswered: Vec<String>,
     /// None without a card.
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
@@ -63,11 +65,15 @@ impl Session {
             (!self.is_hidden(status)).then_some((status.call, state))
         };
         let calls = Vec::from_iter(statuses.iter().filter_map(state));
+        let theirs = cx.peer.board().all().filter(|it| it.note.author != self.device);
+        let unanswered = theirs.filter(|it| !it.is_answered());
+        let unanswered = unanswered.map(|it| it.note.id().to_string()).collect();
         Glance {
             name: self.name.to_string(),
             device: self.device.to_string(),
             other_notes: self.notes_besides(cx, &Vec::from_iter(calls.iter().map(|it| it.0))),
             calls,
+            unanswered,
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
             other_versions: self.whereabouts.other_versions.clone(),
@@ -77,6 +83,7 @@ impl Session {
             sharing: self.standby.positions.report(cx.now),
             news: self.audience.news(),
         }
+        .with_calls_named_apart()
     }
 
     /// Whether there is nothing to say yet of a call that the person asks to be in.

@@ -6,6 +6,7 @@
 
 mod audience;
 mod call;
+mod call_names;
 mod channels;
 mod desk;
 mod events;

@@ -68,6 +68,7 @@ const FILES: &[(&str, &str, &str)] = &[
     web_file!("/settings.js", "settings.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),
     web_file!("/steady.js", "steady.js", "text/javascript"),
+    web_file!("/texts.js", "texts.js", "text/javascript"),
     web_file!("/typing.js", "typing.js", "text/javascript"),
     web_file!("/urgent.js", "urgent.js", "text/javascript"),
     web_file!("/worker.js", "worker.js", "text/javascript"),

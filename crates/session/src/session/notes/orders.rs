@@ -24,7 +24,7 @@ pub enum NoteRequest {
     Clear(Option<String>),
     Text(String),
     TextAgain(Option<String>),
-    /// The person has seen the texts up to this one.
+    /// The person has seen this text, which says nothing of any other.
     Read(String),
     RollCall,
     AnswerRollCall(Option<String>),
@@ -67,7 +67,7 @@ impl Session {
             NoteRequest::Text(text) => self.write(cx, name, Body::Text(text), &sink)?,
             NoteRequest::TextAgain(id) => self.text_again(cx, name, id, sink)?,
             NoteRequest::Clear(id) => self.clear(cx, name, id, &sink)?,
-            NoteRequest::Read(last) => self.read(cx, name, &last)?,
+            NoteRequest::Read(id) => self.read(cx, name, &id)?,
             NoteRequest::Transmissions => self.list_transmissions(cx, name, sink)?,
             NoteRequest::Replay(number) => self.replay(cx, name, number, sink)?,
             NoteRequest::StopReplay => self.stop_replay(),
@@ -86,15 +86,10 @@ impl Session {
     }
 
     /// The person has seen the texts up to the `last`, in the order of the screens.
-    fn read(&self, cx: &mut Context, name: Option<String>, last: &str) -> Result<(), Failure> {
-        for (call, _) in self.find(cx, name, Some(last), |_| true)? {
-            let texts = self.notes_state(cx, call).texts;
-            let seen =
-                Vec::from_iter(texts.into_iter().rev().map(|it| it.id).skip_while(|id| id != last));
-            let ids = cx.peer.board().notes(call.origin()).map(|it| it.note.id());
-            for id in Vec::from_iter(ids.filter(|id| seen.contains(&id.to_string()))) {
-                cx.peer.answer_note(cx.now, id);
-            }
+    fn read(&self, cx: &mut Context, name: Option<String>, id: &str) -> Result<(), Failure> {
+        let is_text = |it: &Held| matches!(it.note.body, Body::Text(_));
+        for (_, text) in self.find(cx, name, Some(id), is_text)? {
+            cx.peer.answer_note(cx.now, text.id());
         }
         Ok(())
     }
