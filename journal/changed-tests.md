@@ -1064,3 +1064,10 @@ One new mark, "A guest can be shut out wrongly", is [the cost of a fix](seventh-
 Seed 100000002001248 still raises its alarm. It also breaks `progress`, as it does on 0.6.0: two people wait for a seat for over 26 s. That is not traced.
 
 **Not judged by anybody else:** `checks/networks` leaves out the two forgeries of a message that `4b04848a` added. None of its stories plays a message, so they cannot be made there, and it failed for that alone. `checks/outside` still demands both.
+
+## Cards for texts
+
+Two browser tests in `web/tests/drafts.test.js` demanded what was wrong. Not yet judged by anybody else.
+
+- Two texts that a crashed peer never took had to come back as the one draft "one two". Now each must be on a card of its own, and must reach the reader whole and in order when it is sent again. That is stricter.
+- Three alerts and 56 unread texts had to count as 4 cards. The three newest texts now have one each, so the count is 6. It is as exact.

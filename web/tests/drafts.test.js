@@ -91,8 +91,19 @@ test("an alert and texts that a stalled peer never took are said to be so, and a
   ben.child?.kill("SIGSTOP");
   await page.keyboard.type("\ntwo\n");
   await restart();
-  await button(page, "Texts").tap();
-  assert.equal(await box(page).inputValue(), "one two");
+  await sees(page, "3 in the call.");
+  for (const words of ["one", "two"]) {
+    const card = page.locator("#cards .card", {
+      hasText: new RegExp(`may NOT have been sent.*: ${words}`),
+    });
+    await card.getByRole("button", { name: "Send again" }).tap();
+  }
+  await eventually("both", () => all(ana, "texts").length === 2);
+  assert.deepEqual(
+    all(ana, "texts").map(({ text }) => text),
+    ["one", "two"],
+  );
+  await page.getByText("may NOT have been sent").waitFor({ state: "hidden" });
 });
 
 test("out of reach, Urgent and Alert raise an alert, and End shift asks before it deletes its cancel", async (t) => {
@@ -149,7 +160,7 @@ test("what does not fit is counted, and a small screen keeps a question beside i
   const page = await ana.page();
   for (const peer of [ana, ben, cy]) peer.ask("alert");
   for (let number = 0; number < 56; number++) [ben, cy][number % 2]?.ask("text", `text ${number}`);
-  await sees(page, "4 alerts and messages");
+  await sees(page, "6 alerts and messages");
   await button(page, "Replay").tap();
   await sees(page, "Nothing is kept");
   await confirm(page, "Back");
