@@ -278,6 +278,8 @@ pub struct Poll {
     pub no: usize,
     /// How many must say yes.
     pub needed: usize,
+    /// Those who have dropped out, and still count toward that.
+    pub away: Vec<DeviceId>,
     /// This peer's answer.
     pub mine: Option<bool>,
     /// `Some(true)` once carried, and `Some(false)` once it has failed or lapsed.

@@ -330,6 +330,9 @@ pub struct PollReport {
     pub yes: usize,
     pub no: usize,
     pub needed: usize,
+    /// Those who are out of reach, and still count toward that.
+    #[serde(default)]
+    pub away: Vec<String>,
     pub mine: Option<bool>,
     /// Whether the device gave that answer by itself, as for a revoked card.
     pub unasked: bool,

@@ -361,7 +361,11 @@ pub fn tally(poll: &PollReport) -> String {
         None => String::new(),
     };
     let reason = if poll.revoked { "Its card is revoked. " } else { "" };
-    format!("{reason}{yes} yes, {no} no, {needed} needed.{mine}")
+    let away = match poll.away.is_empty() {
+        true => String::new(),
+        false => format!(" Out of reach: {}.", list(&poll.away)),
+    };
+    format!("{reason}{yes} yes, {no} no, {needed} needed.{away}{mine}")
 }
 
 /// How a vote has ended. One that nobody opposed has not been lost.

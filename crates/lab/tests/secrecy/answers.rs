@@ -2,6 +2,7 @@
 
 mod leavers;
 mod merges;
+mod outages;
 mod regroups;
 mod restarts;
 

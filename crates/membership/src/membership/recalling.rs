@@ -21,8 +21,8 @@ use crate::limits::MAX_POLLS;
 use crate::message::Message;
 use crate::polls::{Asked, is_done};
 use crate::record::Expulsions;
-use crate::tuning::{POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
-use crate::{PollId, SeatKey, View, ViewNumber};
+use crate::tuning::{GUEST_LIFE, POLL_LIFE, POLL_REPEAT, REPEAT_EVERY};
+use crate::{Motion, Poll, PollId, SeatKey, View, ViewNumber};
 
 /// How often a peer that has its seat asks about the votes that it recalls, before it forgets them.
 const TRIES: u32 = 10;
@@ -45,6 +45,8 @@ pub(super) struct Recall {
     survivors: Vec<DeviceId>,
     /// The answers that we have brought along, each with [`Asked::among`], until enough members are here.
     brought: Vec<(PollId, bool, usize)>,
+    /// The questions about newcomers that a closing has cut short, and until when their knocks here are that try.
+    newcomers: (Vec<Poll>, Time),
     /// The last view that gave a seat, and since when we have waited in it to give those.
     grown: (Option<ViewNumber>, Time),
     /// Who recalls each in each view, as far as they have told us, and whether they could still say yes.
@@ -87,7 +89,7 @@ impl Membership {
             asking: Default::default(),
             among: view.seats.len(),
         });
-        let votes = bare.chain(self.notes.asked.clone()).collect();
+        let votes = bare.chain(self.notes.asked.clone()).map(|it| it.leaving(view)).collect();
         self.recall = Recall { decided, ..Recall::new(asked, view) };
         self.shelve(votes);
     }
@@ -102,10 +104,15 @@ impl Membership {
         let running = seats.filter(|it| view.seat_of((it.device, it.voice)).is_some());
         self.recall.survivors = running.map(|it| it.device).collect();
         self.note_leavers(earlier);
-        self.shelve(earlier.all_asked());
+        self.shelve(earlier.all_asked().into_iter().map(|it| it.leaving(view)).collect());
         let is_merge = !self.closings.is_heir && !self.descends_from(earlier.call);
         if !is_merge {
             self.inherit_fates(earlier);
+        }
+        if self.closings.is_heir {
+            let cut_short =
+                earlier.polls.list().into_iter().filter(|it| it.motion == Motion::Admit);
+            self.recall.newcomers = (cut_short.collect(), now + 2 * GUEST_LIFE);
         }
         let has_signed =
             self.view().and_then(|it| it.seat(&self.me.0)).is_some_and(|it| it.since.0 == 1);
@@ -178,6 +185,14 @@ impl Membership {
 
     pub(super) fn pursue_recall(&mut self, now: Time, net: &mut dyn Net, view: &View) {
         self.tend_shelf(now, net, view);
+        let (newcomers, until) = &mut self.recall.newcomers;
+        newcomers.retain(|_| now < *until);
+        for Poll { subject, name, mine, needed, .. } in newcomers {
+            let answer =
+                self.polls.admitting(subject, name).and_then(|id| Some((id, mine.take()?)));
+            // The shortest list that needs as many.
+            self.recall.brought.extend(answer.map(|(id, yes)| (id, yes, 2 * *needed - 2)));
+        }
         // A later question can have the id of one that is over.
         self.recall.brought.retain(|(id, ..)| self.polls.unanswered(*id, &self.me.0).is_some());
         self.give_brought_answers(now, view);

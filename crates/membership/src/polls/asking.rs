@@ -30,7 +30,7 @@ pub(crate) struct Asking {
     pub occasion: Option<Occasion>,
     /// Who has said no.
     pub noes: BTreeSet<DeviceId>,
-    /// Who has dropped out, and could yet help to carry it.
+    /// Who else has dropped out since it was put.
     pub awaited: BTreeSet<DeviceId>,
 }
 
@@ -57,4 +57,13 @@ pub(crate) struct Asked {
     pub ours: Option<bool>,
     /// The length of the last list in which that counted.
     pub among: usize,
+}
+
+impl Asked {
+    /// As it leaves `view`, by a restart or a move. Those who were asked there may not all come along.
+    pub fn leaving(mut self, view: &View) -> Self {
+        let asked = view.seats.iter().map(|it| it.device);
+        self.asking.awaited.extend(asked.filter(|it| *it != self.question.subject));
+        self
+    }
 }

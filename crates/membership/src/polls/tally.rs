@@ -6,6 +6,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Incarnation, Signature, Time};
 use muster_consensus::{MAX_BARRED, Question};
 
+use super::absences::Absences;
 use super::{Asked, Asking};
 use crate::tuning::{GUEST_LIFE, POLL_LIFE};
 use crate::{Motion, Poll, SeatIndex, View, ViewNumber};
@@ -44,6 +45,9 @@ pub(super) struct PollTally {
     pub most_asked: usize,
     /// All who have been asked, each with the view that gave it the last seat that we have followed.
     pub were_asked: BTreeMap<DeviceId, ViewNumber>,
+    /// Whether the subject has had a seat meanwhile.
+    subject_sat: bool,
+    absences: Absences,
     /// The people have just refused a bar, and the cards that would make that count may be on their way.
     pub awaits_cards: bool,
     /// If this question about a bar has failed, that is only since a call of two expels nobody.
@@ -84,6 +88,8 @@ impl PollTally {
             is_provisional: false,
             most_asked: 0,
             were_asked: BTreeMap::new(),
+            subject_sat: false,
+            absences: Absences::default(),
             awaits_cards: false,
             lacked_voters: false,
             repeated_at: None,
@@ -136,7 +142,8 @@ impl PollTally {
     pub fn asking(&self, view: &View) -> Asking {
         let mut asking = self.asking.clone();
         asking.noes.extend(self.answers.iter().filter(|(_, (yes, _))| !yes).map(|it| it.0));
-        asking.awaited.extend(self.were_asked.keys().filter(|it| view.seat(it).is_none()));
+        let sat = self.were_asked.keys().chain(self.subject_sat.then_some(&self.question.subject));
+        asking.awaited.extend(sat.filter(|it| view.seat(it).is_none()));
         asking.awaited.retain(|it| view.dropped(it) && !asking.noes.contains(it));
         asking
     }
@@ -146,11 +153,20 @@ impl PollTally {
         Asked { question, asking, ours: self.answer_of(me), among: view.seats.len() }
     }
 
-    /// How many yeses carry it: a majority of `view`, and of the noes that are away.
+    /// Those who have dropped out and still count as seats, so that no outage makes fewer yeses do:
+    /// whoever has said no, and for a while whoever has given no answer.
+    fn away(&self, view: &View) -> Vec<DeviceId> {
+        if self.guards_a_bar() {
+            return Vec::new();
+        }
+        let Asking { noes, mut awaited, .. } = self.asking(view);
+        awaited.retain(|it| !self.answers.contains_key(it) && !self.absences.is_long(view, it));
+        noes.union(&awaited).copied().filter(|it| view.dropped(it)).collect()
+    }
+
+    /// How many yeses carry it.
     pub fn needed(&self, view: &View) -> usize {
-        let away = || self.asking(view).noes.iter().filter(|it| view.dropped(it)).count();
-        let noes = if self.guards_a_bar() { 0 } else { away() };
-        (view.seats.len() + noes) / 2 + 1
+        (view.seats.len() + self.away(view).len()) / 2 + 1
     }
 
     /// The people's decision stands for as long as something holds it up.
@@ -168,8 +184,10 @@ impl PollTally {
         view.seats.iter().map(|seat| seat.device).filter(|it| *it != self.question.subject)
     }
 
-    /// Notes who is asked in `view`.
-    pub fn follow(&mut self, view: &View) {
+    /// Notes who is asked in `view`, and who is away.
+    pub fn follow(&mut self, now: Time, view: &View) {
+        self.subject_sat |= view.seat(&self.question.subject).is_some();
+        self.absences.time(now, view, self.asking(view).awaited.into_iter());
         self.most_asked = self.most_asked.max(self.asked(view).count());
         let asked = view.seats.iter().filter(|seat| seat.device != self.question.subject);
         for seat in asked {
@@ -235,7 +253,8 @@ impl PollTally {
                 self.said(view, true).count() < view.majority() && self.is_refused(view, shut_out)
             }
             noes => {
-                let away = self.asking(view).awaited.len();
+                let awaited = self.asking(view).awaited;
+                let away = awaited.iter().filter(|it| **it != self.question.subject).count();
                 2 * (self.asked(view).count() - noes + away) <= view.seats.len() + away
             }
         }
@@ -259,6 +278,7 @@ impl PollTally {
             yes: self.said(view, true).count(),
             no: self.said(view, false).count(),
             needed: self.needed(view),
+            away: self.away(view),
             mine: self.answer_of(me),
             outcome: self.closed.map(|(_, carried)| carried),
         }

@@ -131,6 +131,7 @@ impl Questions {
             yes: poll.yes,
             no: poll.no,
             needed: poll.needed,
+            away: view.iter().flat_map(|view| poll.away.iter().map(|it| label(view, it))).collect(),
             mine: poll.mine,
             unasked: poll.mine.is_some()
                 && !question.is_answered

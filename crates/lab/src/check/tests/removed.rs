@@ -67,7 +67,8 @@ fn show_poll(story: &mut Story, at: u64, outcome: Option<bool>) {
     let (id, subject, name) = (PollId(1), story.log.devices[2], "x".parse().unwrap());
     let (motion, mine) = (Motion::Expel, Some(true));
     let no = usize::from(outcome == Some(false));
-    let poll = Poll { id, motion, subject, name, yes: 2, no, needed: 2, mine, outcome };
+    let poll =
+        Poll { id, motion, subject, name, yes: 2, no, needed: 2, away: Vec::new(), mine, outcome };
     story.act(at, 0, Action::Event(CALL, Event::Poll(poll)));
 }
 

@@ -164,6 +164,7 @@ impl Story {
             yes: 1,
             no: 0,
             needed: 2,
+            away: Vec::new(),
             mine: Some(true),
             outcome: None,
         };

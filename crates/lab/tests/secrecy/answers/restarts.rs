@@ -85,3 +85,18 @@ fn nor_does_a_restart_make_it_count_there() {
     restart(call.advance(3_000), &[5, 6], true);
     assert_eq!(*call.status(5).unwrap().view.unwrap().barred, []);
 }
+
+/// The restart closes the call, and the newcomer knocks anew at its successor.
+#[test]
+fn an_answer_about_a_newcomer_outlasts_a_restart_in_a_call_of_two() {
+    for (seed, restarted) in (0..8).flat_map(|seed| [(seed, "0"), (seed, "1")]) {
+        let network = format!("network = {{ delay_ms = {}, jitter_ms = 5 }}", 1 + 10 * seed);
+        let mut call = Incident::by_hand_with(3, &format!("seed = {seed}\n{network}"));
+        let ticket = call.start(0, true);
+        call.join("1", &ticket).advance(500).vote("0", true).becomes_call_of("0,1", 2_000);
+        call.join("2", &ticket).advance(1_000).vote("0", true).advance(500);
+        let asked = polls(call.restart(restarted, "intact").advance(8_000), 0);
+        assert_eq!((asked[0].yes, asked[0].mine), (1, Some(true)), "{seed}, {restarted}");
+        call.vote("1", true).becomes_call_of("0-2", 3_000);
+    }
+}

@@ -9,7 +9,7 @@ use muster_base::Time;
 use muster_consensus::Question;
 use muster_net::Net;
 
-use super::{Membership, TRIES};
+use super::{Membership, Recall, TRIES};
 use crate::membership::PollWord;
 use crate::message::Message;
 use crate::polls::{Asked, Occasion, is_done};
@@ -50,7 +50,9 @@ impl Membership {
     /// Shelves the votes of the `parent` that we leave to found this call. Open here, they would decide
     /// nothing, and outlast their end there.
     pub(in crate::membership) fn put_aside(&mut self, now: Time, parent: &Self) {
-        self.shelve(parent.all_asked());
+        let Some(view) = parent.view() else { return };
+        self.recall = Recall::new(parent.open_expulsions(view), view);
+        self.shelve(parent.all_asked().into_iter().map(|it| it.leaving(view)).collect());
         self.note_lapses(now, parent);
     }
 
@@ -144,7 +146,8 @@ impl Membership {
             let Question { id, motion, subject, name, .. } = question;
             if !self.polls.knows(id) {
                 let (yes, no, needed, outcome) = (0, 0, view.majority(), Some(false));
-                let poll = Poll { id, motion, subject, name, yes, no, needed, mine, outcome };
+                let away = Vec::new();
+                let poll = Poll { id, motion, subject, name, yes, no, needed, away, mine, outcome };
                 self.emit(Event::Poll(poll));
             }
         }
