@@ -3,13 +3,14 @@
 //! A pipe does not say when its sound was captured, but no source captures faster than real time.
 //! So a block is dated twice: on from the last one that came on time, and back from the arrival of
 //! each that follows it. The older date counts. That holds through a stall at either end, for what
-//! a source kept back while it paused, and for a backlog with which it began.
+//! a source kept back while it paused, for a backlog with which it began, and for its [`Lag`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use muster_base::{Time, ms};
 
+use crate::lag::Lag;
 use crate::{BLOCK_TIME, Backlog, Block};
 
 /// The most blocks that wait: a minute.
@@ -33,6 +34,9 @@ pub struct Intake {
     /// The arrivals that are not yet known to be on time.
     unsettled: VecDeque<Time>,
     backlog: Backlog,
+    /// All the sound that has come.
+    taken: Duration,
+    lag: Lag,
 }
 
 struct Waiting {
@@ -44,8 +48,8 @@ struct Waiting {
 impl Intake {
     /// For a source that `started` to write then.
     pub fn new(started: Time) -> Self {
-        let (waiting, unsettled, backlog) = Default::default();
-        Self { waiting, clock: started, unsettled, backlog }
+        let (waiting, unsettled, backlog, taken, lag) = Default::default();
+        Self { waiting, clock: started, unsettled, backlog, taken, lag }
     }
 
     /// Whether to read on.
@@ -71,6 +75,7 @@ impl Intake {
         };
         self.waiting.push_back(Waiting { counted: self.clock, arrived, block });
         self.clock = self.clock + BLOCK_TIME;
+        self.taken += BLOCK_TIME;
     }
 
     fn note_arrival(&mut self, now: Time) {
@@ -80,7 +85,7 @@ impl Intake {
         let settled = std::iter::from_fn(|| self.unsettled.pop_front_if(|at| now - *at >= SETTLE));
         let (settled, since) = (settled.last(), BLOCK_TIME * self.unsettled.len() as u32);
         if let Some(at) = settled.filter(|_| since <= 2 * SETTLE) {
-            self.clock = now.min(at + since);
+            self.clock = self.lag.note(now.min(at + since), self.taken);
         }
         self.unsettled.push_back(now);
     }

@@ -17,6 +17,7 @@ mod fader;
 pub mod file;
 mod intake;
 mod jitter;
+mod lag;
 mod mouth;
 mod reel;
 mod resample;

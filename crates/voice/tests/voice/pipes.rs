@@ -125,3 +125,35 @@ fn nor_does_that_of_one_which_keeps_to_real_time_for_a_while_before_it_catches_u
     }
     assert!(checked > 100, "{checked}");
 }
+
+#[test]
+fn a_source_that_falls_behind_and_stays_so_does_not_pass_for_new() {
+    // From 3 s on it writes `lump` blocks in every `period`, until it is 2.4 s behind.
+    for (lump, period) in [(2, 50), (1, 11), (1, 300), (20, 500)] {
+        let (mut written, mut due) = (0, 10);
+        let sent = send(50, |now| {
+            if now < due {
+                return Vec::new();
+            }
+            let is_starved = now >= 3_000 && now - 10 * written < 2_400;
+            let count = if is_starved { lump.min(now / 10 - written) } else { 1 };
+            (written, due) = (written + count, now + if is_starved { period } else { 10 });
+            Vec::from_iter((written - count..written).map(|block| 10 * block))
+        });
+        assert!(sent.last().unwrap().1 >= 2_400, "{lump} in {period}");
+    }
+}
+
+#[test]
+fn neither_a_slow_clock_nor_pauses_age_a_source_s_sound_without_end() {
+    let age_at_the_end = |gives: fn(usize) -> bool| {
+        let (mut intake, mut age) = (Intake::new(at(START)), Default::default());
+        for now in (10..600_000).step_by(10).filter(|now| gives(*now)) {
+            intake.push(at(START + now), [0.5; BLOCK]);
+            intake.pop().inspect(|(dated, _)| age = at(START + now) - *dated);
+        }
+        age.as_millis()
+    };
+    assert!(age_at_the_end(|now| now % 10_000 != 0) <= 110);
+    assert!(age_at_the_end(|now| now % 3_000 >= 600) <= 50);
+}

@@ -1,0 +1,34 @@
+# A source that runs late counts as holding sound back
+
+## The problem
+
+A tester (a model) starved the source of `--mic -` until it was 2.4 s behind. A newcomer then heard 1.4 to 1.7 s from before it had started, in 3 of 3 runs.
+The pipe's clock was set to the present by any block that no rush followed, so a source that dripped was always on time.
+
+A pipe gives only arrivals. A source that gives less than real time has either dropped sound or is holding it, and the bytes are the same. So every answer has a price.
+
+## Options
+
+Only the last was built. The others were worked out on paper.
+
+| Option | Why not |
+| --- | --- |
+| Never set the clock forward | A source that pauses would age by every pause, and a newcomer would miss hours |
+| Forgive a share of real time, as drift | 10% forgives 0.4 s of the tester's 2.4 before the newcomer comes. At 0.1%, a script that sleeps 20 ms for each 20 ms ages without end |
+| Tell a pause from a stall by the sound before it | A radio's squelch cuts in mid-noise, as a stall does |
+| **Remember the last minute's lateness, unless 0.5 s was lost at once** | Chosen. It needs no rate, and what any clock can cost is bounded |
+
+`Lag` keeps the most punctual arrival of the last minute, and sound is counted on from that. With it the newcomer's earliest sound was from 0.0 to 0.1 s after its start, in 3 of 3 runs.
+
+## The cost
+
+A newcomer misses as much as the source has lost in the last minute: 60 ms for a clock that is 0.1% slow, and 0.6 s for one that is 1% slow. Those who were there get it under the old key.
+
+## What no design can see
+
+A delay that has stood for a minute, or arose in one stall of 0.5 s or more and was never made up, is the same bytes at the same times as a source that dropped that sound.
+
+The same holds, the other way round, for two losses. Sound that is written at once may be a backlog, and what follows a pause may have been held through it. To give either to a newcomer would break promise 2,
+so they stay lost to it, and [`say`](messages-and-live-sound.md) is the way to send a whole message.
+
+**Tests.** `a_source_that_falls_behind_and_stays_so_does_not_pass_for_new`, and for the cost `neither_a_slow_clock_nor_pauses_age_a_source_s_sound_without_end`.
