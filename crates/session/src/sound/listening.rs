@@ -11,6 +11,7 @@ use muster_voice::BLOCK_TIME;
 use muster_voice::file::MAX_WAV_SAMPLES;
 
 use super::options::is_pipe;
+use super::outage::Outage;
 use super::pace::{self, Ticker};
 use super::recording::{Recording, Taken};
 use super::{HUNG, LEASE, RETRY, Sound, lock, pipes};
@@ -45,10 +46,10 @@ pub fn run(sound: &Arc<Sound>) {
         if sound.lends(SoundPart::Speaker) {
             thread::sleep(LEASE / 2);
         } else if sound.options.speaker.is_some() || sound.options.only_records() {
-            idle(sound);
-        } else if let Err(error) = play_device(sound) {
+            idle(sound, RETRY);
+        } else if let Err(Outage { error, retry }) = play_device(sound) {
             fail("use the loudspeaker", error);
-            idle(sound);
+            idle(sound, retry);
         }
     }
 }
@@ -100,17 +101,20 @@ fn record(sound: &Arc<Sound>, path: &Path) -> io::Result<()> {
 }
 
 /// Keeps the loudspeaker ready, and runs it only while there is something to play.
-fn play_device(sound: &Sound) -> io::Result<()> {
+fn play_device(sound: &Sound) -> Result<(), Outage> {
     while sound.wants_devices() {
         let asked_at = now();
-        let mut loudspeaker = sound.watched(|| sound.host.loudspeaker())?;
+        let mut loudspeaker =
+            sound.watched(|| sound.host.loudspeaker()).map_err(Outage::missing)?;
         // A tone may have waited all that time.
         if now() - asked_at > HUNG {
             sound.inbox.need.renew();
         }
         sound.report(SoundPart::Speaker, Condition::Working, "The loudspeaker works.");
+        // A device that went away while it rested shows that only at the first write.
+        let (opened_at, is_resting) = (now(), !sound.inbox.need.holds());
         rest(sound, || sound.rest_until(&sound.inbox.need));
-        let (began, mut pace) = (now(), Ticker::new(pace::DEVICE));
+        let mut pace = Ticker::new(pace::DEVICE);
         while sound.wants_devices() && sound.inbox.need.holds() {
             let mix = sound.play_mix();
             if let Some(echo) = &mut *lock(&sound.echo) {
@@ -118,8 +122,8 @@ fn play_device(sound: &Sound) -> io::Result<()> {
             }
             match sound.watched(|| loudspeaker.write(&mix)) {
                 // Another may have been plugged in, or be the default now.
-                Err(_) if now() - began > RETRY => break,
-                written => written?,
+                Err(_) if is_resting || now() - opened_at > RETRY => break,
+                written => written.map_err(Outage::broken)?,
             }
             pace.wait();
         }
@@ -127,12 +131,13 @@ fn play_device(sound: &Sound) -> io::Result<()> {
     Ok(())
 }
 
-/// With no output, plays to nobody for a while: the screens still show who speaks, and nothing
-/// stale is waiting when an output comes.
-fn idle(sound: &Sound) {
-    let until = now() + RETRY;
-    rest(sound, || sound.inbox.need.wait_for(RETRY));
-    let mut pace = Ticker::new(BLOCK_TIME);
+/// With no output, plays to nobody for a `spell`: the screens still show who speaks, and nothing
+/// stale is waiting when an output comes. A silence ends it at the first sound.
+fn idle(sound: &Sound, spell: Duration) {
+    if !sound.inbox.need.holds() {
+        return rest(sound, || sound.inbox.need.wait_for(RETRY));
+    }
+    let (until, mut pace) = (now() + spell, Ticker::new(BLOCK_TIME));
     while now() < until && !sound.lends(SoundPart::Speaker) {
         sound.play();
         pace.wait();
@@ -153,7 +158,8 @@ fn rest(sound: &Sound, sleep: impl FnOnce() -> bool) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc::{self, Sender};
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::mpsc::{self, Receiver, Sender};
 
     use muster_voice::device::{Capture, Playback};
     use muster_voice::{Mix, Tone};
@@ -163,16 +169,18 @@ mod tests {
     use crate::sound::need::LASTS;
 
     /// It tells of each block whether that is loud.
-    struct SlowToOpen(Sender<bool>);
+    struct Told(Sender<bool>);
 
-    impl Host for SlowToOpen {
+    /// A host with only a loudspeaker, which this opens.
+    struct Opens<F>(F);
+
+    impl<F: Fn() -> io::Result<Box<dyn Playback>> + Send + Sync + 'static> Host for Opens<F> {
         fn microphone(&self) -> io::Result<Box<dyn Capture>> {
             Err(io::ErrorKind::Unsupported.into())
         }
 
         fn loudspeaker(&self) -> io::Result<Box<dyn Playback>> {
-            thread::sleep(LASTS);
-            Ok(Box::new(Self(self.0.clone())))
+            self.0()
         }
 
         fn open_door(&self, _: &Path) -> io::Result<Box<dyn Door>> {
@@ -184,23 +192,74 @@ mod tests {
         }
     }
 
-    impl Playback for SlowToOpen {
+    impl Playback for Told {
         fn write(&mut self, mix: &Mix) -> io::Result<()> {
             self.0.send(mix.mono.iter().any(|it| *it != 0.0)).map_err(io::Error::other)
+        }
+    }
+
+    /// It is plugged in while the count is odd, and a stream ends with the count that it was opened at.
+    struct Replugged(Arc<AtomicUsize>, usize, Sender<bool>);
+
+    impl Replugged {
+        fn open(&self) -> io::Result<Box<dyn Playback>> {
+            let count = self.0.load(Ordering::Relaxed);
+            let stream = Box::new(Self(self.0.clone(), count, self.2.clone()));
+            if count % 2 == 1 { Ok(stream) } else { Err(io::ErrorKind::NotFound.into()) }
+        }
+    }
+
+    impl Playback for Replugged {
+        fn write(&mut self, mix: &Mix) -> io::Result<()> {
+            match self.0.load(Ordering::Relaxed) == self.1 {
+                true => Told(self.2.clone()).write(mix),
+                false => Err(io::ErrorKind::BrokenPipe.into()),
+            }
+        }
+    }
+
+    #[test]
+    fn the_first_sound_after_a_replug_is_played() {
+        // It was there as the peer started, or was missing.
+        for count in [1, 0] {
+            let (plugs, (played, blocks)) = (Arc::new(AtomicUsize::new(count)), mpsc::channel());
+            let headset = Replugged(plugs.clone(), 0, played);
+            let sound = start(move || headset.open());
+            while sound.states().is_empty() {
+                sound.need.renew();
+                thread::sleep(BLOCK_TIME);
+            }
+            thread::sleep(10 * BLOCK_TIME);
+            plugs.store(3, Ordering::Relaxed);
+            sound.sound(Tone::OnAir);
+            assert!(hears(&sound, &blocks), "{count}");
         }
     }
 
     #[test]
     fn a_tone_waits_for_a_loudspeaker_that_is_slow_to_open() {
         let (played, blocks) = mpsc::channel();
-        let sound = Sound::new(Arc::new(SlowToOpen(played)), Default::default()).unwrap();
+        let sound = start(move || {
+            thread::sleep(LASTS);
+            Ok(Box::new(Told(played.clone())))
+        });
         sound.sound(Tone::OnAir);
+        assert!(hears(&sound, &blocks));
+    }
+
+    fn start(
+        open: impl Fn() -> io::Result<Box<dyn Playback>> + Send + Sync + 'static,
+    ) -> Arc<Sound> {
+        let sound = Sound::new(Arc::new(Opens(open)), Default::default()).unwrap();
         let player = sound.clone();
         thread::spawn(move || run(&player));
-        let is_heard = (0..300).any(|_| {
+        sound
+    }
+
+    fn hears(sound: &Sound, blocks: &Receiver<bool>) -> bool {
+        (0..300).any(|_| {
             sound.need.renew();
             blocks.recv_timeout(Duration::from_millis(100)) == Ok(true)
-        });
-        assert!(is_heard);
+        })
     }
 }

@@ -7,6 +7,7 @@ mod listening;
 mod message;
 mod need;
 mod options;
+mod outage;
 mod pace;
 mod pipes;
 mod radio;
@@ -47,7 +48,7 @@ const LEASE: Duration = Duration::from_millis(500);
 const FILL: Duration = Duration::from_secs(2);
 /// An output that has taken nothing for this long has hung.
 const HUNG: Duration = Duration::from_millis(1_500);
-/// How often a missing device is looked for again.
+/// How often a missing device is looked for again while there is no sound for it.
 const RETRY: Duration = Duration::from_secs(2);
 /// What pipes play of another gateway: 3 dB less, so that sound which goes round between the two dies
 /// away. They cannot leave it out as a radio does, since programs talk with each other through them.

@@ -10,6 +10,7 @@ use muster_voice::file::Reader;
 use muster_voice::{BLOCK, BLOCK_TIME, EchoCanceller, earlier};
 
 use super::options::is_pipe;
+use super::outage::Outage;
 use super::pace::{self, Ticker};
 use super::{RETRY, Radio, Sound, lock, pipes};
 use crate::report::{Condition, SoundPart};
@@ -82,20 +83,23 @@ fn watch_device(sound: &Sound) {
             thread::sleep(super::LEASE);
             continue;
         }
-        if let Err(error) = send_device(sound) {
+        if let Err(Outage { error, retry }) = send_device(sound) {
             let message = format!("Cannot use the microphone: {error}. The call goes on.");
             sound.report(SoundPart::Microphone, Condition::Failed, message);
-            thread::sleep(RETRY);
+            match sound.to_say.holds() {
+                true => thread::sleep(retry),
+                false => _ = sound.to_say.wait_for(RETRY),
+            }
         }
     }
 }
 
 /// Keeps the microphone ready, and runs it only around a press. One that is slow to start would lose
 /// the first word, so that one runs on. The first run shows which kind it is, and whether it works.
-fn send_device(sound: &Sound) -> io::Result<()> {
+fn send_device(sound: &Sound) -> Result<(), Outage> {
     let (mut resting_echo, mut is_tried) = (Some(EchoCanceller::default()), false);
     while sound.wants_devices() {
-        let mut microphone = sound.host.microphone()?;
+        let mut microphone = sound.host.microphone().map_err(Outage::missing)?;
         let was_resting = std::mem::replace(&mut is_tried, true);
         if was_resting && !sound.rest_until(&sound.to_say) {
             break;
@@ -135,7 +139,7 @@ fn send_device(sound: &Sound) -> io::Result<()> {
         match next {
             // Another may have been plugged in meanwhile, or be the default now.
             Err(_) if was_resting || now() - started > RETRY => is_tried = false,
-            next => drop(next?),
+            next => drop(next.map_err(Outage::broken)?),
         }
     }
     Ok(())
