@@ -1071,3 +1071,8 @@ Two browser tests in `web/tests/drafts.test.js` demanded what was wrong. Not yet
 
 - Two texts that a crashed peer never took had to come back as the one draft "one two". Now each must be on a card of its own, and must reach the reader whole and in order when it is sent again. That is stricter.
 - Three alerts and 56 unread texts had to count as 4 cards. The three newest texts now have one each, so the count is 6. It is as exact.
+
+## An old fix on the map
+
+`an_old_fix_is_dated_and_said_to_be_old` demanded that an alert's `start` go back 20 minutes, [which kept its marker fresh](bugs/old-fix-stayed-fresh.md). It now demands one minute, as exactly.
+It also demands the fix's own time for a young alert, and for a person together with `stale`. Not yet judged by anybody else.

@@ -8,6 +8,8 @@ use muster_node::{DeviceId, Origin, Position};
 const UNKNOWN: f32 = 9_999_999.0;
 /// How long the map keeps a marker that is not renewed.
 pub const LIFE: SignedDuration = SignedDuration::from_mins(5);
+/// The most by which an alert's `start` is in the past.
+const BACKDATED: SignedDuration = SignedDuration::from_mins(1);
 /// A fix of so many seconds is said to be old, and its accuracy no longer tells where its person is.
 const OLD: u32 = 10;
 
@@ -57,7 +59,13 @@ pub fn event(
     let (lat, lon) = position.map(|it| (it.latitude, it.longitude)).unwrap_or_default();
     let [hae, ce] = [|it: Position| it.height, |it: Position| it.accuracy]
         .map(|of| position.and_then(of).unwrap_or(UNKNOWN));
-    let [time, start, stale] = [now, now - age, now + LIFE].map(|it| format!("{it:.3}"));
+    // ATAK counts the span from `start` to `stale` from an event's arrival, so no age may lengthen it
+    // by much. A person's marker is as stale as its fix. An alert stands, however old that is.
+    let (start, stale) = match marker {
+        Marker::Person => (now - age, now - age + LIFE),
+        Marker::Alert | Marker::Cancelled => (now - age.min(BACKDATED), now + LIFE),
+    };
+    let [time, start, stale] = [now, start, stale].map(|it| format!("{it:.3}"));
     format!(
         r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>
 <event version="2.0" uid="{id}" type="{kind}" how="m-g" time="{time}" start="{start}" stale="{stale}"><point lat="{lat:.7}" lon="{lon:.7}" hae="{hae:.1}" ce="{ce:.1}" le="{UNKNOWN:.1}"/><detail>{detail}</detail></event>"#
@@ -95,13 +103,17 @@ mod tests {
 
     #[test]
     fn an_old_fix_is_dated_and_said_to_be_old() {
-        let at = |age| {
+        let of = |marker, age| {
             let fix =
                 Position { latitude: 1.0, longitude: 2.0, height: None, accuracy: Some(4.0), age };
             let now = Timestamp::UNIX_EPOCH + SignedDuration::from_hours(1);
-            event(Marker::Alert, in_call(1), "A1", "MED", Some(fix), now)
+            event(marker, in_call(1), "A1", "MED", Some(fix), now)
         };
-        let times = r#"time="1970-01-01T01:00:00.000Z" start="1970-01-01T00:40:00.000Z" stale="1970-01-01T01:05"#;
+        let at = |age| of(Marker::Alert, age);
+        let expired = r#"start="1970-01-01T00:40:00.000Z" stale="1970-01-01T00:45"#;
+        assert!(of(Marker::Person, 1_200).contains(expired));
+        assert!(at(20).contains(r#"start="1970-01-01T00:59:40.000Z""#));
+        let times = r#"time="1970-01-01T01:00:00.000Z" start="1970-01-01T00:59:00.000Z" stale="1970-01-01T01:05"#;
         for part in [times, "MED. The position is 20m old.", r#"ce="9999999.0""#] {
             assert!(at(1_200).contains(part), "{}", at(1_200));
         }
