@@ -34,3 +34,6 @@ A tester (a model) then had MIKE issued from a latecomers' roster, while Mike Ro
 is the same as if the word were only a name. Only giving up rings by one word would end that. `a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name` is marked.
 
 Taking a word in capitals only as a callsign was weighed, and not built. It would pass that test, but `ring charlie` would still ring the namesake, and Caps Lock would keep anybody from being rung by name.
+The manual and a test have `ring BEN` ring Bén Okafor, and the caller's device sees the same in both cases.
+
+The office does see such a pair, once it has both cards, and used to pass over it. `enrol` now names each, with the remedy: `a_callsign_that_two_offices_have_made_a_name_too_is_pointed_out`.

@@ -203,7 +203,7 @@ pub fn take_notices(path: &Path, words: &[String]) -> Result<OrgReport, Failure>
         (None, _) if notices.iter().any(|it| it.device != me) && held.revokes(&me) => {
             Err(Failure::revoked_messenger())
         }
-        (None, _) => Ok(OrgReport::NoticesTaken { new, held: held.summary().count.into() }),
+        (None, _) => Ok(OrgReport::NoticesTaken { new, held: held.iter().count() }),
         (Some(problem), 0) => Err(Reason::BadNotice.because(problem)),
         (Some(problem), taken) => Err(Reason::BadNotice.because(format!(
             "{taken} of {} notices were taken; of the first that was not, {problem}",

@@ -7,17 +7,17 @@ use std::path::Path;
 
 use muster_node::{
     Card, Channel, Credential, Entry, Folder, MAX_MEMBERS, Name, PaperError, Person, Register,
-    handles,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{
-    CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Overfull, Why,
+    CardHolder, EnrolReport, LeftOut, Leftover, OrgReport, Organisation, Overfull, Why,
 };
 
 use super::handed::{Drawn, Handed};
 use super::office::Office;
-use super::parallel::{beside, in_parallel, try_in_parallel};
-use super::{files, roster, sheet};
+use super::parallel::{beside, try_in_parallel};
+use super::roster::Roster;
+use super::{files, namesakes, roster, sheet};
 
 const SHEET: &str = "cards.html";
 /// Every notice so far. It is read back, so a key from an old backup revives no revoked card.
@@ -32,6 +32,8 @@ struct Standing {
     /// Its holder has another, and is owed this one.
     is_changed: bool,
     is_handed: bool,
+    /// This home has it on the word of a backup, which knows of no later revocation.
+    is_remade: bool,
     /// The mark of its picture, if both of its files are as they should be.
     finished: Option<String>,
 }
@@ -45,12 +47,12 @@ pub fn enrol(
 ) -> Result<(), Failure> {
     let text = files::read(roster, Reason::BadRoster)?;
     let (register, folder) = (&office.register, office.folder());
-    let ((given, mut handed, drawn), people) = beside(
+    let ((given, mut handed, drawn), listed) = beside(
         || (by_callsign(register), Handed::read(folder), Drawn::read(folder)),
         || roster::parse(&text, register.channels()),
     );
-    let people = people.and_then(|people| check_namesakes(&people, register).map(|()| people));
-    let people = people.map_err(|problem| {
+    let listed = listed.and_then(|it| Ok((namesakes::check(&it.people, register)?, it)));
+    let (namesakes, Roster { people, left_out, other_statuses }) = listed.map_err(|problem| {
         Reason::BadRoster
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
     })?;
@@ -59,7 +61,7 @@ pub fn enrol(
         office.recall_from(&out.join(NOTICES))?;
     }
     ours_to_replace(&out.join(SHEET), sheet::HEAD.as_bytes())?;
-    let register = &office.register;
+    let is_restored = office.is_restored();
     let given_to = |card: &Card| given.get(&card.credential().callsign.folded());
     let lacks_a_channel = |card: &Card| {
         let new = card.credential();
@@ -68,7 +70,7 @@ pub fn enrol(
             .is_some_and(|all| !all.iter().any(|it| it.device == new.device && gives_all(it)))
     };
     let place = out.canonicalize().map_err(|error| files::unwritable(out, error))?;
-    let found = try_in_parallel(&people, |person| {
+    let look = |register: &Register, person: &Person| {
         let card = register.card(person);
         let held =
             fs::read_to_string(out.join(sheet::file_name(&card, "card"))).unwrap_or_default();
@@ -90,8 +92,28 @@ pub fn enrol(
         let unrecorded = earlier.filter(|it| !register.has(it));
         let is_recorded = unrecorded.is_none() && register.has(card.credential());
         let is_handed = was_other == Some(false) && !is_changed;
-        Ok((card, Standing { unrecorded, is_recorded, is_new, is_changed, is_handed, finished }))
-    })?;
+        // With only its key, a backup lists no card.
+        let may_have_had_it = register.has(card.credential()) || handed.is_empty();
+        let is_remade = is_restored && was_other.is_none() && may_have_had_it;
+        Ok((
+            card,
+            Standing {
+                unrecorded,
+                is_recorded,
+                is_new,
+                is_changed,
+                is_handed,
+                is_remade,
+                finished,
+            },
+        ))
+    };
+    let mut found = try_in_parallel(&people, |person| look(&office.register, person))?;
+    // The folder may hold a replacement that another copy of the key has made.
+    let unrecorded = found.iter().filter_map(|(_, it)| it.unrecorded.as_ref());
+    if unrecorded.filter(|it| office.register.recall_replaced(it)).count() > 0 {
+        found = try_in_parallel(&people, |person| look(&office.register, person))?;
+    }
     let (cards, standings): (Vec<_>, Vec<_>) = found.into_iter().unzip();
     let those = |are: fn(&Standing) -> bool| {
         cards.iter().zip(&standings).filter(move |(_, it)| are(it)).map(|(card, _)| card)
@@ -101,7 +123,7 @@ pub fn enrol(
     let earlier = standings.iter().filter_map(|it| it.unrecorded.as_ref());
     earlier.for_each(|credential| office.register.record(credential));
     let (still_valid, (page, (strays, channels))) = beside(
-        || leftovers(&office.register, cards.iter()),
+        || leftovers(&office.register, cards.iter(), &left_out),
         || beside(|| sheet::page(&cards), || (roster::strays(&people), head_counts(&cards))),
     );
     let new = those(|it| it.is_new).count();
@@ -141,6 +163,10 @@ pub fn enrol(
         unchanged: cards.len() - new - changed.len(),
         changed,
         still_valid,
+        left_out,
+        other_statuses,
+        namesakes,
+        from_backup: those(|it| it.is_remade).count(),
         strays,
         without_channel: Vec::from_iter(
             people.iter().filter(|it| it.channels.is_empty()).map(|it| it.callsign.to_string()),
@@ -150,37 +176,11 @@ pub fn enrol(
             .collect(),
         sheet: out.join(SHEET).display().to_string(),
     };
-    print(OrgReport::Enrolled(report))?;
+    print(OrgReport::Enrolled(report.into()))?;
     handed.give(those(|it| !it.is_handed)).map_err(|error| office.unusable(error))?;
     // Freeing these takes a tenth of a large run, and nobody need wait for it.
     std::thread::spawn(move || drop((people, cards, given, handed, drawn)));
     Ok(())
-}
-
-/// Refuses a callsign that also rings somebody else, on the roster or with a good card, unless both
-/// have theirs already. No device has the roster, to tell the two apart.
-fn check_namesakes(people: &[Person], register: &Register) -> Result<(), String> {
-    let holders = register.issued().filter(|it| !register.notices().revokes(&it.device));
-    let issued = BTreeSet::from_iter(register.issued().map(|it| (&it.callsign, &it.name)));
-    let listed = people.iter().map(|it| (&it.callsign, &it.name));
-    let mut all = Vec::from_iter(listed.chain(holders.map(|it| (&it.callsign, &it.name))));
-    all.sort();
-    all.dedup();
-    let mut by_callsign = HashMap::<_, Vec<_>>::new();
-    all.iter().for_each(|it| by_callsign.entry(Name::plain(it.0.as_str())).or_default().push(it));
-    let problems = in_parallel(&all, |other| {
-        let names = handles(other.0, other.1).into_iter().skip(1);
-        let mut alike = names.filter_map(|it| by_callsign.get(&it)).flatten().copied();
-        let one @ (callsign, name) = alike
-            .find(|it| it.1 != other.1 && !(issued.contains(*it) && issued.contains(other)))?;
-        let remedy = match issued.contains(one) {
-            true => "write that name another way, or revoke the callsign",
-            false => "give it a number",
-        };
-        Some(format!("{name}'s callsign \"{callsign}\" also rings {}: {remedy}", other.1))
-    });
-    let problems = Vec::from_iter(problems.into_iter().flatten());
-    if problems.is_empty() { Ok(()) } else { Err(problems.join("\n  ")) }
 }
 
 fn head_counts(cards: &[Card]) -> BTreeMap<&Channel, usize> {
@@ -246,15 +246,24 @@ fn ours_to_replace(path: &Path, start: &[u8]) -> Result<(), Failure> {
 
 /// The cards in people's hands that give more than this roster does. Nothing is revoked unasked:
 /// a roster may be only a part of the organisation, and a revocation cannot be undone.
-fn leftovers<'a>(register: &Register, cards: impl Iterator<Item = &'a Card>) -> Vec<Leftover> {
+fn leftovers<'a>(
+    register: &Register,
+    cards: impl Iterator<Item = &'a Card>,
+    left_out: &[LeftOut],
+) -> Vec<Leftover> {
+    let key = |name: &str, callsign: &str| [name, callsign].map(Name::plain);
+    let gone = BTreeSet::from_iter(left_out.iter().map(|it| key(&it.name, &it.callsign)));
     let now: HashMap<_, _> =
         cards.map(|card| (card.credential().callsign.folded(), card.credential())).collect();
     let leftover = |old: &Entry| {
         let why = match now.get(&old.callsign.folded()) {
+            Some(new) if new.device == old.device => {
+                let is_covered = old.channels.iter().all(|it| new.channels.contains(it));
+                (!is_covered).then_some(Why::FewerChannels)?
+            }
+            _ if gone.contains(&key(old.name.as_str(), old.callsign.as_str())) => Why::LeftOut,
             None => Why::NotOnRoster,
-            Some(new) if new.device != old.device => Why::Renamed,
-            Some(new) if old.channels.iter().all(|it| new.channels.contains(it)) => return None,
-            Some(_) => Why::FewerChannels,
+            Some(_) => Why::Renamed,
         };
         Some(Leftover { holder: CardHolder::of(old), why })
     };

@@ -28,6 +28,10 @@ impl Handed {
         Self { folder: folder.to_owned(), digests: digests.collect() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.digests.is_empty()
+    }
+
     /// Whether its holder was last given another card, if that is known.
     pub fn differs(&self, card: &Card) -> Option<bool> {
         self.digests.get(&callsign(card)).map(|last| *last != digest(card))

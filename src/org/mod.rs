@@ -6,6 +6,7 @@ mod enrol;
 mod files;
 mod handed;
 mod lookup;
+mod namesakes;
 mod office;
 mod parallel;
 mod roster;
@@ -109,7 +110,7 @@ pub enum OrgCommand {
         #[command(flatten)]
         common: HomeArgs,
     },
-    /// Bring a backup into this home
+    /// Bring a backup into this home, or the notices that `muster notice` has printed
     Restore {
         file: PathBuf,
         #[command(flatten)]
@@ -164,14 +165,14 @@ impl EnrolmentCommand {
             }
             Self::Org(OrgCommand::Enrol { roster, out, .. }) => {
                 enrol::enrol(&mut Office::open(&home)?, &roster, &out, print)?;
-                return Office::tell_own_device(&home);
+                return Office::tell_own_device_if_converted(&home);
             }
             Self::Org(OrgCommand::Revoke { who, out, .. }) => {
                 Office::open(&home)?.revoke(&who.join(" "), out.as_deref())
             }
             Self::Org(OrgCommand::Backup { file, .. }) => {
                 let report = Office::open(&home)?.back_up(&file)?;
-                told(report)
+                Office::tell_own_device_if_converted(&home).map(|()| report)
             }
             Self::Org(OrgCommand::Restore { file, .. }) => {
                 Office::restore(&home, &file).and_then(told)

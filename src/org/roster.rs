@@ -4,18 +4,21 @@ mod channels;
 mod columns;
 mod plan;
 mod spaces;
+mod status;
 mod strays;
 mod swaps;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use csv::StringRecord;
 use muster_node::{Channel, Person};
 use muster_session::names::{as_seen, tidy};
+use muster_session::org::news::LeftOut;
 
 use self::channels::Known;
 use self::columns::Columns;
 pub use self::plan::{declared, plan};
+use self::status::Status;
 pub use self::strays::strays;
 use self::swaps::Order;
 use super::parallel::{beside, in_parallel};
@@ -27,6 +30,16 @@ const PLACEHOLDERS: [&str; 9] =
 const LOST_LETTERS: &str = "??";
 const MAX_PEOPLE: usize = 100_000;
 const SAVE_AS: &str = "save the file as \"CSV UTF-8\" or \"Unicode text\"";
+
+#[derive(Default)]
+pub struct Roster {
+    /// Those who get cards.
+    pub people: Vec<Person>,
+    /// Those whom it marks as no longer members.
+    pub left_out: Vec<LeftOut>,
+    /// How many of the people have each status that means nothing here.
+    pub other_statuses: BTreeMap<String, usize>,
+}
 
 struct Row {
     /// As a spreadsheet numbers it.
@@ -43,22 +56,38 @@ impl Row {
 }
 
 /// Everybody on the roster, or what is wrong with it. If any channels are `declared`, there are no others.
-pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Vec<Person>, String> {
+pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Roster, String> {
     let text = lines(text)?;
     let header = Columns::find(&text)?;
     let mut rows = rows(&text, header.delimiter);
     let above: Vec<_> = rows.by_ref().take_while(|row| row.number < header.row).collect();
     let rows = rows.filter(|row| !header.is_repeated_in(row) && !header.is_empty(row));
-    let rows: Vec<_> = rows.take(MAX_PEOPLE + 1).collect();
+    let mut rows: Vec<_> = rows.take(MAX_PEOPLE + 1).collect();
     if rows.len() > MAX_PEOPLE {
         return Err(format!("a roster can have {MAX_PEOPLE} rows at most"));
     }
+    let (mut roster, mut problems) = (Roster::default(), HashMap::<String, Vec<usize>>::new());
+    // The row of somebody who has gone may lack a callsign, or have one that has passed to another.
+    rows.retain(|row| {
+        match header.status(row) {
+            Ok(Status::Member) => return true,
+            Ok(Status::Other(status)) => {
+                *roster.other_statuses.entry(status).or_default() += 1;
+                return true;
+            }
+            Ok(Status::Former(status)) => {
+                let (name, callsign) = (tidy(&header.name(row)), tidy(header.callsign(row)));
+                roster.left_out.push(LeftOut { row: row.number, name, callsign, status });
+            }
+            Err(problem) => problems.entry(problem).or_default().push(row.number),
+        }
+        false
+    });
     let (shapes, known) = beside(
         || HashSet::<_>::from_iter(rows.iter().map(|row| shape(header.callsign(row)))),
         || Known::new(rows.iter().map(|row| header.channels(row)), declared),
     );
-    let (mut people, mut first_use) = (Vec::new(), HashMap::new());
-    let mut problems = HashMap::<String, Vec<usize>>::new();
+    let mut first_use = HashMap::new();
     // Sorting a sheet can move its header down among the people.
     let is_a_person = |row: &&Row| {
         let callsign = header.callsign(row);
@@ -90,13 +119,15 @@ pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Vec<Person>, St
             }
         });
         match person {
-            Ok(person) => people.push(person),
+            Ok(person) => roster.people.push(person),
             Err(problem) => problems.entry(problem).or_default().push(row),
         }
     }
     match problems.len() {
-        0 if people.is_empty() => Err(format!("nobody is listed below row {}", header.row)),
-        0 => Ok(people),
+        0 if roster.people.is_empty() && roster.left_out.is_empty() => {
+            Err(format!("nobody is listed below row {}", header.row))
+        }
+        0 => Ok(roster),
         _ => Err(list(problems)),
     }
 }

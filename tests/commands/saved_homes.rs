@@ -258,6 +258,22 @@ fn a_roll_call_of_format_5_keeps_its_missing() {
 }
 
 #[test]
+fn an_office_s_paperwork_leaves_its_home_to_the_earlier_release() {
+    let ann = saved_in(SEVENTH, "Ann");
+    for file in ["calls/notices", "calls/notices.copy"] {
+        fs::remove_file(ann.home.join(file)).unwrap();
+    }
+    let format = || fs::read_to_string(ann.home.join("format")).unwrap();
+    let (before, beside) = (format(), |name| ann.home.with_file_name(name));
+    fs::write(beside("roster"), "name,callsign,channels\nNew,N1,").unwrap();
+    assert_ne!(ann.ask(&["org", "backup", text(&beside("backup"))])["revoked"], 0);
+    ann.ask(&["org", "enrol", "--roster", text(&beside("roster")), "--out", text(&beside("out"))]);
+    assert_eq!(format(), before);
+    let _peer = ann.up(&[]);
+    assert_ne!(ann.ask(&["notice"])["notices"], json!([]));
+}
+
+#[test]
 fn a_backup_of_format_1_is_restored() {
     // That release's backup is its register, byte for byte.
     let backup = format!("{SAVED}/Ann/organisation/register");

@@ -82,11 +82,6 @@ impl Authority {
         letters.read(KIND).map(|(name, seed)| Self::new(name, &Zeroizing::new(seed)))
     }
 
-    /// How many start in that text, whole or not.
-    pub(crate) fn count(letters: &armour::Letters) -> usize {
-        letters.read_all::<()>(KIND).len()
-    }
-
     /// Disowns the device of `entry`.
     pub fn revoke(&self, entry: &Entry) -> Notice {
         Notice::new(entry, &self.key)

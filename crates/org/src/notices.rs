@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Notice;
 
-/// The most notices of one organisation. None is ever dropped to make room, since that would let
-/// its device back in: the organisation issues no more instead.
+/// The most notices that an office issues, and that a device holds of organisations not its own.
+/// Of its own it holds all, however many offices made them: to drop one would let its device back in.
 pub const MAX_NOTICES: usize = 8_192;
 /// The most notices that one [`NoticeRange`] names, and that one reply to it holds.
 const PAGE: usize = 128;
@@ -26,7 +26,7 @@ pub struct Notices {
 /// Tells whether two devices hold the same notices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    /// How many.
+    /// How many, or the most that it can say.
     pub count: u16,
     /// The exclusive or of their marks.
     mix: [u8; 8],
@@ -72,17 +72,22 @@ impl Notices {
         self.summary
     }
 
-    /// Adds a notice that the caller has checked. False if it is held, or there is no room.
+    /// Adds a notice that the caller has checked. False if it is held.
     pub fn insert(&mut self, notice: Notice) -> bool {
-        if self.revokes(&notice.device) || self.all.len() >= MAX_NOTICES {
+        if self.revokes(&notice.device) {
             return false;
         }
         let mix = self.summary.mix.iter_mut().zip(Mark::of(&notice.device).0);
         mix.for_each(|(mix, mark)| *mix ^= mark);
-        self.summary.count += 1;
+        self.summary.count = self.summary.count.saturating_add(1);
         let notice = self.newest.insert(Arc::new(notice)).clone();
         Arc::make_mut(&mut self.all).insert(notice.device, notice);
         true
+    }
+
+    /// The same for another organisation's, while there is room. Anybody can make those.
+    pub fn insert_foreign(&mut self, notice: Notice) -> bool {
+        self.all.len() < MAX_NOTICES && self.insert(notice)
     }
 
     /// Names what is held in the stretch that begins at `from`.

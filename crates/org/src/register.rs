@@ -105,24 +105,35 @@ impl Register {
 
     /// Disowns a device. Doing it again gives the same notice.
     pub fn revoke(&mut self, entry: &Entry) -> Result<Notice, RegisterFull> {
+        if !self.notices.revokes(&entry.device) && self.notices.iter().count() >= MAX_NOTICES {
+            return Err(RegisterFull);
+        }
         self.notices.insert(self.authority.revoke(entry));
-        self.notices.get(&entry.device).cloned().ok_or(RegisterFull)
+        Ok(self.notices.get(&entry.device).expect("it is held now").clone())
     }
 
     /// Takes a notice that another copy of the key made. Any other is ignored.
-    pub fn recall(&mut self, notice: &Notice) -> Result<(), RegisterFull> {
+    pub fn recall(&mut self, notice: &Notice) {
         if !self.notices.revokes(&notice.device) && notice.is_from(self.authority.id()) {
-            self.notices.insert(notice.clone()).then_some(()).ok_or(RegisterFull)?;
+            self.notices.insert(notice.clone());
         }
-        Ok(())
+    }
+
+    /// Takes what a card of this organisation proves: it was made only once its holder's earlier ones
+    /// were revoked. True if that is news.
+    pub fn recall_replaced(&mut self, Entry { name, callsign, issue, .. }: &Entry) -> bool {
+        let holder =
+            Person { name: name.clone(), callsign: callsign.clone(), channels: Vec::new() };
+        let earlier = (0..*issue).map(|issue| self.authority.card(&holder, issue));
+        let notices = earlier.map(|card| self.authority.revoke(card.credential()));
+        notices.filter(|notice| self.notices.insert(notice.clone())).count() > 0
     }
 
     /// Adds all that another copy of the same organisation remembers.
-    pub fn merge(&mut self, other: &Self) -> Result<(), RegisterFull> {
-        other.notices.iter().try_for_each(|notice| self.recall(notice))?;
+    pub fn merge(&mut self, other: &Self) {
+        other.notices.iter().for_each(|notice| self.recall(notice));
         other.issued().for_each(|entry| self.record(entry));
         self.plan.merge(&other.plan);
-        Ok(())
     }
 
     /// The key on a line of its own, so that it outlives damage to the lists, and then the lists.
@@ -143,7 +154,7 @@ impl Register {
         let letters = armour::Letters::of(text);
         let mut register = Self::new(Authority::read(&letters)?);
         let copies = letters.read_all::<(Vec<Entry>, Vec<Notice>)>(KIND);
-        if copies.len() < Authority::count(&letters) {
+        if copies.is_empty() {
             return Err(PaperError::Damaged(KIND));
         }
         for copy in copies {

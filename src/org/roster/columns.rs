@@ -3,6 +3,7 @@
 use muster_node::{Name, Person};
 
 use super::channels::Known;
+use super::status::{Status, StatusColumns};
 use super::{LOST_LETTERS, Row, SAVE_AS, is_placeholder, is_text, letters, rows, tidy};
 
 pub const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -48,6 +49,7 @@ pub struct Columns {
     more_channels: Vec<usize>,
     /// A column of notes or the like just after the channels, into which those spill if they lack quotes.
     notes: Option<usize>,
+    status: StatusColumns,
 }
 
 impl Columns {
@@ -98,6 +100,7 @@ impl Columns {
         let next = columns[2].first().map(|at| at + 1).filter(|at| *at < words.len());
         let notes = next.filter(|at| has(*at, &REMARKS) || has(*at, &CONTACTS));
         let titled = row.cells.iter().map(|cell| !tidy(cell).is_empty()).collect();
+        let status = StatusColumns::of(row);
         let Row { number: row, has_open_quote, .. } = *row;
         Self {
             delimiter,
@@ -109,6 +112,7 @@ impl Columns {
             half,
             more_channels,
             notes,
+            status,
         }
     }
 
@@ -118,8 +122,9 @@ impl Columns {
 
     /// Sheets that were pasted together repeat their header.
     pub fn is_repeated_in(&self, row: &Row) -> bool {
-        let layout =
-            |it: &Self| (it.columns.clone(), it.surname, it.half, it.more_channels.clone());
+        let layout = |it: &Self| {
+            (it.columns.clone(), it.surname, it.half, it.more_channels.clone(), it.status.clone())
+        };
         TITLES[1].contains(&letters(self.callsign(row)).trim_end_matches('s'))
             && layout(&Self::of(self.delimiter, row)) == layout(self)
             && !row.has_open_quote
@@ -130,6 +135,18 @@ impl Columns {
         let mut ours = self.columns.iter().map(|at| at[0]).chain(self.surname);
         !row.cells.as_slice().contains(is_text)
             && !ours.any(|at| row.cell(at).contains(LOST_LETTERS))
+    }
+
+    /// A row whose cells may be out of place counts as a member's, and is refused as that.
+    pub fn status(&self, row: &Row) -> Result<Status, String> {
+        match self.status.read(row) {
+            Ok(Status::Former(_)) | Err(_) if self.check_shape(row).is_err() => Ok(Status::Member),
+            status => status,
+        }
+    }
+
+    pub fn name(&self, row: &Row) -> String {
+        format!("{} {}", row.cell(self.name_at()), self.surname.map_or("", |at| row.cell(at)))
     }
 
     pub fn callsign<'a>(&self, row: &'a Row) -> &'a str {
@@ -156,7 +173,7 @@ impl Columns {
             return Err(format!("{error:?} is a spreadsheet's error: mend the formula"));
         }
         self.check_shape(row)?;
-        let name = &format!("{name} {surname}")[..];
+        let name = &self.name(row)[..];
         let ours = || [name, callsign, channels].into_iter();
         if ours().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
             return Err(format!("a letter is in an older encoding: {SAVE_AS}"));

@@ -6,9 +6,10 @@ use muster_node::Channel;
 
 use super::channels::parts;
 use super::columns::{DELIMITERS, is_title_of_channels};
-use super::{SAVE_AS, letters, lines, list, rows};
+use super::{Row, SAVE_AS, letters, lines, list, rows};
 
 const MAX_DECLARED: usize = 100_000;
+const FEET: [&str; 2] = ["specialinstructions", "preparedby"];
 
 /// The channels in these lists of names.
 pub fn declared(lists: &[String]) -> Result<BTreeSet<Channel>, String> {
@@ -19,10 +20,7 @@ pub fn declared(lists: &[String]) -> Result<BTreeSet<Channel>, String> {
 pub fn plan(text: &str) -> Result<BTreeSet<Channel>, String> {
     let text = lines(text)?;
     let cells: Vec<_> = match column(&text) {
-        Some((delimiter, header, at)) => (rows(&text, delimiter).filter(|row| row.number > header))
-            .map(|row| (row.number, row.cell(at).to_owned()))
-            .filter(|(_, cell)| rank(cell).is_none())
-            .collect(),
+        Some((delimiter, header, at)) => table(rows(&text, delimiter), header, at),
         None => (rows(&text, b'\t'))
             .map(|row| (row.number, Vec::from_iter(&row.cells).join(",")))
             .collect(),
@@ -50,23 +48,55 @@ pub fn plan(text: &str) -> Result<BTreeSet<Channel>, String> {
     }
 }
 
-/// The delimiter, and the row and column of the best title.
+/// Column `at` of the rows below `header`. A form goes on below its table, and may have more pages.
+fn table(rows: impl Iterator<Item = Row>, header: usize, at: usize) -> Vec<(usize, String)> {
+    let (mut cells, mut is_open) = (Vec::new(), false);
+    for row in rows.filter(|row| row.number >= header) {
+        if is_foot(&row) {
+            is_open = false;
+        } else if rank(row.cell(at))
+            .is_some_and(|rank| is_open || row.number == header || rank == 0)
+        {
+            is_open = true;
+        } else if is_open {
+            cells.push((row.number, row.cell(at).to_owned()));
+        }
+    }
+    cells
+}
+
+/// Whether it begins one of the numbered boxes below the table of an ICS 205.
+fn is_foot(row: &Row) -> bool {
+    let start = letters(row.cells.as_slice());
+    let title = start.trim_start_matches(char::is_numeric);
+    FEET.iter().any(|foot| title.starts_with(foot))
+}
+
+/// The delimiter, and the row and column of the best title. Above a table, "Name" may be anybody's.
 fn column(text: &str) -> Option<(u8, usize, usize)> {
     let titles = DELIMITERS.into_iter().filter_map(|delimiter| {
-        rows(text, delimiter).find_map(|row| {
+        let mut titles = rows(text, delimiter).filter_map(|row| {
             let ranked = row.cells.iter().enumerate().filter_map(|(at, it)| Some((rank(it)?, at)));
-            Some((row.number, ranked.min()?.1, delimiter, row.cells.len()))
-        })
+            let (rank, at) = ranked.min()?;
+            Some((rank, (row.number, at, delimiter, row.cells.len())))
+        });
+        let first = titles.next()?;
+        let surer = titles.find(|(rank, _)| *rank == 0).filter(|_| first.0 == 1);
+        Some(surer.unwrap_or(first).1)
     });
     // Where nothing shows the delimiter, a tab cuts no row short.
     let best = titles.max_by_key(|(.., delimiter, cells)| (*cells, *delimiter == b'\t'));
     best.map(|(row, at, delimiter, _)| (delimiter, row, at))
 }
 
-/// A radio plan may number its rows under "Channel", and name them in another column.
+/// A radio plan may number its rows under "Channel", and name them in another column. ICS 205 calls
+/// that "Channel Name/Trunked Radio System Talkgroup", which people shorten.
 fn rank(title: &str) -> Option<u8> {
-    match &letters(title)[..] {
-        "channelname" => Some(0),
+    let word = letters(title);
+    let is_of_a_form = word.starts_with("ch") && word.trim_end_matches('s').ends_with("talkgroup");
+    match &word[..] {
+        _ if is_of_a_form || word.starts_with("channelnametrunked") => Some(0),
+        "channelname" | "chname" => Some(0),
         "name" => Some(1),
         _ => is_title_of_channels(title).then_some(2),
     }

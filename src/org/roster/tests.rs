@@ -1,7 +1,7 @@
 use super::*;
 
 fn parse(text: &str) -> Result<Vec<Person>, String> {
-    super::parse(text, &BTreeSet::new())
+    super::parse(text, &BTreeSet::new()).map(|roster| roster.people)
 }
 
 const CLEAN: &str = "name,callsign,channels\nÅsa Berg,M7,\"MED-1,LOG\"\n\"Lee, Jo\",007,\n";
@@ -230,7 +230,7 @@ fn a_callsign_may_be_the_name_of_a_channel() {
 
 fn channels(rows: &str, plan: &[&str]) -> Result<Vec<String>, String> {
     let plan = declared(&Vec::from_iter(plan.iter().map(|it| it.to_string())))?;
-    let people = super::parse(&format!("name,callsign,channels\n{rows}"), &plan)?;
+    let people = super::parse(&format!("name,callsign,channels\n{rows}"), &plan)?.people;
     let listed = |it: &Person| Vec::from_iter(it.channels.iter().map(Channel::to_string)).join("|");
     Ok(people.iter().map(listed).collect())
 }
@@ -318,6 +318,14 @@ fn a_plan_as_people_save_it_gives_the_same_channels() {
         "MED-1;;\nSAR North;;\n;;",
         "Radio plan;;\nZone;Channel;Channel name;Use\n1;1;MED-1;Aid, transport\n1;2;SAR North;\n1;3;;",
         "Name\tNotes\nMED-1\tAid\nSAR North",
+        "Ch #,Channel Name / Talkgroup\n1,MED-1\n2,SAR North",
+        "INCIDENT RADIO COMMUNICATIONS PLAN (ICS 205),,,,\n1. Incident Name:,Flood,Name,Ana,\n\
+         4. Basic Radio Channel Use:,,,,\n\
+         Zone Grp.,Ch #,Function,\"Channel Name/Trunked Radio\nSystem Talkgroup\",Assignment\n\
+         1,1,Tactical,MED-1,\"Aid, transport\"\n1,2,,,\n5. Special Instructions:,,,,\n,,,Keep it short,\n\
+         6. Prepared by (Communications Unit Leader),,,Name:,Ana\nICS 205,IAP Page 1,,Date/Time:,\n\
+         Zone Grp.,Ch #,Function,Channel Name/Trunked Radio System Talkgroup,Assignment\n\
+         1,3,Command,SAR North,",
     ] {
         assert_eq!(plan(saved), clean, "{saved:?}");
     }
@@ -357,4 +365,33 @@ fn channels_that_differ_only_in_marks_are_pointed_out_however_many_are_on_them()
         let strays = strays(&two_on_each(one, other).unwrap());
         assert_eq!(Vec::from_iter(strays.iter().map(|it| it.people)), [2], "{other}");
     }
+}
+
+#[test]
+fn whoever_is_marked_as_gone_is_left_out_and_a_doubtful_mark_is_refused() {
+    let read = |title: &str, cell: &str| {
+        let text = format!("name,callsign,channels,{title}\nAnn,A1,MED,{cell}");
+        super::parse(&text, &BTreeSet::new())
+            .map(|it| [it.people.len(), it.left_out.len(), it.other_statuses.len()])
+    };
+    let (member, former, other) = ([1, 0, 0], [0, 1, 0], [1, 0, 1]);
+    for (title, cells, counts) in [
+        ("Status", &["", "ACTIVE", "Current member"][..], member),
+        ("Member status", &["Resigned", "suspended until May", "Not active", "Ex-member"], former),
+        ("Status", &["On leave", "Trainee", "Gekündigt"], other),
+        ("Active?", &["Yes", "TRUE", "✓", "Active"], member),
+        ("Active", &["No", "FALSE", "0", "Resigned"], former),
+        ("Active", &[""], other),
+        ("Suspended", &["", "no", "-"], member),
+        ("Resigned", &["x", "✓", "2026-05-01"], former),
+        ("First aid status", &["Expired"], member),
+    ] {
+        for cell in cells {
+            assert_eq!(read(title, cell), Ok(counts), "{title}: {cell}");
+        }
+    }
+    for cell in ["Active (was suspended)", "not suspended"] {
+        assert!(read("Status", cell).unwrap_err().starts_with("row 2: the status"), "{cell}");
+    }
+    assert!(read("Status", "Resigned,LOG").unwrap_err().contains("more cells"));
 }

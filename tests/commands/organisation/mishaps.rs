@@ -2,10 +2,10 @@
 
 use std::fs::{self, File};
 
-use muster_node::{Clearance, Home};
+use muster_node::{Clearance, DeviceId, Entry, Home};
 
 use super::{Office, ROSTER, each};
-use crate::support::Device;
+use crate::support::{Device, authority, call_of, enrolled};
 
 fn backup(office: &Office) -> String {
     office.device.ask(&["org", "backup", &office.path("backup")]);
@@ -106,4 +106,114 @@ fn status_says_that_the_card_is_revoked() {
     anns.until("ended", |ended| ended["reason"] == "revoked");
     assert_eq!([&ann, &sam].map(|it| it.ask(&["status"])["revoked"].clone()), [true, false]);
     assert!(ann.words(&["status"]).contains("This card is revoked."));
+}
+
+#[test]
+fn a_key_that_is_pasted_in_once_more_does_no_harm() {
+    let office = Office::new(ROSTER);
+    office.revoke("A1");
+    let whole = backup(&office);
+    let key = whole.lines().nth(2).unwrap();
+    for pasted in [format!("{whole}{key}\n"), format!("{key}\n{whole}")] {
+        let restored = Device::new("spare").ask(&["org", "restore", &office.file("key", pasted)]);
+        assert_eq!(restored["revoked"], 1);
+    }
+    let cut = format!("{whole}{}", &whole[..whole.find(key).unwrap() + key.len()]);
+    Device::new("spare")
+        .run(&["org", "restore", &office.file("cut", cut)])
+        .fails(44, "no_organisation");
+}
+
+#[test]
+fn an_old_backup_puts_no_revoked_card_in_the_place_of_its_replacement() {
+    let (office, spare) = (Office::new(ROSTER), Device::new("spare"));
+    backup(&office);
+    office.revoke("A1");
+    office.enrol(ROSTER);
+    let replacement = fs::read(office.card("A1")).unwrap();
+    fs::remove_file(office.path("cards/revoked.notices")).unwrap();
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    let (roster, out) = (office.path("roster.csv"), office.path("cards"));
+    let enrolled = spare.ask(&["org", "enrol", "--roster", &roster, "--out", &out]);
+    assert!(enrolled["revoked"] == 1 && fs::read(office.card("A1")).unwrap() == replacement);
+}
+
+#[test]
+fn an_old_backup_says_what_it_cannot_know_and_catches_up_from_a_member() {
+    let (office, spare) = (Office::new(ROSTER), Office::empty());
+    backup(&office);
+    let sam = office.member("S1");
+    sam.ask(&["notice", &office.revoke("A1")]);
+    assert_eq!(office.enrol(ROSTER)["from_backup"], 0);
+    spare.device.ask(&["org", "restore", &office.path("backup")]);
+    assert_eq!(spare.enrol(ROSTER)["from_backup"], 4);
+    let notices = spare.file("notices", sam.words(&["notice"]));
+    assert_eq!(spare.device.ask(&["org", "restore", &notices])["revoked"], 1);
+    assert_eq!(each(&spare.enrol(ROSTER)["changed"], "callsign"), ["A1"]);
+    assert!(spare.contents() == office.contents());
+    Office::new(ROSTER).device.run(&["org", "restore", &notices]).fails(42, "bad_notice");
+}
+
+#[test]
+fn a_notice_is_heeded_however_many_other_offices_have_made() {
+    let [ann, bob, lost] = enrolled([("Ann", "A1", ""), ("Bob", "B1", ""), ("Lou", "L1", "")]);
+    let (office, card) = (Office::empty(), Home::peek_card(&lost.home).unwrap().unwrap());
+    let other = |number: u32| {
+        let device = DeviceId(std::array::from_fn(|at| number.to_le_bytes()[at % 4]));
+        authority().revoke(&Entry { device, ..Entry::clone(card.credential()) }).text() + "\n"
+    };
+    ann.ask(&["notice", &office.file("full", String::from_iter((0..8_192).map(other)))]);
+    let devices = [ann, bob, lost];
+    let [_anns, _bobs, mut thief] = call_of(&devices);
+    let notice = authority().revoke(card.credential()).text();
+    assert_eq!(devices[0].ask(&["notice", &notice])["held"], 8_193);
+    thief.fails(15, "barred");
+
+    // An office takes them all too, and issues no more.
+    office.device.ask(&["org", "restore", &office.file("key", authority().text().as_bytes())]);
+    let all = office.file("all", devices[0].words(&["notice"]));
+    assert_eq!(office.device.ask(&["org", "restore", &all])["revoked"], 8_193);
+    office.enrol(ROSTER);
+    office.device.run(&["org", "revoke", "Z1"]).fails(3, "not_possible");
+}
+
+#[test]
+fn the_advice_on_a_channel_that_was_taken_away_ends_with_a_card_that_works() {
+    let office = Office::new(ROSTER);
+    let old = office.file("old.card", fs::read(office.card("S1")).unwrap());
+    let moved = ROSTER.replace("MED-1;LOG", "LOG");
+    let (roster, out) = (office.file("roster.csv", &moved), office.path("cards"));
+    let advice = office.device.words(&["org", "enrol", "--roster", &roster, "--out", &out]);
+    assert!(!advice.contains("revoke DEVICE") && advice.contains("ends both"), "{advice}");
+    let notice = office.revoke("S1");
+    assert_eq!(each(&office.enrol(moved)["still_valid"], "why"), [""; 0]);
+    let sam = office.member("S1");
+    sam.ask(&["notice", &notice]);
+    assert_eq!(sam.ask(&["init", &office.card("S1")])["channels"][0], "LOG");
+    sam.run(&["init", "--replace", &old]).fails(40, "revoked");
+}
+
+#[test]
+fn whoever_has_resigned_gets_no_card_and_their_earlier_one_is_named() {
+    let office = Office::new("name,callsign,channels\nAnn,A1,MED\nBo,B1,MED");
+    let enrolled = office.enrol(
+        "name,callsign,channels,Status\nAnn,A1,MED,Resigned\nKim,A1,MED,Active\nBo,B1,MED,On leave\n\
+         Cy,C1,MED,Suspended",
+    );
+    assert_eq!(each(&enrolled["left_out"], "name"), ["Ann", "Cy"]);
+    assert_eq!(each(&enrolled["still_valid"], "why"), ["left_out"]);
+    assert_eq!(enrolled["other_statuses"], serde_json::json!({"On leave": 1}));
+    assert!(!fs::exists(office.card("C1")).unwrap());
+}
+
+#[test]
+fn a_callsign_that_two_offices_have_made_a_name_too_is_pointed_out() {
+    let (office, other) = (Office::new(ROSTER), Office::empty());
+    backup(&office);
+    other.device.ask(&["org", "restore", &office.path("backup")]);
+    office.enrol("name,callsign,channels\nDi Cole,CHARLIE,");
+    other.enrol("name,callsign,channels\nCharlie Fox,L2,");
+    backup(&other);
+    office.device.ask(&["org", "restore", &other.path("backup")]);
+    assert_eq!(each(&office.enrol(ROSTER)["namesakes"], "also_rings"), ["Charlie Fox"]);
 }

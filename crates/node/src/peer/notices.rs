@@ -80,7 +80,7 @@ impl Peer {
     fn file_notice(&mut self, notice: Notice) -> bool {
         match self.card().is_some_and(|card| card.organisation() == notice.organisation) {
             true => self.notices.insert(notice),
-            false => notice.device != self.device() && self.warnings.insert(notice),
+            false => notice.device != self.device() && self.warnings.insert_foreign(notice),
         }
     }
 

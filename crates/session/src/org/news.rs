@@ -1,5 +1,6 @@
 //! What the commands about an organisation say, as JSON and in words.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use muster_node::{Card, Entry, Notice, Register};
@@ -9,6 +10,15 @@ use crate::names::tag;
 
 /// A longer list is cut short in words. JSON has all of it.
 const MAX_LISTED: usize = 20;
+const OLD_KEYS: &str = "These earlier cards still work, until `muster org revoke DEVICE`:";
+const SAME_KEYS: &str = "These people's earlier cards still open a channel that the roster has taken \
+    away. The new card has the same key, so to revoke one ends both. To shut that channel, revoke \
+    the callsign, run `enrol` again, and give out the card that it makes then:";
+const NAMESAKES: &str = "While its holder is out of reach, each of these callsigns can ring another \
+    person. Give it a number, and revoke the earlier card:";
+const FROM_BACKUP: &str = "came from a backup, which knows of no later revocation. A card that was \
+    revoked since is refused wherever that is known. Before you give them out, save what `muster \
+    notice` prints on a member's device, give that file to `muster org restore`, and enrol again.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -17,7 +27,7 @@ pub enum OrgReport {
     Declared {
         channels: Vec<String>,
     },
-    Enrolled(EnrolReport),
+    Enrolled(Box<EnrolReport>),
     Revoked {
         #[serde(flatten)]
         holder: CardHolder,
@@ -65,12 +75,35 @@ pub struct EnrolReport {
     /// Who must be given their card again.
     pub changed: Vec<CardHolder>,
     pub still_valid: Vec<Leftover>,
+    pub left_out: Vec<LeftOut>,
+    /// How many got cards with each status that means nothing to `enrol`.
+    pub other_statuses: BTreeMap<String, usize>,
+    pub namesakes: Vec<Namesake>,
+    /// How many cards are good only as far as a backup knows.
+    pub from_backup: usize,
     /// Channels that may be slips of the pen.
     pub strays: Vec<NearMiss>,
     /// The callsigns of those who have no channel, as in a row that was cut short.
     pub without_channel: Vec<String>,
     pub overfull: Vec<Overfull>,
     pub sheet: String,
+}
+
+/// Somebody whom the roster marks as no longer a member, and who gets no card.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeftOut {
+    pub row: usize,
+    pub name: String,
+    pub callsign: String,
+    pub status: String,
+}
+
+/// Somebody whose callsign is also another's name, or a part of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Namesake {
+    pub name: String,
+    pub callsign: String,
+    pub also_rings: String,
 }
 
 /// A channel that has more people than a call has seats.
@@ -110,6 +143,7 @@ pub struct Leftover {
 pub enum Why {
     FewerChannels,
     Renamed,
+    LeftOut,
     NotOnRoster,
 }
 
@@ -195,7 +229,7 @@ impl Display for OrgReport {
                 };
                 write!(
                     f,
-                    "{verb}: {holder}.\n{spread} send members this:\n  muster notice {notice}\n\
+                    "{verb}: {holder}. That ends every card made for that device.\n{spread} send members this:\n  muster notice {notice}\n\
                      `muster org enrol` now makes a replacement card, device {replacement:.8}. Back up the key again.\n\
                      If another copy of the key has made that card already, and it is the lost one:\n  \
                      muster org revoke {replacement:.8}"
@@ -234,13 +268,19 @@ impl Display for EnrolReport {
         let (cards, channels) = (counted(self.people, "card"), counted(self.channels, "channel"));
         write!(f, "{organisation}: {cards} on {channels}. ")?;
         write!(f, "{new} new, {} changed, {unchanged} unchanged.", changed.len())?;
-        if !changed.is_empty() {
-            write!(f, "\nGive these people their cards again:{}", lines(changed.iter()))?;
+        if self.from_backup > 0 {
+            write!(f, "\n{} {FROM_BACKUP}", counted(self.from_backup, "card"))?;
         }
-        if !still_valid.is_empty() {
-            let advice = "These earlier cards still work, until `muster org revoke DEVICE`:";
-            write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
-        }
+        section(f, "No card was made for:", self.left_out.iter())?;
+        let statuses = self.other_statuses.iter().map(|(it, count)| format!("{it:?}: {count}"));
+        section(f, "Cards were made for every other status:", statuses)?;
+        section(f, "Give these people their cards again:", changed.iter())?;
+        let (same, old): (Vec<_>, Vec<_>) =
+            still_valid.iter().partition(|it| it.why == Why::FewerChannels);
+        let person = |it: &&Leftover| format!("{} ({})", it.holder.name, it.holder.callsign);
+        section(f, SAME_KEYS, same.iter().map(person))?;
+        section(f, OLD_KEYS, old.iter())?;
+        section(f, NAMESAKES, self.namesakes.iter())?;
         for NearMiss { channel, callsign, people, resembles } in &self.strays {
             let who = match people {
                 1 => format!("Only {callsign} is"),
@@ -271,11 +311,25 @@ impl Display for CardHolder {
     }
 }
 
+impl Display for LeftOut {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { row, name, callsign, status } = self;
+        write!(f, "row {row}: {name:?} ({callsign:?}), {status:?}")
+    }
+}
+
+impl Display for Namesake {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}'s callsign \"{}\" also rings {}", self.name, self.callsign, self.also_rings)
+    }
+}
+
 impl Display for Leftover {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let why = match self.why {
             Why::FewerChannels => "it opens a channel that the roster no longer gives",
             Why::Renamed => "the callsign now has another name",
+            Why::LeftOut => "the roster marks them as no longer a member",
             Why::NotOnRoster => "not on this roster",
         };
         write!(f, "{}: {why}", self.holder)
@@ -300,6 +354,15 @@ pub fn lines(items: impl ExactSizeIterator<Item = impl Display>) -> String {
     let more = items.len().checked_sub(MAX_LISTED).filter(|more| *more > 0);
     let more = more.map(|more| format!("\n  and {more} more"));
     items.take(MAX_LISTED).map(|item| format!("\n  {item}")).chain(more).collect()
+}
+
+/// A list under its heading, unless it is empty.
+fn section(
+    f: &mut fmt::Formatter<'_>,
+    heading: &str,
+    items: impl ExactSizeIterator<Item = impl Display>,
+) -> fmt::Result {
+    if items.len() == 0 { Ok(()) } else { write!(f, "\n{heading}{}", lines(items)) }
 }
 
 fn counted(count: usize, thing: &str) -> String {

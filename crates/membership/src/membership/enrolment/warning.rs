@@ -159,7 +159,7 @@ impl Membership {
             && notice.is_from(notice.organisation)
         {
             self.enrolment.warnings.hearsay.insert(subject);
-            self.enrolment.warnings.held.insert(notice.clone());
+            self.enrolment.warnings.held.insert_foreign(notice.clone());
             self.outputs.push_back(Output::Notice(notice));
         }
     }
