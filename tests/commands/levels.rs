@@ -8,6 +8,7 @@ use crate::sound::{drone, peer};
 use crate::support::{Process, enrolled, eventually};
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_channel_goes_to_one_ear_of_the_sound_card_or_is_muted_but_a_recorder_takes_it_all() {
     let [dot, mia] = enrolled([("Dot", "DISP-1", "MED-1"), ("Mia", "MED-9", "MED-1")]);
     let [fifo, config] = ["fifo", "alsa.conf"].map(|name| dot.home.with_file_name(name));

@@ -61,6 +61,7 @@ fn a_fix_that_came_while_the_peer_was_stopped_is_not_new() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_map_whose_link_drops_packets_is_reported_and_gets_what_it_missed() {
     apart(|| {
         let (ann, map) = (Device::new("Ann"), TcpListener::bind("127.0.0.1:8087").unwrap());
@@ -84,6 +85,7 @@ fn a_map_whose_link_drops_packets_is_reported_and_gets_what_it_missed() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_move_in_a_dead_spot_is_sent_on_return() {
     apart(|| {
         let devices = ["Ann", "Bob"].map(Device::new);

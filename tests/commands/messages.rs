@@ -64,6 +64,7 @@ fn messages_wait_for_a_listener_and_are_heard_whole_and_in_turn_unless_taken_bac
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_newcomer_hears_the_rest_of_a_message_that_the_microphone_has_interrupted() {
     let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(Device::new);
     let mut command = peer(&ann, &["call"]);
@@ -269,6 +270,7 @@ fn a_short_loss_fails_the_message(
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_short_loss_is_found_though_another_message_follows() {
     apart(|| {
         let mut next = None;
@@ -281,6 +283,7 @@ fn a_short_loss_is_found_though_another_message_follows() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_short_loss_is_found_though_the_listener_restarts_later() {
     apart(|| {
         a_short_loss_fails_the_message(6, |ann, bob, bobs| {
@@ -312,6 +315,7 @@ fn a_message_fails_if_words_went_to_nobody_before_a_newcomer_heard_the_rest() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_short_loss_is_found_though_the_listener_restarts_before_it_is_asked() {
     apart(|| {
         muster_known::issue("A short outage goes untold", "left: 0", || {
@@ -330,6 +334,7 @@ fn a_short_loss_is_found_though_the_listener_restarts_before_it_is_asked() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_short_loss_is_found_though_a_newcomer_hears_the_rest() {
     apart(|| {
         let (cat, mut cats) = (Device::new("Cat"), None);

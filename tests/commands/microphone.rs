@@ -23,6 +23,7 @@ fn shown(page: &Page, test: impl Fn(&Value) -> bool) -> Value {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_microphone_cannot_be_left_open_on_a_channel_that_has_no_call() {
     let [ann, bob] = enrolled([("Ann", "A1", "LOG"), ("Bob", "B1", "LOG")]);
     let (mut bobs, address) = bob.up(&[]);
@@ -45,6 +46,7 @@ fn a_microphone_cannot_be_left_open_on_a_channel_that_has_no_call() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn answering_a_ring_closes_a_microphone_that_is_open_on_another_call() {
     let [ann, bob] = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
     let (bobs, address) = bob.up(&[]);
@@ -195,6 +197,7 @@ fn a_gateway_that_goes_back_into_two_calls_sends_to_neither_until_one_is_chosen(
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn talk_on_a_saved_call_that_was_not_asked_for_reaches_that_call_alone() {
     let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(Device::new);
     let (mut bobs, ticket) = bob.call(&[]);
@@ -216,6 +219,7 @@ fn talk_on_a_saved_call_that_was_not_asked_for_reaches_that_call_alone() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_cancel_that_crosses_the_answer_closes_the_microphone() {
     let [ann, bob] = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
     let (mut bobs, address) = bob.up(&[]);

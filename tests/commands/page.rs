@@ -208,6 +208,7 @@ fn the_page_marks_every_member_and_warns_of_a_revoked_one() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_page_that_is_closed_leaves_no_microphone_open_now_or_later() {
     let [ann, bob] = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
     let (mut bobs, address) = bob.up(&[]);

@@ -72,6 +72,7 @@ fn trouble(recorder: &mut Process, condition: &str) -> String {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn two_channels_that_talk_at_once_give_two_tagged_files_that_the_log_names() {
     let [log, ann, bob] = enrolled([
         ("Log", "LOG-1", "MED-1 SAR-1"),
@@ -114,6 +115,7 @@ fn two_channels_that_talk_at_once_give_two_tagged_files_that_the_log_names() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn a_crash_loses_under_a_second_even_while_syncs_hang() {
     let [radio, log] = ["Radio", "Log"].map(Device::new);
     let disk = BadDisk::at(&log.home.with_file_name("disk"));
@@ -135,6 +137,7 @@ fn a_crash_loses_under_a_second_even_while_syncs_hang() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn a_full_disk_is_reported_and_what_was_said_meanwhile_is_written_once_there_is_room() {
     let [ann, bob, log] = ["Ann", "Bob", "Log"].map(Device::new);
     let disk = BadDisk::at(&log.home.with_file_name("disk"));
@@ -161,6 +164,7 @@ fn a_full_disk_is_reported_and_what_was_said_meanwhile_is_written_once_there_is_
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn a_message_that_only_a_recorder_hears_waits_while_its_disk_is_full() {
     let [ann, log] = ["Ann", "Log"].map(Device::new);
     let disk = BadDisk::at(&log.home.with_file_name("disk"));
@@ -213,6 +217,7 @@ fn a_recorder_whose_syncs_hang_says_so() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn a_file_plays_from_the_moment_that_it_has_its_name() {
     let [ann, log] = ["Ann", "Log"].map(Device::new);
     let disk = BadDisk::at(&log.home.with_file_name("disk"));

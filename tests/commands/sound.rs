@@ -394,6 +394,7 @@ fn a_pipe_is_refused_as_a_file_to_say() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_loudspeaker_that_has_hung_does_not_count_as_hearing() {
     let [ann, bob] = ["Ann", "Bob"].map(Device::new);
     let (_anns, ticket) = ann.call(&[]);

@@ -50,6 +50,7 @@ fn talking() -> ([Device; 2], [Process; 3]) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_speaker_whose_peer_stalls_in_a_press_is_told() {
     let ([_ann, bob], [mut anns, _bobs, talk]) = talking();
     stall(&anns, 700);
@@ -59,6 +60,7 @@ fn a_speaker_whose_peer_stalls_in_a_press_is_told() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_listener_whose_peer_stalls_for_longer_than_it_can_catch_up_is_named() {
     let ([_ann, bob], [mut anns, bobs, talk]) = talking();
     stall(&bobs, 1_200);
@@ -68,6 +70,7 @@ fn a_listener_whose_peer_stalls_for_longer_than_it_can_catch_up_is_named() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_listener_whose_pipe_is_not_read_for_a_while_is_named() {
     let [ann, bob] = ["Ann", "Bob"].map(Device::new);
     let mut anns = person(&ann, &["call"]);
@@ -90,6 +93,7 @@ fn a_listener_whose_pipe_is_not_read_for_a_while_is_named() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_press_that_follows_at_once_does_not_hide_who_missed_the_one_before() {
     let ([ann, bob], [mut anns, _bobs, talk]) = talking();
     let cy = Device::new("Cy");
@@ -109,6 +113,7 @@ fn a_press_that_follows_at_once_does_not_hide_who_missed_the_one_before() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn whoever_answers_an_urgent_press_is_told_of_a_listener_who_has_muted_the_channel() {
     let [ann, bob, cy] =
         enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Cy", "C1", "MED")]);
@@ -154,6 +159,7 @@ fn a_gateways_message_is_said_to_another_only_if_that_one_airs_it() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_listener_who_tells_of_an_old_loss_still_counts() {
     apart(|| {
         let ([ann, _bob], _processes) = talking();

@@ -73,6 +73,7 @@ pub fn until_listeners_are(device: &Device, count: usize) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_key_that_goes_down_unwanted_is_let_go() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (_anns, ticket) = ops(&ann);
@@ -85,6 +86,7 @@ fn a_key_that_goes_down_unwanted_is_let_go() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_key_that_comes_up_during_talk_is_reported_and_pressed_again() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (_anns, ticket) = endless_talk(&ann);
@@ -98,6 +100,7 @@ fn a_key_that_comes_up_during_talk_is_reported_and_pressed_again() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_gateway_that_has_timed_out_is_no_listener() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (_anns, ticket) = endless_talk(&ann);
@@ -156,6 +159,7 @@ fn the_serial_line_that_is_not_the_key_is_lowered_unless_it_powers_the_cable() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn each_transmission_of_a_source_that_pauses_is_one_of_its_own() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (_anns, ticket) = ops(&ann);
@@ -198,6 +202,7 @@ fn an_rtp_gateway_is_a_listener_just_while_it_has_a_route_though_nobody_talks() 
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_keyer_is_started_again_under_its_name_once_the_program_s_file_has_gone() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (_anns, ticket) = endless_talk(&ann);
@@ -246,6 +251,7 @@ fn two_peers_on_bare_pipes_do_not_loop_through_radios_that_amplify() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_speaker_is_told_of_talk_that_a_busy_frequency_has_kept_off_the_air() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (mut anns, ticket) = ops(&ann);
@@ -275,6 +281,7 @@ fn a_gateway_that_wakes_airs_nothing_until_it_is_keyed_again() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_speaker_is_told_of_waiting_talk_that_is_lost_with_the_gateway_or_its_rig() {
     for signal in [Some(Signal::SIGTERM), Some(Signal::SIGKILL), None] {
         let ([ann, radio], mut rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
@@ -342,11 +349,13 @@ fn say_to_a_busy_gateway(tunes: usize, check: impl Fn(&Gateway, &mut Process)) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_message_fails_if_its_only_listener_is_a_gateway_that_drops_it_later() {
     say_to_a_busy_gateway(40, |_, say| drop(say.fails(12, "unreachable")));
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_message_that_waits_at_a_gateway_is_said_once_it_is_aired() {
     say_to_a_busy_gateway(8, |gateway, say| {
         assert_eq!(say.exit(), 0);
@@ -355,6 +364,7 @@ fn a_message_that_waits_at_a_gateway_is_said_once_it_is_aired() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_message_fails_if_a_gateway_dies_in_the_first_second_for_which_it_waits() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (_anns, ticket) = ops(&ann);

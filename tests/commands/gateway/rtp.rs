@@ -74,17 +74,20 @@ fn both_ways(host: &str, codec: &str, media: &str, encoder: &str) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn opus_by_unicast() {
     let encoder = "-c:a libopus -ar 48000 -frame_duration 40 -payload_type 96";
     both_ways("127.0.0.1", "opus", "96\na=rtpmap:96 opus/48000/2", encoder);
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn mu_law_by_multicast() {
     both_ways("239.255.77.1", "pcmu", "0", "-c:a pcm_mulaw -ar 8000 -ac 1");
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ffmpeg")]
 fn a_law_out_and_narrow_opus_in_by_multicast() {
     let encoder = "-c:a libopus -ar 8000 -ac 1 -application voip -b:a 16k -payload_type 96";
     both_ways("239.255.77.2", "pcma", "8", encoder);
@@ -124,6 +127,7 @@ fn send_marked(lan: u8, to: &str, mark: u8) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn gateways_on_one_host_each_take_only_their_own_group_on_their_own_network() {
     apart(|| {
         (1..=2).for_each(plug);
@@ -142,6 +146,7 @@ fn gateways_on_one_host_each_take_only_their_own_group_on_their_own_network() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_gateway_that_listens_at_its_own_address_hears_its_group() {
     apart(|| {
         plug(1);
@@ -155,6 +160,7 @@ fn a_gateway_that_listens_at_its_own_address_hears_its_group() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_gateway_hears_its_group_after_more_replugs_than_a_socket_has_memberships() {
     apart(|| {
         plug(1);
@@ -171,6 +177,7 @@ fn a_gateway_hears_its_group_after_more_replugs_than_a_socket_has_memberships() 
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back() {
     apart(|| {
         plug(1);
@@ -189,6 +196,7 @@ fn a_gateway_whose_cable_is_pulled_has_failed_until_that_is_back() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn talk_waits_for_a_gateway_s_lost_network() {
     apart(|| {
         plug(1);

@@ -11,6 +11,7 @@ use crate::page::{Page, scene};
 use crate::support::enrolled;
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn the_key_to_mute_does_not_open_what_a_sleep_has_muted() {
     let mut window = Window::open("");
     window.open_microphone();
@@ -23,6 +24,7 @@ fn the_key_to_mute_does_not_open_what_a_sleep_has_muted() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_text_whose_first_keys_come_in_a_bunch_is_sent_whole() {
     let mut window = Window::open("");
     window.types("tal");
@@ -32,6 +34,7 @@ fn a_text_whose_first_keys_come_in_a_bunch_is_sent_whole() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn an_alert_that_follows_other_keys_in_a_stall_is_raised() {
     let mut window = Window::open("");
     window.shows("e: alert");
@@ -43,6 +46,7 @@ fn an_alert_that_follows_other_keys_in_a_stall_is_raised() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn either_call_for_help_counts_at_the_end_of_a_short_stall() {
     for keys in ["uyey", "eyuy", "ouy"] {
         let mut window = Window::open("");
@@ -56,6 +60,7 @@ fn either_call_for_help_counts_at_the_end_of_a_short_stall() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn no_stray_key_keeps_the_microphone_from_being_muted() {
     let mut window = Window::open("");
     window.open_microphone();
@@ -64,6 +69,7 @@ fn no_stray_key_keeps_the_microphone_from_being_muted() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_text_that_is_begun_behind_a_sheet_is_sent_and_not_taken_as_keys() {
     let mut window = Window::open("");
     window.types("s");
@@ -76,6 +82,7 @@ fn a_text_that_is_begun_behind_a_sheet_is_sent_and_not_taken_as_keys() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn calls_for_help_that_a_hung_link_has_bunched_are_no_paste() {
     let mut window = Window::open("");
     window.shows("e: alert");
@@ -84,6 +91,7 @@ fn calls_for_help_that_a_hung_link_has_bunched_are_no_paste() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn an_alert_that_a_text_follows_in_a_stall_is_raised() {
     let mut window = Window::open("");
     window.shows("e: alert");
@@ -97,6 +105,7 @@ fn an_alert_that_a_text_follows_in_a_stall_is_raised() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn an_alert_is_raised_whatever_covers_the_screen() {
     let mut window = Window::open("");
     window.shows("e: alert");
@@ -107,6 +116,7 @@ fn an_alert_is_raised_whatever_covers_the_screen() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn an_alert_in_a_stall_counts_after_a_text_and_after_the_space_bar() {
     for keys in ["thelp\rey", "   eythelp"] {
         let mut window = Window::open("");
@@ -122,6 +132,7 @@ fn an_alert_in_a_stall_counts_after_a_text_and_after_the_space_bar() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_cancel_that_is_typed_as_the_ring_is_answered_mutes() {
     let devices = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
     let (anns, address) = devices[0].up(&[]);
@@ -140,6 +151,7 @@ fn a_cancel_that_is_typed_as_the_ring_is_answered_mutes() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn the_rest_of_an_escape_sequence_that_a_link_has_split_is_no_command() {
     // A lost focus, and F1.
     for rest in ["[O", "OP"] {
