@@ -34,7 +34,7 @@ import unattended
 import upgrade
 from notes import NOTE_JUDGES
 from running import Story, parse, play
-from verdict import EVERYWHERE, SAFETY, judge
+from verdict import EVERYWHERE, TIMED, judge
 
 # Longest first. Four at a time make about 40 processes.
 SHARING: list[Story] = [
@@ -135,11 +135,13 @@ NAMES = GROUPS | {
 
 def main() -> int:
     own = argparse.ArgumentParser(add_help=False)
-    own.add_argument("--safety", action="store_true", help="fail only on promises 1 to 4")
+    own.add_argument(
+        "--safety", action="store_true", help="fail on anything but the promise of time"
+    )
     options = parse("checks/outside", __doc__, list(NAMES), own)
-    only = SAFETY if options.safety else ()
+    excused = TIMED if options.safety else ()
     if options.judge:
-        return judge(options.judge, set(), only=only)
+        return judge(options.judge, set(), excused=excused)
     out = options.out
     print(f"Seed {options.seed}. Records go to {out}", flush=True)
     wanted = {story for name in options.stories or GROUPS for story in NAMES[name]}
@@ -147,7 +149,8 @@ def main() -> int:
         jobs = [(story, options.muster, out, options.seed) for story in stories if story in wanted]
         with Pool(at_once, maxtasksperchild=1) as pool:
             pool.starmap(play, jobs, chunksize=1)
-    return judge(out, {*EVERYWHERE, *NOTE_JUDGES} if wanted >= set(SHARING) else set(), only=only)
+    proven = {*EVERYWHERE, *NOTE_JUDGES} if wanted >= set(SHARING) else set()
+    return judge(out, proven, excused=excused)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Callable
+from datetime import UTC, datetime
 
 import joint
 import judges
@@ -111,6 +112,25 @@ def heard_from_an_older_view(history: History) -> None:
     add_view(history, hearing.at - 3, speaker, last, 1, {hearing.who})
     add_view(history, hearing.at - 1.5, hearing.who, last, 2, set())
     add_view(history, hearing.at, speaker, last, 2, set())
+
+
+def heard_from_a_backdated_view(history: History) -> None:
+    """The same for 3 s, and the speaker's log says that it had the view all along."""
+    hearing, speaker, last = steady_pair(history)
+    add_view(history, hearing.at - 3, speaker, last, 1, {hearing.who})
+    add_view(history, hearing.at - 1.5, hearing.who, last, 2, set())
+    add_view(history, hearing.at + 1.5, speaker, last, 2, set())
+    backdate(history, history.entries[-1], hearing.at - 1.5)
+
+
+def backdate(history: History, view: Entry, to: float) -> None:
+    """Makes the log of its reporter give that time for a view."""
+    time = datetime.fromtimestamp(0, UTC).isoformat()
+    row = {"time": time, "call": view.data["call"], "view": view.data["number"]}
+    history.entries = [e for e in history.entries if (e.who, e.what) != (view.who, "logbook")]
+    history.entries.append(
+        Entry(view.at, view.who, "logbook", {"rows": [row], "unix": view.at - to})
+    )
 
 
 def heard_from_one_who_catches_up(history: History) -> None:
@@ -244,6 +264,14 @@ def leave_on_the_small_side(history: History) -> None:
     history.entries.append(Entry(split.at + 1, who, "ended", left))
 
 
+def backdated_view_on_the_small_side(history: History) -> None:
+    """Its reporter's log says that it came by the view before the cut."""
+    began, _, side = next(split for split in history.splits() if split[1] > split[0] + 3)
+    last = next(v for v in reversed(history.all("view")) if v.at < began and v.who in side)
+    add_view(history, began + 2.5, last.who, last, 1, set())
+    backdate(history, history.entries[-1], began - 1)
+
+
 def new_call_on_the_small_side(history: History) -> None:
     began, ended, side = history.splits()[0]
     view = next(
@@ -372,6 +400,7 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.only_the_seated_hear, late_with_frames_from_before_the_seat),
     (judges.only_the_seated_hear, late_with_frames_from_after_the_seat),
     (judges.only_the_seated_hear, heard_from_an_older_view),
+    (judges.only_the_seated_hear, heard_from_a_backdated_view),
     (judges.only_the_seated_hear, heard_from_one_who_catches_up),
     (judges.only_the_seated_hear, gained_by_one_who_has_no_seat),
     (judges.only_the_seated_hear, removed_and_heard_after_a_split),
@@ -387,6 +416,7 @@ FORGERIES: list[tuple[Judge, Forgery]] = [
     (judges.never_live_in_the_past, full_and_hearing_an_old_view),
     (judges.never_live_in_the_past, full_and_live_before_its_seat),
     (judges.minority_changes_nothing, leave_on_the_small_side),
+    (judges.minority_changes_nothing, backdated_view_on_the_small_side),
     (judges.rekey_in_time, late_views),
     (judges.no_long_gap, long_gap),
     (judges.no_long_gap, message_cut_short),

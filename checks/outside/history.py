@@ -23,6 +23,8 @@ SILENCERS = {"muting", "unverified", "disk_full"}
 SYNC_S = 0.1
 UNREPORTED_S = 0.25
 """For how long a peer may use a view before it reports it, if its log does not say."""
+BELIEVED_S = 1.0
+"""By how much a log may date a view before its report. The log is the program's own word."""
 LINGER_S = 2.0
 """For how long `say` runs on after the last frame of its message."""
 TIME = attrgetter("at")
@@ -143,9 +145,12 @@ class History:
         return self.logged(view, view.at - UNREPORTED_S)
 
     def logged(self, view: Entry, otherwise: float) -> float:
-        """When its reporter's log says that it came by it."""
+        """When its reporter's log says that it came by it, as far as the record bears that out."""
         key = view.who, view.data["call"], view.data["number"]
-        return min(self._logged.get(key, otherwise), view.at)
+        said = min(self._logged.get(key, otherwise), view.at)
+        stopped = said < self.latest(view.who, {"cont"}, view.at)
+        lags = stopped or self.is_full(view.who, said, view.at) or self.all("disk_slow", view.who)
+        return said if lags else max(said, view.at - BELIEVED_S)
 
     def is_stale(self, view: Entry) -> bool:
         """Whether its reporter had been dropped already, and came by it while catching up."""

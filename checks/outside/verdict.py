@@ -17,8 +17,8 @@ from stalls import near
 EVERYWHERE = JUDGES | LOG_JUDGES
 AMONG_TWINS = {same_list, no_false_alarm, never_back, no_crash, a_majority_signed}
 """The rules that need not know which home a device is. A story with twins claims the rest itself."""
-SAFETY = {"one view", "secrecy", "disk", "minority", "wire", "stories"}
-"""The topics that a slow machine does not excuse."""
+TIMED = {"time"}
+"""The topics that a slow machine excuses. Any other decides, so a new one cannot be forgotten."""
 SHOWN = 4
 """How many failures of one rule in one story are printed."""
 
@@ -27,11 +27,11 @@ Failures = dict[tuple[str, str], list[str]]
 
 
 def judge(
-    out: Path, proven: set[Judge], unmade: Collection[Forgery] = (), only: Collection[str] = ()
+    out: Path, proven: set[Judge], unmade: Collection[Forgery] = (), excused: Collection[str] = ()
 ) -> int:
     """Returns the exit status: 0 if everything held, else 1."""
     histories = {p.parent.name: History(load(p)) for p in sorted(out.glob("*/record.jsonl"))}
-    return verdict(histories, EVERYWHERE | NOTE_JUDGES, proven, unmade, only)
+    return verdict(histories, EVERYWHERE | NOTE_JUDGES, proven, unmade, excused)
 
 
 def verdict(
@@ -39,12 +39,12 @@ def verdict(
     rules: dict[Judge, str],
     proven: set[Judge],
     unmade: Collection[Forgery] = (),
-    only: Collection[str] = (),
+    excused: Collection[str] = (),
 ) -> int:
     """The judges in `proven` must catch their forgeries, but for those that no record can be made into.
 
-    Another judge may find no entry of the kind to alter. If `only` names topics, the others are
-    printed, but do not decide the status.
+    Another judge may find no entry of the kind to alter. The `excused` topics are printed, but do
+    not decide the status.
     """
     checked: Counter[str] = Counter()
     broken: Failures = {}
@@ -75,7 +75,7 @@ def verdict(
         for group in groups:
             more = [f"and {len(group) - SHOWN} more like that"] * (len(group) > SHOWN)
             print(*(f"    {failure}" for failure in group[:SHOWN] + more), sep="\n")
-    fails = any(not only or topic in only for topic, _ in broken)
+    fails = any(topic not in excused for topic, _ in broken)
     return 1 if fails or not checked else 0
 
 
