@@ -102,3 +102,44 @@ fn logs_with_different_clocks_and_shifts_make_one_form() {
         assert!(refused.stdout.is_empty());
     }
 }
+
+#[test]
+fn two_calls_of_one_name_are_two_nets() {
+    let ann = Device::new("Ann");
+    let ids = ["for ours", "for theirs"].map(|words| {
+        let (mut anns, ticket) = ann.call(&["--call", "COMMAND"]);
+        let bob = Device::new("Bob");
+        let _bobs = bob.join(&ticket);
+        ann.ask(&["text", words]);
+        let id = ann.ask(&["status"])["calls"][0]["call"].as_str().unwrap()[..8].to_owned();
+        anns.signal(Signal::SIGINT);
+        anns.exit();
+        id
+    });
+    let texts = |args: &[&str]| {
+        let rows = table(&ann, args).into_iter().filter(|row| row[3].starts_with("Text"));
+        Vec::from_iter(rows.map(|row| row[2].clone()))
+    };
+    let nets = ids.clone().map(|id| format!("COMMAND#{id}"));
+    assert_eq!(texts(&[]), nets);
+    assert_eq!(texts(&["--call", "command"]), nets);
+    assert_eq!(texts(&["--call", &nets[1]]), nets[1..]);
+    let page = String::from_utf8(report(&ann, &["--html"]).stdout).unwrap();
+    let listed = page.split_once("Radio nets</b>").unwrap().1.split_once('<').unwrap().0;
+    assert!(nets.iter().all(|net| listed.contains(net)), "{listed}");
+}
+
+#[test]
+fn no_table_steers_the_terminal_that_prints_it() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let _bobs = bob.join(&ticket);
+    bob.ask(&["text", "Go\u{1b}[2J\u{9b}0m\rStop\u{7}\nthen\twait"]);
+    anns.next("text");
+    anns.signal(Signal::SIGINT);
+    anns.exit();
+    for command in ["log", "ics309"] {
+        let table = ann.words(&[command, "--csv"]);
+        assert!(table.contains("Go␛[2J\u{fffd}0m␍Stop␇\nthen\twait"), "{table:?}");
+    }
+}

@@ -3,6 +3,7 @@
 mod clocks;
 mod form;
 mod merge;
+mod nets;
 mod sources;
 
 use std::io::{self, Write};
@@ -13,6 +14,7 @@ use jiff::tz::TimeZone;
 use jiff::{Timestamp, civil};
 
 use self::form::Form;
+use self::nets::Nets;
 use crate::failure::{Failure, Reason};
 
 #[derive(Args)]
@@ -78,13 +80,15 @@ impl ReportCommand {
         }
         let logs = self.logs.iter().map(|it| sources::read(it)).collect::<Result<Vec<_>, _>>()?;
         let flaws = Vec::from_iter(logs.iter().filter_map(|log| log.flaw.clone()));
-        let calls = self.chosen_calls(&logs)?;
+        let chosen = nets::chosen(&self.calls, &logs)?;
         let (mut entries, mut remarks) = merge::merge(logs, from);
         entries.retain(|it| {
             from.is_none_or(|from| it.time >= from || it.end().duration_since(from) >= RUNS_ON)
                 && to.is_none_or(|to| it.time < to)
-                && (calls.is_empty() || calls.contains(&it.row.call_name))
         });
+        // First, so that a form of one net still says which of its name that is.
+        let nets = Nets::of(entries.iter().map(|it| &it.row));
+        entries.retain(|it| chosen.is_empty() || chosen.iter().any(|net| net == it.row.origin()));
         remarks.extend(merge::doubts(&entries));
         if self.csv {
             remarks.iter().for_each(|remark| eprintln!("muster: {remark}"));
@@ -94,6 +98,7 @@ impl ReportCommand {
             asked: &self,
             period: [from, to],
             entries: &entries,
+            nets,
             remarks,
             zone: TimeZone::system(),
         };
@@ -102,18 +107,6 @@ impl ReportCommand {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
             _ => flaws.first().map_or(Ok(()), |flaw| Err(Reason::BadLog.because(flaw))),
         }
-    }
-
-    /// The names that `--call` means, as the logs spell them.
-    fn chosen_calls(&self, logs: &[sources::Log]) -> Result<Vec<String>, Failure> {
-        let rows = logs.iter().flat_map(|log| &log.rows);
-        let calls = std::collections::BTreeMap::from_iter(rows.map(|it| (&it.call, &it.call_name)));
-        let named = Vec::from_iter(calls.iter().map(|(call, name)| (name.as_str(), *call)));
-        let mut names = Vec::new();
-        for query in &self.calls {
-            names.extend(super::command::choose(query, &named)?.iter().map(|it| calls[it].clone()));
-        }
-        Ok(names)
     }
 }
 

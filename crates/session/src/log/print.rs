@@ -164,7 +164,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
     out.write_all(&table(COLUMNS, rows.iter().map(cells))?)
 }
 
-/// CSV in which a spreadsheet finds only text and numbers.
+/// CSV in which a spreadsheet, or a terminal, finds only text and numbers.
 pub fn table<const N: usize>(
     columns: [&str; N],
     rows: impl Iterator<Item = io::Result<[String; N]>>,
@@ -172,7 +172,7 @@ pub fn table<const N: usize>(
     let mut table = csv::Writer::from_writer(Vec::new());
     table.write_record(columns)?;
     for cells in rows {
-        table.write_record(cells?.map(|cell| defused(&cell)))?;
+        table.write_record(cells?.map(|cell| defused(&inert(&cell))))?;
     }
     let bytes = table.into_inner().map_err(|error| error.into_error())?;
     // Without the mark, Excel takes UTF-8 for the system's old code page.
@@ -203,6 +203,17 @@ pub fn beginning(begin: Timestamp) -> String {
     format!("no longer has its files from before {time}, so earlier rows may be missing")
 }
 
+/// Shows each control character as its picture, but for new lines and tabs, which a cell can hold.
+fn inert(cell: &str) -> String {
+    let shown = |letter: char| match letter {
+        '\n' | '\t' => letter,
+        ..' ' => char::from_u32(0x2400 + u32::from(letter)).expect("each has a picture"),
+        _ if letter.is_control() => char::REPLACEMENT_CHARACTER,
+        _ => letter,
+    };
+    cell.replace("\r\n", "\n").chars().map(shown).collect()
+}
+
 /// Marks as text whatever a spreadsheet would run. One that splits lines at commas heeds the quotes
 /// around a cell, but one that splits them at semicolons or tabs does not.
 fn defused(cell: &str) -> String {
@@ -210,7 +221,7 @@ fn defused(cell: &str) -> String {
         part.trim_start_matches([' ', '"'])
             .starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
     };
-    let parts = cell.split_inclusive([';', '\t', '\r', '\n']).enumerate();
+    let parts = cell.split_inclusive([';', '\t', '\n']).enumerate();
     let mark = |at, part| if runs(part) && (at == 0 || !is_prose(part)) { "'" } else { "" };
     parts.flat_map(|(at, part)| [mark(at, part), part]).collect()
 }

@@ -9,6 +9,7 @@ use jiff::tz::TimeZone;
 
 use super::ReportCommand;
 use super::merge::Entry;
+use super::nets::Nets;
 use crate::log::papers::title;
 use crate::log::print::table;
 use crate::log::story::Happening;
@@ -42,6 +43,7 @@ pub struct Form<'a> {
     pub asked: &'a ReportCommand,
     pub period: [Option<Timestamp>; 2],
     pub entries: &'a [Entry],
+    pub nets: Nets,
     pub remarks: Vec<String>,
     pub zone: TimeZone,
 }
@@ -53,7 +55,7 @@ impl Form<'_> {
             Ok([
                 self.time(entry.time, "%F %T%:z"),
                 sender(entry),
-                entry.row.call_name.clone(),
+                self.nets.label(&entry.row).to_owned(),
                 message(entry),
                 if is_talk { format!("{:.1}", entry.length.as_secs_f64()) } else { String::new() },
                 entry.recordings().join("\n"),
@@ -70,7 +72,7 @@ impl Form<'_> {
         let [first, last] = [self.entries.first(), self.entries.last()].map(|it| Some(it?.time));
         let [from, to] = [from.or(first), to.or(last)]
             .map(|time| time.map(|it| self.time(it, "%F %R %:z")).unwrap_or_default());
-        let nets = BTreeSet::from_iter(self.entries.iter().map(|it| it.row.call_name.as_str()));
+        let nets = BTreeSet::from_iter(self.entries.iter().map(|it| self.nets.label(&it.row)));
         let mut page = HEAD.to_owned();
         page += &boxes([
             ("1. Incident name", incident),
@@ -88,7 +90,7 @@ impl Form<'_> {
                 page += &format!("<tr><th colspan=4>{day}\n");
                 last_day = day;
             }
-            let cells = [sender(entry), entry.row.call_name.clone(), message(entry)];
+            let cells = [sender(entry), self.nets.label(&entry.row).to_owned(), message(entry)];
             page += &format!("<tr><td>{}", self.time(entry.time, "%T"));
             page.extend(cells.map(|it| format!("<td><bdi>{}</bdi>", encode_text(&printable(&it)))));
             page.extend(entry.recordings().iter().map(|it| link(it)));

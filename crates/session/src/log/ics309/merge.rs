@@ -307,10 +307,7 @@ fn kind_of(row: &Row) -> Option<Kind> {
     use Happening::*;
     let device =
         row.device.clone().filter(|_| matches!(row.event, Spoke | Urgent | Alert | Text))?;
-    // The end of a call's id stays through every move, and devices move at different times.
-    let origin =
-        row.call.get(row.call.len().saturating_sub(2 * size_of::<muster_node::Origin>())..);
-    Some((origin?.to_owned(), device, row.event))
+    Some((row.origin().to_owned(), device, row.event))
 }
 
 #[cfg(test)]

@@ -56,6 +56,14 @@ pub struct Row {
     pub steady: Option<(u32, u64)>,
 }
 
+impl Row {
+    /// The end of its call's id. That stays through every move, and devices move at different times.
+    pub fn origin(&self) -> &str {
+        let start = self.call.len().saturating_sub(2 * size_of::<muster_node::Origin>());
+        self.call.get(start..).unwrap_or(&self.call)
+    }
+}
+
 pub fn read(path: &Path) -> Result<Log, Failure> {
     let log = if path.is_dir() { of_folder(path)? } else { of_file(path)? };
     Ok(Log { name: path.display().to_string(), ..log })
