@@ -15,5 +15,5 @@ Reading a log drops the cancels that are covered, and the form joins another log
 
 **Cost.** One more field in the log, and nothing on the wire. Screens and events still show cancelled, raised, cancelled within a moment, which ends in the true state.
 
-**Still open.** Two rows stay on a device that the first alert did not name. A true cancel may never be sent to it, so dropping a row there could lose one.
-`one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert` is marked, and showed it in 6 of 6 runs.
+**Open until 0.8.0,** when [each cancel got an id](../log-of-facts.md). Two rows stayed on a device that the first alert did not name. A true cancel may never be sent to it, so dropping a row there could lose one.
+`one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert` was marked, and showed it in 6 of 6 runs.

@@ -46,4 +46,4 @@ A first version never asked while room had lately been short. On a radio or a th
 On 600 seeds from 3633907804, 15 failed with the first version, against 13 on a build that lacked some other changes too. None broke safety.
 Seeds 3633907953 and 3633908484 got gaps of 640 and 520 ms from it, which were not traced. They pass on a later build, which shows nothing.
 
-**Still open.** The rows stay missing if the returner hangs up, or its call moves, before the pages have come, or if nobody has kept them. `one_of_many_who_hangs_up_straight_after_a_jump_has_every_step` is marked.
+**Still open.** The rows stay missing if the returner hangs up, or its call moves, before the pages have come, or if nobody has kept them. Since [0.8.0](../log-of-facts.md) a leaver of any call on good links stays for them. `and_so_does_one_on_a_shared_radio` is marked.

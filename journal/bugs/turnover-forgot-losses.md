@@ -10,4 +10,4 @@
 
 **Tests.** `a_text_that_damage_has_taken_is_still_missed_after_its_file_has_gone`, `a_form_from_printed_rows_remarks_on_the_files_that_have_gone` and `a_copy_is_whole_though_a_line_was_synced_between_two_of_its_files`. All were seen to fail.
 
-**Left.** A copy that takes over 2 s, or spans the closing of a file, can still read as cut. It then does lack those rows.
+**Left.** A copy that takes over 2 s, or spans the closing of a file, can still read as cut. It then does lack those rows. That is [mended in 0.8.0](../log-of-facts.md).

@@ -3,6 +3,7 @@
 mod absences;
 mod alerts;
 mod arrears;
+mod audits;
 mod successors;
 
 use std::fs;

@@ -51,6 +51,32 @@ fn one_who_missed_two_blackouts_gets_the_rows_before_between_and_after() {
     cat.ask(&["log", "--verify"]);
 }
 
+/// An export as after a jump: the links up to the `last`, and then the last step's spare, which is a whole view.
+fn with_a_jump(device: &Device, last: usize) -> std::path::PathBuf {
+    let text = std::fs::read_to_string(device.home.join("log/00000001.jsonl")).unwrap();
+    let lines = text.lines().map(|it| it.parse::<serde_json::Value>().unwrap());
+    let links = Vec::from_iter(lines.filter(|it| it["entry"] == "link"));
+    let (mut jump, file) = (links.last().unwrap().clone(), device.home.with_file_name("export"));
+    jump["link"] = jump["spare"].take();
+    let lines = String::from_iter(links[..=last].iter().chain([&jump]).map(|it| format!("{it}\n")));
+    std::fs::write(&file, format!("{{\"muster_log\":4}}\n{lines}")).unwrap();
+    file
+}
+
+#[test]
+fn a_jump_over_a_view_that_changed_nobody_s_seat_is_no_gap() {
+    let ann = Device::new("Ann");
+    let (anns, _) = ann.call(&[]);
+    visits("Dan", &ann, 1);
+    // These make views 4 and 5.
+    (0..2).for_each(|_| drop(ann.invite(&["--cancel"])));
+    hang_up(anns);
+    let log = |last| ann.words(&["log", with_a_jump(&ann, last).to_str().unwrap()]);
+    assert!(log(2).contains("In the call: Ann") && !log(2).contains(GAP), "{}", log(2));
+    // Ann is alone before and after this jump too, but Dan has been and gone.
+    assert!(log(0).contains(GAP));
+}
+
 #[test]
 fn a_log_that_lacks_views_says_so_where_it_goes_on() {
     let ann = Device::new("Ann");
@@ -58,13 +84,7 @@ fn a_log_that_lacks_views_says_so_where_it_goes_on() {
     visits("Dan", &ann, 2);
     hang_up(anns);
     assert!(!ann.words(&["log"]).contains(GAP));
-    // As after a jump: view 1, and then view 4 whole, which is the last step's spare.
-    let text = std::fs::read_to_string(ann.home.join("log/00000001.jsonl")).unwrap();
-    let lines = text.lines().map(|it| it.parse::<serde_json::Value>().unwrap());
-    let links = Vec::from_iter(lines.filter(|it| it["entry"] == "link"));
-    let (mut jump, file) = (links.last().unwrap().clone(), ann.home.with_file_name("export"));
-    jump["link"] = jump["spare"].take();
-    std::fs::write(&file, format!("{{\"muster_log\":4}}\n{}\n{jump}\n", links[0])).unwrap();
+    let file = with_a_jump(&ann, 0);
     for (form, mark) in [("--verify", GAP), ("--json", "\"gap\":true"), ("--csv", ",gap")] {
         let log = ann.words(&["log", file.to_str().unwrap(), form]);
         assert!(log.lines().skip(1).any(|it| it.contains(mark)), "{log}");

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
+use crate::bad_disk::{BadDisk, Fault};
 use crate::support::{Device, Process, call_of, eventually};
 
 /// What its log has of alerts and presses, in order.
@@ -104,12 +105,10 @@ fn a_press_that_nobody_could_hear_is_in_its_author_s_log() {
 #[test]
 fn one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert() {
     // Word of the cancel nearly always outruns the second alert.
-    muster_known::issue("The log can have a wrong row", "one cancel has two rows", || {
-        for _ in 0..10 {
-            let story = story_of_a_newcomer_who_misses_the_second_alert();
-            assert_eq!(story, ["raised", "raised", "cancelled"], "one cancel has two rows");
-        }
-    });
+    for _ in 0..10 {
+        let story = story_of_a_newcomer_who_misses_the_second_alert();
+        assert_eq!(story, ["raised", "raised", "cancelled"], "one cancel has two rows");
+    }
 }
 
 fn story_of_a_newcomer_who_misses_the_second_alert() -> Vec<String> {
@@ -126,4 +125,43 @@ fn story_of_a_newcomer_who_misses_the_second_alert() -> Vec<String> {
     cys.until("alert", |it| it["id"] == last && it["state"] == "cancelled");
     stop(cys);
     story(&cy)
+}
+
+/// Cy is killed while this `folder` of its home lacks what Ann has `done`. Gives the first event of
+/// an alert after its restart, and that of one which Ann raises then.
+fn told_after_a_crash(folder: &str, done: &[&[&str]]) -> [serde_json::Value; 2] {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let (_peers, ann, cy) = (call_of(&devices), &devices[0], Device::new("Cy"));
+    let disk = BadDisk::at(&cy.home.join(folder));
+    let mut cys = Process::spawn(disk.under(cy.peer(&["join", &ann.invite(&[])])));
+    cys.next("view");
+    eventually(|| cy.home.join("noted").exists().then_some(()));
+    disk.begin(Fault::Full);
+    for command in done {
+        ann.ask(command);
+        assert!(cys.next("alert")["again"].is_null());
+    }
+    // By then the other folder has it.
+    (0..2).for_each(|_| drop(cys.next("hearing")));
+    drop(cys);
+    disk.end(Fault::Full);
+    let mut cys = cy.start(&["join"]);
+    let first = cys.next("alert");
+    cys.next("hearing");
+    let id = ann.ask(&["alert"])["id"].clone();
+    [first, cys.until("alert", |it| it["id"] == id)]
+}
+
+#[test]
+fn an_alert_that_a_crash_has_overtaken_is_announced_and_says_that_it_may_have_been() {
+    let (raise, cancel): (&[&str], &[&str]) = (&["alert"], &["alert", "--cancel"]);
+    for (folder, done, state) in [
+        ("calls", &[raise][..], "raised"),
+        ("log", &[raise], "raised"),
+        ("log", &[raise, cancel], "cancelled"),
+    ] {
+        let [first, next] = told_after_a_crash(folder, done);
+        assert!(first["state"] == state && first["again"] == true, "{folder}: {first}");
+        assert!(next["again"].is_null(), "{folder}: {next}");
+    }
 }

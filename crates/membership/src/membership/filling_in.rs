@@ -23,6 +23,11 @@ const LEAVER_STAYS: Duration = ms(1_000);
 const TOLD_AT_ONCE: u32 = 32;
 
 impl Membership {
+    /// The last views with their steps, oldest first. After a restart, those are what the record has.
+    pub fn recent_passages(&self) -> Vec<Passage> {
+        self.history.iter().flat_map(|it| it.passages()).collect()
+    }
+
     /// Notes that the views after `from`, up to `to`, may not have been told of with their steps.
     pub(super) fn note_skipped(&mut self, from: ViewNumber, to: ViewNumber) {
         self.keeper.skipped = Some((self.keeper.skipped.map_or(from, |it| it.0), to));

@@ -28,6 +28,11 @@ impl Peer {
         saved.into_iter().for_each(|bar| _ = self.apply_bar(&bar));
     }
 
+    /// The last views of `call` with their steps, oldest first. Its record has them too.
+    pub fn recent_passages(&self, call: CallId) -> Vec<crate::Passage> {
+        self.calls.branch(call).map_or(Vec::new(), |it| it.membership.recent_passages())
+    }
+
     /// Those who can be expelled from `call` though it does not list them: a relative did, or somebody
     /// has asked about them.
     pub fn unlisted(&self, now: Time, call: CallId) -> BTreeMap<DeviceId, Name> {

@@ -11,7 +11,7 @@ use muster_node::files::open_or_create;
 use muster_node::{Bequest, CallId, Disk, Folder};
 
 use super::files::FOLDER;
-use super::{LogEntry, Moment, NOWHERE, recovery};
+use super::{LogEntry, Moment, NOWHERE, facts};
 
 /// An empty file, which is there while rows are only in memory because the disk has refused them.
 const BEHIND: &str = "behind";
@@ -34,7 +34,7 @@ pub fn read(folder: &Path) -> Vec<Arrears> {
             vec![(NOWHERE, LogEntry::Lost)]
         } else {
             let Bequest { holder, board } = Bequest::read(&entry.path())?;
-            recovery::rows(&board, holder, |_| None)
+            facts::recovered(&board, holder, |_| None).collect()
         };
         let age = entry.metadata().ok()?.modified().ok()?.duration_since(UNIX_EPOCH);
         let time = Timestamp::UNIX_EPOCH.checked_add(age.unwrap_or_default()).unwrap_or_default();

@@ -29,6 +29,8 @@ pub struct LinkFacts {
     pub seats: Vec<(DeviceId, Name)>,
     pub absent: Vec<(DeviceId, Name)>,
     pub barred: Vec<DeviceId>,
+    /// Every join, return, leave, drop and expulsion changes it. Earlier formats have none.
+    pub people: Option<Digest>,
     /// The calls that it regroups. A channel's calls all have its gate among them.
     pub ancestors: Vec<CallId>,
     /// The last known view of the nearest of those, if the link says.
@@ -96,6 +98,7 @@ impl Auditor {
             seats: view.seats.iter().map(|seat| (seat.device, seat.name.clone())).collect(),
             absent: view.absent.iter().map(|it| (it.device, it.name.clone())).collect(),
             barred: view.barred.to_vec(),
+            people: Some(super::gaps::people(view)),
             ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
             parted_at: view.charter.ancestors.first().map(|(_, parting)| parting.number),
             voters,
@@ -138,6 +141,7 @@ impl Auditor {
             absent,
             barred,
             ancestors,
+            people: None,
             parted_at: None,
             voters,
             outcomes,

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use clap::Args;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use muster_node::Home;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -30,7 +31,7 @@ pub struct LogCommand {
     csv: bool,
     // Gains proof that nobody edited who came and went. Off, because it is slow: 3.1 s against 0.2
     // s, for 3,475 views of a call of 60. Turn it on for an inquiry. See journal/log.md.
-    /// Check the chain of certificates, and show who voted whom in and out
+    /// Check every signature, and show who voted whom in and out
     #[arg(long)]
     verify: bool,
     // Gains a copy that others can verify without trusting this device. Off, because people cannot
@@ -38,6 +39,11 @@ pub struct LogCommand {
     /// Print the chain of certificates, for somebody else to verify
     #[arg(long, conflicts_with_all = ["csv", "json", "verify"])]
     export: bool,
+    // Gains an export from which a third party can verify what was written. Off, because an export
+    // would then give away every text. Turn it on if the inquiry is to read them. See journal/log-of-facts.md.
+    /// Put the texts and alerts into the export too
+    #[arg(long, requires = "export")]
+    texts: bool,
 }
 
 /// Ends the rows in JSON if the log's first files are gone. It has a row's fields, for scripts that take it for one.
@@ -57,14 +63,19 @@ impl Turnover {
 impl LogCommand {
     /// Prints it. The `home` matters only if no file was given.
     pub fn run(self, home: Result<PathBuf, Failure>, json: bool) -> Result<(), Failure> {
-        let Reading { mut lines, damaged, begins } = match &self.file {
-            Some(file) => Reading::of_file(file)?,
-            None => Reading::of_home(&home?)?,
+        let (Reading { mut lines, damaged, begins, sealers }, sealer) = match &self.file {
+            Some(file) => (Reading::of_file(file)?, None),
+            None => {
+                let home = home?;
+                let key = self.export.then(|| Home::peek_identity(&home)).flatten();
+                (Reading::of_home(&home)?, key)
+            }
         };
         begins.inspect(|time| eprintln!("muster: the log {}", print::beginning(*time)));
         if self.verify || self.export {
             lines.retain(|line| {
-                matches!(line.entry, LogEntry::Link { .. }) || line.entry.is_paper()
+                let is_note = line.entry.proof().is_some() && (self.verify || self.texts);
+                matches!(line.entry, LogEntry::Link { .. }) || line.entry.is_paper() || is_note
             });
         }
         if let Some(query) = &self.call {
@@ -97,9 +108,12 @@ impl LogCommand {
         if self.verify && stories.is_empty() && flaw.is_none() {
             return Err(Reason::NotPossible.because("the log holds no call to verify"));
         }
+        for sealer in sealers.iter().filter(|_| self.verify && flaw.is_none()) {
+            eprintln!("muster: {}", print::seal(*sealer, &stories));
+        }
         let out = &mut BufWriter::new(io::stdout().lock());
         let printed = match self.export {
-            true => files::export(&lines, damaged.len(), out),
+            true => files::export(&lines, damaged.len(), sealer.as_ref(), out),
             false => self.print(&lines, &stories, flaw.is_none(), json, out),
         };
         let turnover = begins.filter(|_| json && !self.verify).map(Turnover::at);
@@ -126,7 +140,8 @@ impl LogCommand {
         rows.sort_by_key(|row| {
             order[if self.verify { stories[&row.call].rows[0].line } else { row.line }]
         });
-        let verified = stories.iter().filter(|_| self.verify && sound);
+        let verified =
+            stories.iter().filter(|(_, it)| self.verify && sound && !it.stretches.is_empty());
         let zone = TimeZone::system();
         if self.csv {
             print::csv(&rows, &zone, out)?;

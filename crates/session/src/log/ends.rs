@@ -1,7 +1,9 @@
 //! How far each file of the log has been synced. Without that, a lost end would pass for a power cut's.
 //!
 //! A note is written after the sync that it tells of, and is not synced itself. So it may be old or
-//! missing, but never claims too much. It lags, since a copy of the folder takes the file first.
+//! missing, but never claims too much. A copy of the folder may take the note long after the file, so
+//! the file's own header has the length too, and the lower counts for the file that is still growing.
+//! Both lag, since a copy may take the file's size before its header.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -48,6 +50,18 @@ pub fn read(file: &Path) -> u64 {
     let note = fs::read_to_string(file.with_extension(KIND)).unwrap_or_default();
     let length = note.split_once(' ').and_then(|(length, _)| length.parse().ok());
     length.filter(|length| note == text(*length)).unwrap_or(0)
+}
+
+/// The first line of a file. It is always as long, so that it can be written over.
+pub fn header(version: u32, synced: u64) -> String {
+    format!("{{\"muster_log\":{version},\"synced\":{synced:<12}}}\n")
+}
+
+/// Whether a file's `bytes` begin with such a line.
+pub fn is_header(bytes: &[u8], version: u32) -> bool {
+    let blank = header(version, 0);
+    let (start, _) = blank.rsplit_once(':').expect("it has fields");
+    bytes.starts_with(start.as_bytes()) && bytes.get(blank.len() - 1) == Some(&b'\n')
 }
 
 /// It is always as long, and has a check.

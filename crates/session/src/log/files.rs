@@ -9,12 +9,13 @@ use std::time::Instant;
 
 use jiff::Timestamp;
 use muster_node::files::{create_new, has_left, write_at};
-use muster_node::{CallId, Disk, Folder};
+use muster_node::{CallId, DeviceId, Disk, Folder, Identity};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::noted::Noted;
-use super::{LogEntry, LogLine, Moment, NOWHERE, arrears, ends, kept, repeats};
+use super::seal::{Seal, Tally};
+use super::{LogEntry, LogLine, Moment, NOWHERE, arrears, ends, kept, once};
 use crate::failure::{Failure, Reason};
 
 pub const FOLDER: &str = muster_node::Bequest::FOLDER;
@@ -23,7 +24,9 @@ const KEPT: &str = "kept.jsonl";
 const KEPT_END: &str = "kept.end";
 /// The talk that has not ended. It is replaced whole, so that long talk does not fill the log.
 const TALKING: &str = "talking";
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
+/// From this one on, the lines of notes are made from the notes alone, and bear their signatures.
+pub const SIGNED_VERSION: u32 = 5;
 /// From this one on, lines say which note or frames they tell of, and who is known to be a guest.
 pub const EXACT_VERSION: u32 = 4;
 /// Its links are of the first protocol, and its lines have no checks.
@@ -33,16 +36,22 @@ const CHECK: &str = ",\"check\":\"";
 /// A file is full at this size. This many are kept, not counting any that were given up early.
 const FILE_BYTES: u64 = 1 << 20;
 const FILES: usize = 16;
-/// No file is read that is larger. An export of the whole log is under half of this.
-const MAX_READ: u64 = 64 << 20;
+/// No file is read that is larger. An export of the whole log, with its texts, is smaller.
+const MAX_READ: u64 = 128 << 20;
 
 /// The first line of every file. An export has another wherever the version changes.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct LogHeader {
     muster_log: u32,
     /// At the top of an export, how many lines follow, less the headers. It shows a cut copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     lines: Option<usize>,
+    /// There too, unless the home had no key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    seal: Option<Seal>,
+    /// In a home, how far the file has been synced. See [`ends`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    synced: Option<u64>,
 }
 
 /// The newest file, open for adding lines.
@@ -101,14 +110,14 @@ impl OpenLog {
         } else if whole.len() < bytes.len() {
             file.set_len(length)?;
         }
-        let ours = whole.starts_with(header(VERSION).as_bytes()) && whole.ends_with(b"\n");
+        let ours = ends::is_header(whole, VERSION) && whole.ends_with(b"\n");
         let has_room = whole.is_empty() || ours && length < FILE_BYTES;
         Ok(has_room.then(|| Self::new(file, path.to_owned(), length)))
     }
 
     /// Adds all of these [`stored`] lines, or none.
     pub fn add(&mut self, lines: &str) -> io::Result<()> {
-        let text = if self.length == 0 { header(VERSION) } else { String::new() } + lines;
+        let text = if self.length == 0 { ends::header(VERSION, 0) } else { String::new() } + lines;
         if let Err(error) = write_at(&self.file, self.length, text.as_bytes()) {
             return self.file.set_len(self.length).and(Err(error));
         }
@@ -156,8 +165,9 @@ impl OpenLog {
 
     fn note(&self, length: Option<u64>) {
         // A note that stood alone would tell of a lost file.
-        if let Some(length) = length.filter(|_| !self.is_deleted()) {
+        if let Some(length) = length.filter(|it| *it > 0 && !self.is_deleted()) {
             // With no note of its end, the file is only checked less.
+            let _ = write_at(&self.file, 0, ends::header(VERSION, length).as_bytes());
             let _ = ends::note(&self.path, length);
         }
     }
@@ -206,7 +216,7 @@ fn distilled(
 ) -> io::Result<Vec<u8>> {
     let (mut reading, mut doomed) = (Reading::default(), 0);
     for (number, file) in parts {
-        let damaged = reading.damaged.len();
+        let (damaged, before) = (reading.damaged.len(), reading.lines.len());
         if let Err(error) = reading.read(file, Source::Home) {
             let may_pass = error.raw_os_error().is_some() && file.is_file();
             if may_pass && *number <= through && can_wait {
@@ -217,17 +227,16 @@ fn distilled(
         if *number <= through && reading.damaged.len() > damaged {
             reading.lines.push(loss_in(file, reading.lines.last()));
         }
-        doomed = if *number <= through { reading.lines.len() } else { doomed };
-        // Spares are three quarters of a log, and those that stay need not be copied.
-        for line in &mut reading.lines[doomed..] {
-            if let LogEntry::Link { spare: Some(spare), .. } = &mut line.entry {
-                *spare = String::new();
-            }
+        if *number <= through {
+            doomed = reading.lines.len();
+        } else {
+            let whole = reading.lines.split_off(before);
+            reading.lines.extend(kept::outline(&whole));
         }
     }
     let mut text = Vec::new();
     let kept = kept::distil(&reading.lines, doomed, held);
-    write_versions(&kept, stored, None, &mut text).map(|()| text)
+    write_versions(&kept, stored, &mut text).map(|()| text)
 }
 
 /// The row that stands for the damage in a `file` that is to go. It follows the `last` sound line.
@@ -257,6 +266,12 @@ fn parts(folder: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
     if let Some((through, kept)) = list(KEPT, KEPT_END)?.pop_last() {
         files = files.split_off(&through);
         files.insert(through, kept);
+    } else if let Some((&first @ 2.., file)) = files.first_key_value()
+        && !file.with_extension(ends::KIND).exists()
+        && files.len() < FILES - 1
+    {
+        // And only once the log is full.
+        files.insert(first - 1, path_of(folder, first - 1));
     }
     Ok(files)
 }
@@ -264,6 +279,17 @@ fn parts(folder: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
 /// Takes [`stored`] lines, in the place of the last ones.
 pub fn save_unfinished_talk(home: &Path, lines: &str) -> io::Result<()> {
     Folder::open(home.join(FOLDER))?.replace(TALKING, (header(VERSION) + lines).as_bytes())
+}
+
+/// What can be read of the newest file that has any lines.
+pub fn newest_lines(home: &Path) -> Vec<LogLine> {
+    let read = |(_, file): (u64, PathBuf)| {
+        let mut reading = Reading::default();
+        reading.salvage(&file, Source::Newest);
+        Some(reading.lines).filter(|lines| !lines.is_empty())
+    };
+    let files = numbered(&home.join(FOLDER), KIND).unwrap_or_default();
+    files.into_iter().rev().find_map(read).unwrap_or_default()
 }
 
 /// What can be read of the talk that was going on when it was last saved.
@@ -279,6 +305,8 @@ pub struct Reading {
     pub damaged: Vec<String>,
     /// If its first files are gone, when the oldest of the others began.
     pub begins: Option<Timestamp>,
+    /// Who has sealed an export, for each of those that the file strings together.
+    pub sealers: Vec<Option<DeviceId>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -336,13 +364,14 @@ impl Reading {
         }
         reading.lines.extend(talk.lines);
         reading.damaged.extend(talk.damaged);
-        repeats::remove(&mut reading.lines);
+        once::retain(&mut reading.lines);
         Ok(reading)
     }
 
     pub fn of_file(path: &Path) -> Result<Self, Failure> {
         let mut reading = Self::default();
         let read = reading.read(path, Source::Export);
+        once::retain(&mut reading.lines);
         read.map(|()| reading).map_err(|error| Reason::BadLog.because(unreadable(path, &error)))
     }
 
@@ -362,7 +391,7 @@ impl Reading {
     }
 
     fn read(&mut self, path: &Path, source: Source) -> io::Result<()> {
-        let synced = if source == Source::Export { 0 } else { ends::read(path) };
+        let mut synced = if source == Source::Export { 0 } else { ends::read(path) };
         let file = File::open(path)?;
         if file.metadata()?.len() > MAX_READ {
             return Err(io::Error::other(format!("a log has {} MB at most", MAX_READ >> 20)));
@@ -373,11 +402,23 @@ impl Reading {
         let lines = bytes.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii).zip(1..);
         // In a home, a line that passes its check needs no header to vouch for it.
         let mut version = (source != Source::Export).then_some(VERSION);
-        let mut owed = 0_usize;
+        let (mut owed, mut exports) = (0_usize, Vec::<Option<(Seal, Tally)>>::new());
         for (text, number) in lines.filter(|(text, _)| !text.is_empty()) {
-            match (serde_json::from_slice(text), version) {
-                (Ok(LogHeader { muster_log: known @ FIRST_VERSION..=VERSION, lines }), _) => {
-                    (version, owed) = (Some(known), owed.saturating_add(lines.unwrap_or(0)))
+            let header = serde_json::from_slice::<LogHeader>(text);
+            let begins_export = number == 1 || header.as_ref().is_ok_and(|it| it.lines.is_some());
+            if let Some(Some((_, tally))) = exports.last_mut().filter(|_| !begins_export) {
+                *tally = tally.with(text);
+            }
+            match (header, version) {
+                (Ok(it @ LogHeader { muster_log: FIRST_VERSION..=VERSION, .. }), _) => {
+                    let count = it.lines.unwrap_or(0);
+                    (version, owed) = (Some(it.muster_log), owed.saturating_add(count));
+                    if begins_export {
+                        exports.push(it.seal.map(|seal| (seal, Tally::new(it.muster_log, count))));
+                    }
+                    // A copy of the newest file may be older than the note beside it.
+                    let own = it.synced.filter(|_| source == Source::Newest);
+                    synced = own.map_or(synced, |own| own.min(synced));
                 }
                 (Ok(_), _) => {
                     return Err(io::Error::other("it was written by another version of Muster"));
@@ -400,6 +441,12 @@ impl Reading {
             self.damaged
                 .push(format!("{path:?} lacks {owed} of its lines of views and cards, or more"));
         }
+        for export in exports.into_iter().filter(|_| source == Source::Export) {
+            let signer = export.map(|(seal, tally)| seal.signer(tally));
+            let broken = || format!("{path:?} has been changed since it was exported");
+            self.damaged.extend((signer == Some(None)).then(broken));
+            self.sealers.push(signer.flatten());
+        }
         if (bytes.len() as u64) < synced {
             return Err(io::Error::other("it has lost its end"));
         }
@@ -421,28 +468,39 @@ fn without_torn_end(bytes: &[u8]) -> &[u8] {
 }
 
 /// Writes `lines` as [`Reading::of_file`] reads them. Those that its source was `lacking` are counted too.
-pub fn export(lines: &[LogLine], lacking: usize, out: &mut dyn Write) -> io::Result<()> {
-    write_versions(lines, text, Some(lines.len().saturating_add(lacking)), out)
+pub fn export(
+    lines: &[LogLine],
+    lacking: usize,
+    sealer: Option<&Identity>,
+    out: &mut dyn Write,
+) -> io::Result<()> {
+    let mut whole = Vec::new();
+    write_versions(lines, text, &mut whole)?;
+    let muster_log = lines.first().map_or(VERSION, |it| it.version);
+    let (rest, count) = (&whole[header(muster_log).len()..], lines.len().saturating_add(lacking));
+    let all = rest.split_inclusive(|byte| *byte == b'\n');
+    let seal = sealer.map(|it| Seal::new(it, all.fold(Tally::new(muster_log, count), Tally::with)));
+    write!(out, "{}", text(&LogHeader { muster_log, lines: Some(count), seal, synced: None }))?;
+    out.write_all(rest)
 }
 
-/// Writes each line in this `form`, under the header of its version. The first of those bears `count`.
+/// Writes each line in this `form`, under the header of its version.
 fn write_versions(
     lines: &[LogLine],
     form: fn(&LogLine) -> String,
-    mut count: Option<usize>,
     out: &mut dyn Write,
 ) -> io::Result<()> {
     if lines.is_empty() {
-        write!(out, "{}", text(&LogHeader { muster_log: VERSION, lines: count }))?;
+        write!(out, "{}", header(VERSION))?;
     }
     lines.chunk_by(|one, next| one.version == next.version).try_for_each(|alike| {
-        write!(out, "{}", text(&LogHeader { muster_log: alike[0].version, lines: count.take() }))?;
+        write!(out, "{}", header(alike[0].version))?;
         alike.iter().try_for_each(|line| write!(out, "{}", form(line)))
     })
 }
 
 fn header(muster_log: u32) -> String {
-    text(&LogHeader { muster_log, lines: None })
+    text(&LogHeader { muster_log, ..LogHeader::default() })
 }
 
 /// A line as a home's files have it.

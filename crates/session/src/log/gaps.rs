@@ -1,21 +1,33 @@
 //! Where a log has passed over views. That is read from its chain, so it holds whatever the cause,
-//! and ends once the views have come.
+//! and ends once the views have come. Views that have only changed the key or the leader are no gap.
 
-use muster_node::CallId;
+use muster_node::{CallId, Digest, View};
 
-use super::story::{Happening, Stories, Story};
+use super::story::{Happening, Stories, Story, ViewRun};
 
 /// Marks the list with which the log goes on after each gap.
 pub fn mark(stories: &mut Stories) {
     let late_starts = Vec::from_iter(stories.values().map(|it| starts_after_a_gap(it, stories)));
     for (story, starts_late) in stories.values_mut().zip(late_starts) {
-        let after_gaps = story.stretches.iter().skip(usize::from(!starts_late));
+        let people = |number| story.people.get(&number);
+        let is_gap =
+            |it: &&[ViewRun]| people(it[0].last).is_none_or(|own| Some(own) != people(it[1].first));
+        let after_gaps = story.stretches.windows(2).filter(is_gap).map(|it| &it[1]);
+        let after_gaps = after_gaps.chain(story.stretches.first().filter(|_| starts_late));
         let firsts = Vec::from_iter(after_gaps.map(|it| Some(it.first)));
         for row in &mut story.rows {
             row.gap = matches!(row.event, Happening::Started | Happening::Present)
                 && firsts.contains(&row.view);
         }
     }
+}
+
+/// Tells who has which seat, and which seat each of the absent had last. No seat is given twice, so
+/// two views that agree in this have nobody's coming or going between them.
+pub fn people(view: &View) -> Digest {
+    let seats = Vec::from_iter(view.seats.iter().map(|it| (it.device, it.since)));
+    let absent = Vec::from_iter(view.absent.iter().map(|it| (it.device, it.since, it.dropped)));
+    Digest::of("muster log people", &(seats, absent, view.barred.to_vec()))
 }
 
 /// Whether the device was in an ancestor before it came here, and the log lacks views on the way.

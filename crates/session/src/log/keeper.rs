@@ -4,16 +4,20 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use muster_node::{CallId, DeviceId, Event, Incarnation, Name, Note, Peer, Phase, Time, View};
+use muster_node::{
+    CallId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Peer, Phase, Time, View,
+};
 
+use super::facts::{self, Facts};
+use super::progress::Progress;
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
-use super::{Frames, LogEntry, Moment, Provenance, Speaker, recovery};
-use crate::report::{AlertChange, Report};
+use super::{Frames, LogEntry, Moment, Speaker, call_name};
+use crate::report::AlertChange;
 use crate::sound::{Take, lock};
 
 /// A silence this long ends a stretch of talk.
@@ -56,6 +60,8 @@ pub struct LogKeeper {
     recount_in: usize,
     trouble: Arc<Mutex<Option<String>>>,
     was_writable: bool,
+    progress: Progress,
+    unlogged: Receiver<BTreeSet<String>>,
     writer: Option<(SyncSender<ToWriter>, JoinHandle<()>)>,
 }
 
@@ -75,7 +81,8 @@ impl LogKeeper {
     pub fn start(home: &Path) -> io::Result<Self> {
         let (notes, queue) = mpsc::sync_channel(QUEUE);
         let trouble = Arc::<Mutex<_>>::default();
-        let writer = LogWriter::new(home, trouble.clone());
+        let mut writer = LogWriter::new(home, trouble.clone());
+        let (progress, unlogged) = (Progress::of(writer.synced()), writer.unlogged());
         let thread =
             thread::Builder::new().name("muster-log".into()).spawn(|| writer.run(queue))?;
         Ok(Self {
@@ -94,13 +101,16 @@ impl LogKeeper {
             recount_in: 0,
             trouble,
             was_writable: true,
+            progress,
+            unlogged,
             writer: Some((notes, thread)),
         })
     }
 
     /// Takes the views of the saved calls, before any event.
-    pub fn resume(&mut self, saved: impl Iterator<Item = Arc<View>>) {
-        saved.for_each(|view| _ = self.send(ToWriter::Saved(view)));
+    pub fn resume(&mut self, peer: &Peer, saved: impl Iterator<Item = Arc<View>>) {
+        let with_steps = |view: Arc<View>| (peer.recent_passages(view.call()), view);
+        self.send(ToWriter::Saved(saved.map(with_steps).collect()));
     }
 
     pub fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event) {
@@ -272,70 +282,62 @@ impl LogKeeper {
         self.note(Moment::now(), call, LogNews::Entry(urgent));
     }
 
-    /// Names the author of a note, whom no view of this device's seats.
-    pub fn introduce_author(&mut self, call: CallId, call_name: Name, note: &Note, tagged: bool) {
-        let speaker = Speaker { name: note.name.clone(), call_name, tagged, guest: false };
-        self.introduced.entry((call, note.author)).or_insert(speaker);
+    /// A press is known by its `alert`: it was made here, or is `late` and was not heard.
+    pub fn handle_press(&mut self, peer: &Peer, call: CallId, alert: &Note, late: bool) {
+        let press = facts::press(alert, late, &name_of(peer, call));
+        self.note(Moment::now(), call, LogNews::Entry(press));
     }
 
-    /// Writes the `report` of a text or an alert.
-    pub fn handle_note(&mut self, peer: &Peer, call: CallId, note: &Note, report: &Report) {
-        let author = note.author;
-        let (device, speaker) = (author.to_string(), self.introduced.get(&(call, author)).cloned());
-        let named = |id: &String, sent| Provenance {
-            id: Some(id.clone()),
-            sent: Some(sent),
-            ..Provenance::default()
-        };
-        let entry = match report {
-            Report::Alert(alert) => {
-                let by = alert.by.as_ref().map(|by| by.subject.clone());
-                let by_device = alert.by.as_ref().map(|by| by.device.clone());
-                let covers = match alert.state {
-                    AlertChange::Cancelled => {
-                        recovery::covered_by(peer.board(), peer.device(), note)
-                    }
-                    _ => Vec::new(),
-                };
-                LogEntry::Alert {
-                    device,
-                    state: alert.state,
-                    note: Provenance { by_device, covers, ..named(&alert.id, alert.time) },
-                    by,
-                    position: alert.position,
-                    speaker,
-                }
-            }
-            Report::Text(it) => LogEntry::Text {
-                device,
-                text: it.text.clone(),
-                note: named(&it.id, it.time),
-                speaker,
-            },
-            &Report::Urgent { late, .. } => LogEntry::Urgent {
-                device,
-                late,
-                alert: Some(note.id().to_string()),
-                frames: None,
-                speaker,
-            },
+    /// Writes the fact that this `news` tells of. The board is ahead of its news, and may have later ones.
+    pub fn handle_note(&mut self, peer: &Peer, call: CallId, news: &NoteNews) {
+        let (note, state, by) = match news {
+            NoteNews::Came(it) | NoteNews::Recalled(it) => (it, AlertChange::Raised, None),
+            NoteNews::Answered(it, by, _) => (it, AlertChange::Acknowledged, Some(by.to_string())),
+            NoteNews::Over(it) => (it, AlertChange::Cancelled, None),
             _ => return,
         };
-        self.recount_in = self.recount_in.saturating_sub(1);
-        self.note(Moment::now(), call, LogNews::Entry(entry));
+        let (board, name, id) = (peer.board(), name_of(peer, call), note.id());
+        // A cancel ends the raisings that this one had replaced too, and no news tells of those.
+        let replaced = note.ends.iter().copied().filter(|earlier| {
+            state == AlertChange::Cancelled
+                && board.ending(*earlier).is_some_and(|it| it.last == id)
+        });
+        let notes = replaced.chain([id]).filter_map(|id| board.get(id));
+        let facts =
+            notes.flat_map(|held| Facts::of(board, held, Some(peer.device())).entries(&name));
+        let is_told = |fact: &LogEntry| match fact {
+            LogEntry::Alert { state: its, note, .. } => (*its, &note.by_device) == (state, &by),
+            _ => state == AlertChange::Raised,
+        };
+        for fact in Vec::from_iter(facts.filter(is_told)) {
+            self.recount_in = self.recount_in.saturating_sub(1);
+            self.note(Moment::now(), call, LogNews::Entry(fact));
+        }
     }
 
-    /// Writes the texts and alerts that `peer` holds and the log has lost. Call it about once a second.
-    pub fn recover_notes(&mut self, peer: &Peer) {
+    /// Writes the texts and alerts that `peer` holds and the log has lost, and has it hold on to those
+    /// that the log has yet to sync. Call it about once a second.
+    pub fn recover_notes(&mut self, now: Time, peer: &mut Peer) {
         if self.recount_in == 0 {
             let calls = BTreeMap::from_iter(peer.newest_views().map(|it| (it.call().origin(), it)));
             let present =
                 |origin| calls.get(&origin).map(|it| (it.call(), it.charter.name.clone()));
-            if self.send(ToWriter::Held(recovery::rows(peer.board(), Some(peer.device()), present)))
-            {
+            if self.send(ToWriter::Held(facts::recovered(
+                peer.board(),
+                Some(peer.device()),
+                present,
+            ))) {
                 self.recount_in = RECOUNT;
             }
         }
+        let is_whole = self.was_writable && self.recount_in > 0 && !self.has_lost;
+        let synced_until = self.progress.review(now, is_whole);
+        peer.board_mut().keep_since(Some(synced_until));
+    }
+
+    /// The ids of the saved alerts whose raisings or cancels an earlier life had not logged.
+    pub fn poll_unlogged_alerts(&mut self) -> BTreeSet<String> {
+        self.unlogged.try_recv().unwrap_or_default()
     }
 
     /// Writes the talk that has ended, and how far the rest has got. Call it about once a second.
@@ -388,8 +390,16 @@ impl LogKeeper {
     fn send(&mut self, message: ToWriter) -> bool {
         let sent = self.writer.as_ref().is_some_and(|(queue, _)| queue.try_send(message).is_ok());
         self.overflowed |= !sent;
+        self.progress.sent += usize::from(sent);
         sent
     }
+}
+
+/// What to call `call`, should the log have no view of it.
+fn name_of(peer: &Peer, call: CallId) -> Name {
+    let view = peer.newest_views().find(|it| it.call() == call);
+    let title = || call_name(peer.board().title(call.origin()).map_or("", |(_, title)| title));
+    view.map_or_else(title, |it| it.charter.name.clone())
 }
 
 fn voice(Incarnation([a, b, c, d, ..]): Incarnation) -> u32 {

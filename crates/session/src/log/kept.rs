@@ -45,14 +45,32 @@ pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine>
     let presses = of(Happening::Urgent).filter(|row| row.line < doomed);
     kept.fill(PRESSES, presses.map(|row| log.press(row)));
     let alerts = of(Happening::Alert).filter(|row| row.line < doomed);
-    kept.fill(ALERTS, alerts.map(|row| log.press(row)));
+    kept.fill_with_proofs(ALERTS, alerts.map(|row| log.press(row)));
     let texts = of(Happening::Text).filter(|row| row.line < doomed);
-    kept.fill(TEXTS, texts.map(|row| log.press(row)));
+    kept.fill_with_proofs(TEXTS, texts.map(|row| log.press(row)));
     kept.fill(ABSENTEES, absentees);
     // What was lost may have been any of those. The last loss stands for all before it.
     let (loss, nowhere) = (of(Happening::Lost).find(|row| row.line < doomed), NOWHERE.to_string());
     let loss = loss.map(|row| Excerpt::from([((row.line, true, &*nowhere), LogEntry::Lost)]));
     kept.fill(0, loss.into_iter());
+    kept.chosen.into_values().collect()
+}
+
+/// What [`distil`] needs of the `lines` of a file that stays: its papers, its expulsions, and where each
+/// call begins and ends in it. So a turnover has one such file in memory at a time, and not the whole log.
+pub fn outline(lines: &[LogLine]) -> Vec<LogLine> {
+    let stories = tell(lines, false);
+    let log = Index::new(lines, &stories);
+    let rows = stories.values().flat_map(|story| &story.rows);
+    let expulsions =
+        rows.filter(|row| row.event == Happening::Expelled).map(|it| log.expulsion(it));
+    let ends = log.links.iter().flat_map(|(call, links)| {
+        [links.first(), links.last()].into_iter().flatten().map(|at| log.view(call, *at))
+    });
+    let papers = lines.iter().enumerate().filter(|(_, line)| line.entry.is_paper());
+    let papers = papers.map(|(at, line)| log.copy(at, &line.call)).collect();
+    let mut kept = Selection { lines, doomed: lines.len(), chosen: BTreeMap::new() };
+    kept.fill(usize::MAX, expulsions.chain(ends).chain([papers]));
     kept.chosen.into_values().collect()
 }
 
@@ -63,8 +81,25 @@ struct Selection<'a> {
 }
 
 impl<'a> Selection<'a> {
-    /// Takes whole excerpts until they have used up `room`.
-    fn fill(&mut self, room: usize, excerpts: impl Iterator<Item = Excerpt<'a>>) {
+    /// The same, and then gives the newest of them their proofs, in the room that is left. A proof
+    /// names every reader, and must not push out the texts of others.
+    fn fill_with_proofs(&mut self, room: usize, excerpts: impl Iterator<Item = Excerpt<'a>>) {
+        let mut places = Vec::new();
+        let mut left = self.fill(room, excerpts.inspect(|it| places.extend(it.keys().copied())));
+        for place @ (at, ..) in places {
+            if let Some(signed) = self.lines[at].entry.proof()
+                && let Some(LogEntry::Text { proof, .. } | LogEntry::Alert { proof, .. }) =
+                    self.chosen.get_mut(&place).map(|it| &mut it.entry)
+            {
+                let length = r#","proof":"""#.len() + signed.len();
+                let Some(rest) = left.checked_sub(length) else { return };
+                (left, *proof) = (rest, Some(signed.clone()));
+            }
+        }
+    }
+
+    /// Takes whole excerpts until they have used up `room`. Gives what is left of it.
+    fn fill(&mut self, room: usize, excerpts: impl Iterator<Item = Excerpt<'a>>) -> usize {
         let mut used = 0;
         for excerpt in excerpts {
             for (place @ (at, _, call), entry) in excerpt {
@@ -75,9 +110,10 @@ impl<'a> Selection<'a> {
                 }
             }
             if used >= room {
-                return;
+                break;
             }
         }
+        room.saturating_sub(used)
     }
 }
 
@@ -120,7 +156,10 @@ impl<'a> Index<'a> {
         let device = row.device.clone().unwrap_or_default();
         let label = row.name.as_deref().unwrap_or_default();
         let untagged = label.strip_suffix(&tag("", &device));
-        let names = untagged.unwrap_or(label).parse().ok().zip(row.call_name.parse().ok());
+        let line = &self.lines[row.line].entry;
+        let signed = line.speaker().filter(|_| line.proof().is_some()).map(|it| it.1.name.clone());
+        let names =
+            signed.or(untagged.unwrap_or(label).parse().ok()).zip(row.call_name.parse().ok());
         let speaker = names.map(|(name, call_name)| Speaker {
             name,
             call_name,
@@ -130,8 +169,10 @@ impl<'a> Index<'a> {
         let mut excerpt = self.subject(row);
         let (note, by, position) = (row.note.clone(), row.by.clone(), row.position);
         let entry = match (row.state, row.text.clone()) {
-            (Some(state), _) => LogEntry::Alert { device, state, note, by, position, speaker },
-            (_, Some(text)) => LogEntry::Text { device, text, note, speaker },
+            (Some(state), _) => {
+                LogEntry::Alert { device, state, note, by, position, speaker, proof: None }
+            }
+            (_, Some(text)) => LogEntry::Text { device, text, note, speaker, proof: None },
             _ => LogEntry::Urgent {
                 device,
                 late: row.late,

@@ -1,12 +1,14 @@
 //! The log: who joined, left, spoke and was cut off. It holds no audio and no keys.
 //!
 //! Comings and goings are not written as such. The log keeps the certified chain of views and reads
-//! them out of it, so what `muster log` shows is what `muster log --verify` checks.
+//! them out of it, so what `muster log` shows is what `muster log --verify` checks. Texts and alerts
+//! are likewise [`facts`] with their authors' signatures. [`story::tell`] makes the rows of them all.
 
 mod arrears;
 mod chain;
 mod command;
 mod ends;
+mod facts;
 mod files;
 mod gaps;
 mod ics309;
@@ -14,11 +16,12 @@ mod keeper;
 mod kept;
 mod moment;
 mod noted;
+mod once;
 mod papers;
 mod print;
+mod progress;
 mod provenance;
-mod recovery;
-mod repeats;
+mod seal;
 mod stays;
 mod story;
 mod writer;
@@ -115,13 +118,16 @@ enum LogEntry {
         state: AlertChange,
         #[serde(flatten)]
         note: Provenance,
-        /// Who has acknowledged it, as the screens named them.
+        /// Who has acknowledged it, in words. Without it, the log names them as it does anybody.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         by: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         position: Option<muster_node::Position>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
+        /// What its author has signed, in base64. Nobody signs an acknowledgement.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        proof: Option<String>,
     },
     /// That device has sent this text.
     Text {
@@ -131,6 +137,8 @@ enum LogEntry {
         note: Provenance,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        proof: Option<String>,
     },
     /// The people have said no to letting that device in, or to expelling it.
     VoteFailed { device: String, name: Name, motion: crate::report::MotionReport },
@@ -198,6 +206,20 @@ impl LogEntry {
         matches!(self, Self::Text { note, .. } | Self::Alert { note, .. } if note.recovered)
     }
 
+    fn proof(&self) -> Option<&String> {
+        match self {
+            Self::Alert { proof, .. } | Self::Text { proof, .. } => proof.as_ref(),
+            _ => None,
+        }
+    }
+
+    fn without_proof(mut self) -> Self {
+        if let Self::Alert { proof, .. } | Self::Text { proof, .. } = &mut self {
+            *proof = None;
+        }
+        self
+    }
+
     fn is_paper(&self) -> bool {
         matches!(self, Self::Card { .. } | Self::Revoked { .. } | Self::Guest { .. })
     }
@@ -213,6 +235,13 @@ impl LogEntry {
 }
 
 impl LogLine {
+    /// Whether its speaker is named as a note has it. That does not tell whether they have a namesake.
+    fn is_named_by_a_note(&self) -> bool {
+        let is_of_a_note = self.entry.note_key().is_some()
+            || matches!(self.entry, LogEntry::Urgent { alert: Some(_), .. });
+        self.entry.is_recovered() || is_of_a_note && self.version >= files::SIGNED_VERSION
+    }
+
     /// Ids are printed, and the file may be anybody's.
     fn has_hex_ids(&self) -> bool {
         let other = match &self.entry {

@@ -25,6 +25,9 @@ pub struct Noted {
     is_saved: bool,
 }
 
+/// A line, and its call.
+type Fact = (CallId, LogEntry);
+
 /// A row's author, and what it says.
 type Words = (String, Option<AlertChange>, String);
 
@@ -46,8 +49,8 @@ impl Noted {
     }
 
     /// Those of `rows` that the log lacks.
-    pub fn lacking(&mut self, mut rows: Vec<(CallId, LogEntry)>) -> Vec<(CallId, LogEntry)> {
-        rows.retain(|(_, row)| {
+    pub fn lacking(&mut self, rows: impl IntoIterator<Item = Fact>) -> Vec<Fact> {
+        let lacking = rows.into_iter().filter(|(_, row)| {
             let Some(key) = row.note_key() else { return true };
             if let Some(unnamed) = self.unnamed.as_mut().filter(|_| !self.synced.contains(&key))
                 && let Some(at) =
@@ -57,18 +60,23 @@ impl Noted {
                 self.synced.insert(key.clone());
                 self.is_saved = false;
             }
-            !self.synced.contains(&key) && !self.unsynced.contains(&key)
+            !self.has(&key)
         });
-        rows
+        lacking.collect()
     }
 
     /// The same for the rows of all that the peer holds. It forgets any others.
-    pub fn recount(&mut self, rows: Vec<(CallId, LogEntry)>) -> Vec<(CallId, LogEntry)> {
-        let held = BTreeSet::from_iter(rows.iter().filter_map(|(_, row)| row.note_key()));
+    pub fn recount(&mut self, rows: impl IntoIterator<Item = Fact>) -> Vec<Fact> {
+        let mut held = BTreeSet::new();
+        let lacking = self.lacking(rows.into_iter().inspect(|it| held.extend(it.1.note_key())));
         self.synced.retain(|key| held.contains(key));
-        let lacking = self.lacking(rows);
         self.unnamed = None;
         lacking
+    }
+
+    /// Whether that line is synced, or on its way.
+    pub fn has(&self, key: &str) -> bool {
+        self.synced.contains(key) || self.unsynced.contains(key)
     }
 
     pub fn handle_line(&mut self, key: String) {
@@ -121,13 +129,19 @@ mod tests {
     fn an_old_log_s_rows_each_stand_for_one_saved_note() {
         let dose = |id: Option<&str>| {
             let note = Provenance { id: id.map(Into::into), ..Provenance::default() };
-            LogEntry::Text { device: "ab".into(), text: "Gave 10 mg".into(), note, speaker: None }
+            LogEntry::Text {
+                device: "ab".into(),
+                text: "Gave 10 mg".into(),
+                note,
+                speaker: None,
+                proof: None,
+            }
         };
         let (at, call) = Default::default();
         let mut noted =
             Noted::of_lines(&[LogLine { at, call, entry: dose(None), version: 3, gaps: 0 }]);
         for _ in 0..2 {
-            let lacking = noted.recount(["1", "2"].map(|id| (NOWHERE, dose(Some(id)))).into());
+            let lacking = noted.recount(["1", "2"].map(|id| (NOWHERE, dose(Some(id)))));
             assert_eq!(Vec::from_iter(lacking.iter().flat_map(|it| it.1.note_key())), ["2"]);
         }
     }

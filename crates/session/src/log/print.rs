@@ -4,10 +4,10 @@ use std::io::{self, Write};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use muster_node::Cause;
+use muster_node::{Cause, DeviceId};
 
 use super::papers::{quoted, title};
-use super::story::{Happening, Row, Somebody, Story};
+use super::story::{Happening, Row, Somebody, Stories, Story};
 use crate::names::tag;
 use crate::report::AlertChange;
 use crate::wording::notes::{place, printable};
@@ -121,10 +121,28 @@ pub fn verdict(call: &str, story: &Story) -> String {
         let start = if first == 1 { "from the start" } else { "the first taken on trust" };
         text += &format!("\n  Views {first} to {last}, {start}. View {last} has the code {code}");
     }
+    let is_note = |row: &&Row| matches!(row.event, Happening::Text | Happening::Alert);
+    if let signed @ 1.. = story.rows.iter().filter(is_note).count() {
+        text += &format!(
+            "\n  Texts, alerts and cancels that are as their authors signed them: {signed}"
+        );
+    }
     if let Some(organisation) = story.papers.organisation {
         text += &format!("\n  Its cards are those of the organisation #{organisation}");
     }
     text
+}
+
+/// Who answers for an export being whole.
+pub fn seal(sealer: Option<DeviceId>, stories: &Stories) -> String {
+    let Some(device) = sealer.map(|it| it.to_string()) else {
+        return "nobody has sealed this export, so anybody may have left out its end or a part"
+            .into();
+    };
+    match stories.values().find_map(|story| story.member(&device)) {
+        Some(who) => format!("this export is as {who} sealed it, with the device #{device:.8}"),
+        None => format!("this export was sealed by #{device:.8}, who has no seat in its calls"),
+    }
 }
 
 pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use muster_node::FRAME_PERIOD;
+use muster_node::{FRAME_PERIOD, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::report::AlertChange;
@@ -19,6 +19,12 @@ pub struct Provenance {
     /// The device that has acknowledged it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub by_device: Option<String>,
+    /// What that device calls itself, in case the log has not seen it seated. No row has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by_name: Option<Name>,
+    /// Of a cancel: the raising that stood then. It is the same in every log, though `id` may not be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last: Option<String>,
     /// Of a cancel: the earlier alerts that it has ended too, since its own had replaced them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub covers: Vec<String>,
@@ -37,7 +43,8 @@ impl Provenance {
         Some(match state {
             None | Some(AlertChange::Raised) => id.clone(),
             Some(state) => {
-                format!("{id}:{state:?}:{}", self.by_device.as_deref().unwrap_or_default())
+                let later = self.last.as_ref().filter(|last| *last != id);
+                format!("{id}:{state:?}:{}", self.by_device.as_ref().or(later).map_or("", |it| it))
             }
         })
     }

@@ -8,10 +8,10 @@ use muster_node::{CallId, Cause, DeviceId, Digest, Name, OrgId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Auditor, LinkFacts, Outcome};
-use super::files::EXACT_VERSION;
+use super::files::{EXACT_VERSION, SIGNED_VERSION};
 use super::papers::{LoggedPapers, Marks, title};
 use super::stays::Stays;
-use super::{Frames, LogEntry, LogLine, NOWHERE, Provenance, Speaker};
+use super::{Frames, LogEntry, LogLine, NOWHERE, Provenance, Speaker, facts};
 use crate::names::{label_among, labels, tag};
 use crate::report::MotionReport;
 use crate::session::safety_code;
@@ -148,6 +148,8 @@ pub struct Story {
     line: usize,
     chain: Auditor,
     hashes: BTreeMap<ViewNumber, Digest>,
+    /// See [`LinkFacts::people`].
+    pub people: BTreeMap<u32, Digest>,
     /// The name and label of all who have been seated, by id.
     names: BTreeMap<String, (Name, String)>,
     /// All who have had a seat, and so a chance to show their cards.
@@ -188,15 +190,20 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
 impl Story {
     /// Takes the call's next line.
     fn read(&mut self, line: &LogLine, verify: bool, others: &Stories) {
+        if verify && line.entry.proof().is_some() && !facts::holds(line) {
+            self.flaw.get_or_insert("a text or an alert is not as its author signed it".into());
+            return;
+        }
         if let Some((device, Speaker { name, call_name, tagged, guest })) = line.entry.speaker() {
             let label = if *tagged { tag(name, device) } else { name.to_string() };
-            // A saved note does not tell whether its author has a namesake.
-            match line.entry.is_recovered() && !tagged {
+            match line.is_named_by_a_note() && !tagged {
                 true => self.introduce(device, name),
                 false => _ = self.names.insert(device.to_owned(), (name.clone(), label)),
             }
             self.seated.extend(guest.then(|| device.to_owned()));
-            self.name = call_name.to_string();
+            if self.name.is_empty() || line.version < SIGNED_VERSION {
+                self.name = call_name.to_string();
+            }
         } else if self.name.is_empty() && line.call == NOWHERE.to_string() {
             self.name = super::call_name("").to_string();
         }
@@ -256,16 +263,10 @@ impl Story {
                 }
             }
             LogEntry::Alert { device, state, note, by, position, .. } => Row {
-                note: note.clone(),
+                note: Provenance { by_name: None, ..note.clone() },
                 view: None,
                 state: Some(*state),
-                by: match (&note.by_device, by) {
-                    (Some(device), None) => Some(self.who(device).0),
-                    (Some(device), _) if note.recovered && self.names.contains_key(device) => {
-                        Some(self.who(device).0)
-                    }
-                    _ => by.clone(),
-                },
+                by: self.answerer(line, note, by),
                 position: *position,
                 ..self.about(line, Happening::Alert, device.clone())
             },
@@ -302,6 +303,27 @@ impl Story {
         self.rows.push(row);
     }
 
+    /// Who has acknowledged an alert, as the screens name them. Earlier versions have the screens' words.
+    fn answerer(
+        &mut self,
+        line: &LogLine,
+        note: &Provenance,
+        by: &Option<String>,
+    ) -> Option<String> {
+        let Some(device) = &note.by_device else { return by.clone() };
+        if line.version < SIGNED_VERSION {
+            let is_bare = by.is_none() || note.recovered && self.names.contains_key(device);
+            return if is_bare { Some(self.who(device).0) } else { by.clone() };
+        }
+        note.by_name.iter().for_each(|name| self.introduce(device, name));
+        by.clone().or(Some(match self.who(device) {
+            (label, Marks { mark: Some("revoked"), .. }) => format!("revoked {label}"),
+            (label, Marks { callsign: Some(callsign), .. }) => format!("{label} ({callsign})"),
+            (label, _) if self.papers.guests.contains(device) => format!("guest {label}"),
+            (label, _) => label,
+        }))
+    }
+
     fn take(&mut self, line: &LogLine, shown: LinkFacts, others: &Stories) {
         let LinkFacts {
             call,
@@ -311,6 +333,7 @@ impl Story {
             seats,
             absent,
             barred,
+            people,
             ancestors,
             parted_at,
             voters,
@@ -323,6 +346,7 @@ impl Story {
         if known.is_some_and(|known| known != hash) {
             return self.reject(format!("there are two different views {number}"));
         }
+        self.people.extend(people.map(|it| (number.0, it)));
         let labels = labels(seats.iter().map(|(device, name)| (device, name)));
         for ((device, name), label) in seats.iter().zip(labels) {
             self.names.insert(device.to_string(), (name.clone(), label));
@@ -434,6 +458,12 @@ impl Story {
     /// Whether the log has this call up to where `child` parted from it.
     pub fn leads_to(&self, child: &Story) -> bool {
         self.stretches.last().map(|it| it.last) >= child.parted_at.map(|it| it.0)
+    }
+
+    /// The title of somebody who has had a seat.
+    pub fn member(&self, device: &str) -> Option<String> {
+        let (label, Marks { mark, callsign }) = self.who(device);
+        self.seated.contains(device).then(|| title(&label, mark, callsign.as_deref()))
     }
 
     fn still_lists(&self, device: &DeviceId) -> bool {

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use data_encoding::BASE64;
-use muster_node::{CROWD, CallId, ChainLink, DeviceId, Passage, View};
+use muster_node::{CROWD, CallId, ChainLink, DeviceId, Passage, View, ViewNumber};
 
+use super::chain::Auditor;
 use super::files::{self, FOLDER, OpenLog, Reading, VERSION};
 use super::noted::Noted;
 use super::{LogEntry, LogLine, Moment, NOWHERE, arrears};
@@ -21,7 +23,7 @@ const SYNC_WITHIN: Duration = Duration::from_secs(3);
 const SYNC_SOON: Duration = Duration::from_millis(200);
 /// The bytes that may wait for a disk that fails. More is lost.
 const MAX_UNWRITTEN: usize = 4 << 20;
-/// So many bytes of spare views do not count towards filling a file.
+/// So many bytes of spare views and proofs do not count towards filling a file.
 const MAX_SPARED: usize = 3 << 20;
 /// A crowd's views are so long that only one in this many is a spare.
 const CROWD_SPARE_EVERY: u32 = 32;
@@ -55,11 +57,11 @@ pub enum ToWriter {
     /// A recording has begun, and its row is among that talk.
     Hurry,
     /// The rows of all the notes that the peer holds, to be written if the log lacks them.
-    Held(Vec<(CallId, LogEntry)>),
+    Held(Box<dyn Iterator<Item = (CallId, LogEntry)> + Send>),
     /// Some notes found the queue full.
     Overflowed,
-    /// The view that a call was saved with, in an earlier life.
-    Saved(Arc<View>),
+    /// The last steps of each call that an earlier life has saved, and the view that they lead to.
+    Saved(Vec<(Vec<Passage>, Arc<View>)>),
 }
 
 pub struct LogWriter {
@@ -69,7 +71,7 @@ pub struct LogWriter {
     unwritten: String,
     /// How much of the file repeats earlier ones. It does not count towards filling it.
     repeated: usize,
-    /// Nor do its spare views.
+    /// Nor do its spare views, and its proofs.
     spared: usize,
     /// The talk that has not ended, if the disk has yet to take it.
     talking: Option<String>,
@@ -85,6 +87,10 @@ pub struct LogWriter {
     precious: Vec<(Moment, CallId, LogEntry)>,
     /// Why the last try to save failed.
     trouble: Arc<Mutex<Option<String>>>,
+    /// How many messages it has taken, and how many it had by the last sync.
+    taken: usize,
+    synced: Arc<AtomicUsize>,
+    unlogged: Option<Sender<BTreeSet<String>>>,
 }
 
 /// All that it takes to read the next line without those before it.
@@ -119,7 +125,21 @@ impl LogWriter {
             arrears: BTreeSet::new(),
             precious: Vec::new(),
             trouble,
+            taken: 0,
+            synced: Arc::default(),
+            unlogged: None,
         }
+    }
+
+    /// Gives, once, the ids of the saved alerts whose raisings or cancels the log has lacked at the start.
+    pub fn unlogged(&mut self) -> Receiver<BTreeSet<String>> {
+        let (sender, receiver) = mpsc::channel();
+        self.unlogged = Some(sender);
+        receiver
+    }
+
+    pub fn synced(&self) -> Arc<AtomicUsize> {
+        self.synced.clone()
     }
 
     pub fn run(mut self, queue: Receiver<ToWriter>) {
@@ -160,20 +180,41 @@ impl LogWriter {
     }
 
     fn take(&mut self, message: ToWriter) {
+        self.taken += 1;
         match message {
             ToWriter::Talking(talk) => {
                 let talk = talk.into_iter().filter(|(_, call, it)| self.can_tell(call, it));
                 self.talking = Some(talk.map(|(time, call, it)| line(time, call, it)).collect());
             }
-            ToWriter::Saved(view) => _ = self.saved.insert(view.call(), view),
+            ToWriter::Saved(calls) => self.take_up(calls),
             ToWriter::Note(note) => self.add(*note),
             ToWriter::Hurry => {}
             ToWriter::Held(rows) => {
                 let lacking = self.noted.recount(rows);
+                let alerts = lacking.iter().filter_map(|(_, entry)| match entry {
+                    LogEntry::Alert { note, .. } if note.by_device.is_none() => note.id.clone(),
+                    _ => None,
+                });
+                let _ = self.unlogged.take().map(|keeper| keeper.send(alerts.collect()));
                 self.add_late(lacking);
                 let _ = self.write();
             }
             ToWriter::Overflowed => self.admit_loss(Moment::now()),
+        }
+    }
+
+    /// A call's record is synced before its log. So it has the steps that a power cut took from that.
+    fn take_up(&mut self, calls: Vec<(Vec<Passage>, Arc<View>)>) {
+        let logged = if calls.is_empty() { BTreeMap::new() } else { last_views(&self.home) };
+        let mut owed = Vec::new();
+        for (mut steps, view) in calls {
+            let last = logged.get(&view.call());
+            steps.retain(|it| last.is_some_and(|last| it.view.number > *last));
+            owed.extend((!steps.is_empty()).then(|| (view.call(), steps)));
+            self.saved.insert(view.call(), view);
+        }
+        for (call, steps) in owed {
+            self.add(LogNote(Moment::now(), call, LogNews::Earlier(steps)));
         }
     }
 
@@ -184,6 +225,10 @@ impl LogWriter {
     }
 
     fn add(&mut self, LogNote(time, call, news): LogNote) {
+        if matches!(&news, LogNews::Entry(it) if it.note_key().is_some_and(|it| self.noted.has(&it)))
+        {
+            return;
+        }
         let in_doubt = self.tail.as_ref().map_or(0, |tail| tail.in_doubt().len());
         if self.unwritten.len() + in_doubt > self.repeated + MAX_UNWRITTEN {
             self.shed(time);
@@ -194,6 +239,7 @@ impl LogWriter {
         for entry in base.into_iter().chain(self.entries(call, news)) {
             entry.note_key().into_iter().for_each(|key| self.noted.handle_line(key));
             let alone = entry.standing_alone(self.context.views.get(&call).map(Arc::as_ref));
+            self.spared += entry.proof().map_or(0, String::len);
             self.precious.extend(alone.map(|it| (time, call, it)));
             self.unwritten += &line(time, call, entry);
         }
@@ -214,9 +260,14 @@ impl LogWriter {
     fn shed(&mut self, now: Moment) {
         (self.tail, self.opening, self.unwritten) = (None, None, String::new());
         self.noted.handle_lines_lost();
-        let mut used = 0;
-        let newest = std::mem::take(&mut self.precious).into_iter().rev().take_while(|it| {
-            used += line(it.0, it.1, it.2.clone()).len();
+        let (mut used, mut precious) = (0, std::mem::take(&mut self.precious));
+        let length = |it: &(Moment, CallId, LogEntry)| line(it.0, it.1, it.2.clone()).len();
+        // A text is worth more than the proofs of others.
+        if precious.iter().map(length).sum::<usize>() > MAX_UNWRITTEN / 2 {
+            precious = precious.into_iter().map(|it| (it.0, it.1, it.2.without_proof())).collect();
+        }
+        let newest = precious.into_iter().rev().take_while(|it| {
+            used += length(it);
             used <= MAX_UNWRITTEN / 2
         });
         self.make_room(now);
@@ -271,7 +322,7 @@ impl LogWriter {
 
     /// A saved call may move or end with no further view. The log may lack the one that it has.
     fn resume(&mut self, call: CallId, news: &LogNews) -> Option<LogEntry> {
-        if matches!(news, LogNews::Paper(..)) {
+        if matches!(news, LogNews::Paper(..) | LogNews::Earlier(_)) {
             return None;
         }
         let view = self.saved.remove(&call).filter(|_| !matches!(news, LogNews::View { .. }))?;
@@ -364,6 +415,7 @@ impl LogWriter {
         self.tail.iter_mut().try_for_each(OpenLog::sync)?;
         self.opening = None;
         self.precious.clear();
+        self.synced.store(self.taken, Ordering::Relaxed);
         self.noted.handle_lines_synced();
         self.arrears.retain(|file| std::fs::remove_file(file).is_err() && file.exists());
         arrears::keep_spare(&self.home.join(FOLDER));
@@ -384,6 +436,22 @@ impl ToWriter {
             other => matches!(other, Self::Hurry),
         }
     }
+}
+
+/// The number of each call's highest view in the newest file. That file repeats every call that goes on.
+fn last_views(home: &Path) -> BTreeMap<CallId, ViewNumber> {
+    let (mut chains, mut last) = (BTreeMap::<String, Auditor>::new(), BTreeMap::new());
+    for LogLine { call, entry, version, .. } in files::newest_lines(home) {
+        if let LogEntry::Link { link, .. } = entry
+            && let Ok(link) = BASE64.decode(link.as_bytes())
+            && let Ok(view) = chains.entry(call).or_default().follow(version, &link, false)
+        {
+            last.entry(view.call)
+                .and_modify(|it| *it = view.number.max(*it))
+                .or_insert(view.number);
+        }
+    }
+    last
 }
 
 fn line(time: Moment, call: CallId, entry: LogEntry) -> String {

@@ -6,6 +6,7 @@ mod orders;
 mod parting;
 pub(super) mod people;
 mod replies;
+mod retelling;
 mod roll;
 mod state;
 
@@ -41,6 +42,8 @@ pub struct Notes {
     /// What came before there was anybody to tell.
     early: Vec<(Origin, NoteNews)>,
     waiters: Vec<NoteWaiter>,
+    /// When this life began, if it has taken up any saved call.
+    pub(super) resumed_at: Option<Time>,
     /// The alerts of urgent presses that may yet be heard, and until when.
     presses: Vec<(Time, std::sync::Arc<Note>)>,
     /// Those that were told of sooner, because of their cancels.
@@ -82,6 +85,7 @@ impl Session {
         for (origin, news) in std::mem::take(&mut self.notes.early) {
             self.handle_note(cx, origin, news);
         }
+        self.retell_alerts(cx);
         self.review_alert(cx);
         self.review_rolls(cx);
         self.review_disk(cx);

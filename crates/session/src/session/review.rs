@@ -39,7 +39,7 @@ impl Session {
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();
-            self.log.recover_notes(cx.peer);
+            self.log.recover_notes(cx.now, cx.peer);
             if let Some(state) = self.log.review(cx.now) {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }

@@ -41,9 +41,10 @@ impl Session {
             self.calls
                 .insert(saved.call, ShownCall { channel: saved.channel, ..ShownCall::new(stage) });
         }
+        self.notes.resumed_at = (!self.calls.is_empty()).then_some(cx.now);
         // The end of a call that was hung up has been logged.
         let is_over = |id| self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Over);
-        self.log.resume(cx.peer.newest_views().filter(|view| !is_over(view.call())));
+        self.log.resume(cx.peer, cx.peer.newest_views().filter(|view| !is_over(view.call())));
         self.must_ask = matches!(request, ControlRequest::Call { ask: true, .. });
         let resumes = match request {
             ControlRequest::Up => {

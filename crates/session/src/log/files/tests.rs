@@ -67,7 +67,7 @@ fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
         .for_each(|line| OpenLog::open(home.path(), &[]).unwrap().add(&stored(line)).unwrap());
     let (_, path) = numbered(&home.path().join(FOLDER), KIND).unwrap().remove(0);
     let whole = fs::read(&path).unwrap();
-    for length in header(VERSION).len()..whole.len() {
+    for length in ends::header(VERSION, 0).len()..whole.len() {
         fs::write(&path, &whole[..length]).unwrap();
         let as_newest = Reading::of_home(home.path()).unwrap();
         let later = path.with_file_name("00000002.jsonl");
@@ -214,7 +214,8 @@ fn a_turn_that_fails_or_is_cut_short_neither_loses_a_press_nor_doubles_it() {
 fn a_text_outlasts_its_file_and_the_log_says_that_files_have_gone() {
     let home = tempfile::tempdir().unwrap();
     let (device, text) = ("ab".into(), "Gave 10 mg".into());
-    let entry = LogEntry::Text { device, text, note: Default::default(), speaker: None };
+    let entry =
+        LogEntry::Text { device, text, note: Default::default(), speaker: None, proof: None };
     add(home.path(), &stored(&LogLine { entry, ..line(1) }));
     assert!(Reading::of_home(home.path()).unwrap().begins.is_none());
     add_routine_files(home.path(), FILES + 2);
@@ -227,7 +228,7 @@ fn an_export_that_is_cut_anywhere_is_noticed() {
     let lines =
         [2, 3, 3, VERSION].map(|version| LogLine { entry: LogEntry::Ended, version, ..line(1) });
     let (file, mut whole) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
-    export(&lines, 0, &mut whole).unwrap();
+    export(&lines, 0, None, &mut whole).unwrap();
     for length in 0..=whole.len() {
         fs::write(&file, &whole[..length]).unwrap();
         let passes = Reading::of_file(file.path()).is_ok_and(|it| it.damaged.is_empty());
@@ -247,4 +248,40 @@ fn a_copy_is_whole_though_a_line_was_synced_between_two_of_its_files() {
     }
     let Reading { lines, damaged, .. } = Reading::of_folder(copy.path()).unwrap();
     assert_eq!((lines.len(), damaged), (1, vec![]));
+}
+
+#[test]
+fn nor_however_long_after_the_file_it_takes_the_note_of_its_end() {
+    let [home, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    for (number, kind) in [KIND, ends::KIND].into_iter().enumerate() {
+        let mut tail = OpenLog::open(home.path(), &[]).unwrap();
+        tail.add(&stored(&line(number))).and_then(|()| tail.sync()).unwrap();
+        drop(tail);
+        for (_, file) in numbered(&home.path().join(FOLDER), kind).unwrap() {
+            fs::copy(&file, copy.path().join(file.file_name().unwrap())).unwrap();
+        }
+    }
+    let Reading { lines, damaged, .. } = Reading::of_folder(copy.path()).unwrap();
+    assert_eq!((lines.len(), damaged), (1, vec![]));
+    // A copy that is cut short of what it says itself is still missed.
+    let file = File::options().write(true).open(copy.path().join("00000001.jsonl")).unwrap();
+    file.set_len(50_000).unwrap();
+    assert!(Reading::of_folder(copy.path()).unwrap().damaged[0].contains("lost its end"));
+}
+
+#[test]
+fn proofs_push_out_no_text_and_the_newest_texts_keep_theirs() {
+    let home = tempfile::tempdir().unwrap();
+    let text = |number: usize| {
+        let (device, text, proof) = ("ab".into(), number.to_string(), Some("A".repeat(100_000)));
+        let entry = LogEntry::Text { device, text, note: Default::default(), speaker: None, proof };
+        stored(&LogLine { entry, ..line(1) })
+    };
+    (0..200).for_each(|number| add(home.path(), &text(number)));
+    add_routine_files(home.path(), FILES + 1);
+    let lines = Reading::of_home(home.path()).unwrap().lines;
+    let texts = lines.iter().filter(|it| matches!(it.entry, LogEntry::Text { .. }));
+    let signed = Vec::from_iter(texts.map(|it| it.entry.proof().is_some()));
+    let bare = signed.iter().filter(|it| !**it).count();
+    assert!(signed.len() == 200 && signed.is_sorted() && (30..40).contains(&bare), "{signed:?}");
 }

@@ -21,7 +21,11 @@ impl Nets {
         let is_unclear =
             |name| counts[name] > 1 || counts.keys().any(|it| *it != name && resemble(it, name));
         let tagged = firsts.iter().filter(|(_, row)| is_unclear(&*row.call_name));
-        Self(tagged.map(|(origin, row)| ((*origin).into(), tag(&row.call_name, &row.call))).collect())
+        Self(
+            tagged
+                .map(|(origin, row)| ((*origin).into(), tag(&row.call_name, &row.call)))
+                .collect(),
+        )
     }
 
     pub fn label<'a>(&'a self, row: &'a Row) -> &'a str {

@@ -72,7 +72,7 @@ pub fn read(path: &Path) -> Result<Log, Failure> {
 fn of_folder(folder: &Path) -> Result<Log, Failure> {
     let is_home = folder.join("log").is_dir()
         || ["identity", "card"].iter().any(|it| folder.join(it).exists());
-    let Reading { lines, damaged, begins } =
+    let Reading { lines, damaged, begins, .. } =
         if is_home { Reading::of_home(folder)? } else { Reading::of_folder(folder)? };
     if !is_home && lines.is_empty() && damaged.is_empty() {
         return Err(Reason::BadLog.because(format!("{folder:?} holds no log: {HOW}")));

@@ -5,6 +5,7 @@ use muster_node::{Action, Authority, Card, Config, Person, Probe, Random};
 use tempfile::TempDir;
 
 use super::*;
+use crate::log::Provenance;
 use crate::log::files::Reading;
 
 /// A card holder alone in a call, whose log has been told of its first view.
@@ -205,7 +206,13 @@ fn a_folder_that_is_deleted_during_talk_leaves_no_lost_file() {
 
 fn text(id: u32) -> LogEntry {
     let note = Provenance { id: Some(format!("{id:016x}")), ..Provenance::default() };
-    LogEntry::Text { device: "07".into(), text: "Gave 10 mg".into(), note, speaker: None }
+    LogEntry::Text {
+        device: "07".into(),
+        text: "Gave 10 mg".into(),
+        note,
+        speaker: None,
+        proof: None,
+    }
 }
 
 fn texts(home: &Path) -> usize {
@@ -249,7 +256,8 @@ fn a_speaker_who_restarts_at_once_begins_a_new_transmission() {
 fn a_saved_text_that_a_crash_kept_from_the_log_gets_its_row_unless_the_past_was_deleted() {
     let mut desk = Desk::new();
     let held = |desk: &mut Desk, count| {
-        desk.log.send(ToWriter::Held((0..count).map(|id| (desk.call, text(id))).collect()));
+        let call = desk.call;
+        desk.log.send(ToWriter::Held(Box::new((0..count).map(move |id| (call, text(id))))));
     };
     held(&mut desk, 0);
     desk.log.note(Moment::now(), desk.call, LogNews::Entry(text(0)));
@@ -284,4 +292,19 @@ fn what_a_failing_disk_makes_the_log_give_up_is_admitted_and_spares_the_texts() 
     drop(desk);
     assert_eq!(texts(home.path()), 1);
     assert!(entries(home.path()).iter().any(|it| matches!(it, LogEntry::Lost)));
+}
+
+#[test]
+fn the_board_is_to_keep_all_that_has_come_since_the_disk_began_to_fail() {
+    let mut desk = Desk::new();
+    let home = tempfile::tempdir().unwrap();
+    fs::write(home.path().join("log"), "in the way").unwrap();
+    desk.log = LogKeeper::start(home.path()).unwrap();
+    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    let kept_since = |desk: &mut Desk, now| desk.log.progress.review(at(now), true);
+    kept_since(&mut desk, 1_000);
+    eventually(|| matches!(desk.log.review(at(2_000)), Some(Err(_))));
+    assert_eq!([2_000, 3_000].map(|now| kept_since(&mut desk, now)), [at(0); 2]);
+    fs::remove_file(home.path().join("log")).unwrap();
+    eventually(|| kept_since(&mut desk, 4_000) == at(4_000));
 }

@@ -53,6 +53,8 @@ impl Session {
         let was_read = shown.is_some_and(|it| it.is_answered());
         if let Report::Text(text) = &mut report {
             text.again = matches!(news, NoteNews::Recalled(_)) || shown.is_some();
+        } else if let Report::Alert(alert) = &mut report {
+            alert.again = self.may_have_told(cx, note, change);
         }
         self.show_on_map(cx, note, &report);
         if matches!(report, Report::Position { .. }) {
@@ -63,7 +65,8 @@ impl Session {
             // After its cancel, a press would read as a new emergency.
             self.tell_presses(cx, |_, it| (it.origin, it.author) == (origin, note.author));
         }
-        self.log_note(cx, call, note, &report);
+        let seated_in = self.logged_call(cx, call, note.author);
+        self.log.handle_note(cx.peer, seated_in, &news);
         if let (Body::Alert(alert), Change::Came) = (&note.body, change)
             && alert.is_pressed
             && note.author != self.device
@@ -82,32 +85,14 @@ impl Session {
         self.audience.announce(report);
     }
 
-    fn log_note(&mut self, cx: &Context, call: CallId, note: &Note, report: &Report) {
-        let seated_in = self.logged_call_of(cx, call, note);
-        self.log.handle_note(cx.peer, seated_in, note, report);
-    }
-
     /// The press that has raised this `alert` is logged at once, since no frame of it may ever go out.
     pub(in crate::session) fn log_own_press(&mut self, cx: &Context, call: CallId, alert: &Note) {
-        let seated_in = self.logged_call_of(cx, call, alert);
-        self.log.handle_urgent(seated_in, self.device, None);
+        self.log_press(cx, call, alert, false);
     }
 
-    /// Like talk, a note is logged in the call that seats its author.
-    fn logged_call_of(&mut self, cx: &Context, call: CallId, note: &Note) -> CallId {
-        let seated_in = self.logged_call(cx, call, note.author);
-        let is_seated =
-            self.view_of(call, &note.author).is_some_and(|it| it.seat(&note.author).is_some());
-        let title = self.calls.get(&call).map(|it| it.title()).or(cx
-            .peer
-            .board()
-            .title(note.origin)
-            .map(|it| it.1.as_str()));
-        if let Some(title) = title.map(crate::log::call_name).filter(|_| !is_seated) {
-            let label = self.somebody(note.origin, &note.author, Some(&note.name)).name;
-            self.log.introduce_author(seated_in, title, note, label != note.name.as_str());
-        }
-        seated_in
+    fn log_press(&mut self, cx: &Context, call: CallId, alert: &Note, is_late: bool) {
+        let seated_in = self.logged_call(cx, call, alert.author);
+        self.log.handle_press(cx.peer, seated_in, alert, is_late);
     }
 
     /// Tells of each urgent press of which only the alert has come. Gives when the next is due.
@@ -126,7 +111,7 @@ impl Session {
                     self.somebody(note.origin, &note.author, Some(&note.name));
                 let report =
                     Report::Urgent { name, device, subject, late: true, call: call.to_string() };
-                self.log_note(cx, call, &note, &report);
+                self.log_press(cx, call, &note, true);
                 self.audience.announce(report);
                 self.notes.told_presses.push((until, note));
             }
@@ -166,6 +151,7 @@ impl Session {
     pub(super) fn report_of(&self, call: CallId, note: &Note, change: Change) -> Option<Report> {
         let who = self.somebody(note.origin, &note.author, Some(&note.name));
         let (id, time, call) = (note.id().to_string(), time_of(note), call.to_string());
+        let again = false;
         let (at, by) = match change {
             Change::Came => (0, None),
             Change::Answered(by, name) => (1, Some(self.somebody(note.origin, &by, Some(name)))),
@@ -176,15 +162,24 @@ impl Session {
                 let position = alert.position;
                 let state =
                     [AlertChange::Raised, AlertChange::Acknowledged, AlertChange::Cancelled][at];
-                Report::Alert(StandingReport { who, state, by, id, time, position, call })
+                Report::Alert(StandingReport { who, state, by, id, time, position, call, again })
             }
             Body::RollCall => {
                 let state =
                     [RollCallChange::Called, RollCallChange::Answered, RollCallChange::Ended][at];
-                Report::RollCall(StandingReport { who, state, by, id, time, position: None, call })
+                Report::RollCall(StandingReport {
+                    who,
+                    state,
+                    by,
+                    id,
+                    time,
+                    position: None,
+                    call,
+                    again,
+                })
             }
             Body::Text(text) => {
-                Report::Text(TextReport { text: text.clone(), who, id, time, call, again: false })
+                Report::Text(TextReport { text: text.clone(), who, id, time, call, again })
             }
             &Body::Missed { times, seconds } if note.author != self.device => {
                 Report::MissedTalk { talk: MissedTalk { who, times, seconds, id, time }, call }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::{SignedDuration, Timestamp};
 
 use super::{AT_ONCE, Entry, Happening, Sighting, Timing, shifted, within};
+use crate::log::once::Cancels;
 use crate::report::AlertChange;
 use crate::session::URGENT_LIMIT;
 
@@ -74,10 +75,18 @@ pub fn name_presses(presses: &mut [Entry], alerts: &[Entry]) {
     }
 }
 
-/// Gives the cancel of an alert the id of that which replaced it. Whoever missed the second alert has
-/// logged its cancel for the first.
+/// Gives each cancel the id of the last raising that it has ended. Where no log says which that was,
+/// as none from before 0.7.0 does, it is the one that has replaced the cancelled one in another log.
 pub fn name_cancels(copies: &mut [Entry]) {
-    name_covered_cancels(copies);
+    let cancels = Cancels::of(copies.iter().map(|it| &it.row.note));
+    for it in copies.iter_mut().filter(|it| it.row.state == Some(AlertChange::Cancelled)) {
+        if let Some(last) = it.row.note.id.as_ref().and_then(|id| cancels.last(id)) {
+            it.row.note.id = Some(last.clone());
+            it.id = it.row.note.key(it.row.state);
+            // It may be from before that alert came, which must not then seem to stand.
+            it.timing = it.timing.max(Timing::Late);
+        }
+    }
     let cancel = |it: &Entry| it.row.note.key(Some(AlertChange::Cancelled));
     let cancels = copies.iter().filter(|it| it.row.state == Some(AlertChange::Cancelled));
     let logged = BTreeSet::from_iter(cancels.map(|it| (it.logs.clone(), cancel(it))));
@@ -86,7 +95,8 @@ pub fn name_cancels(copies: &mut [Entry]) {
     for it in copies.iter_mut().filter(|it| it.id.is_some()) {
         if it.row.state == Some(AlertChange::Cancelled) {
             cancelled.insert(it.id.clone());
-            it.id = replaced.get(&it.id).unwrap_or(&it.id).clone();
+            let guess = replaced.get(&it.id).filter(|_| it.row.note.last.is_none());
+            it.id = guess.unwrap_or(&it.id).clone();
         } else if it.row.state == Some(AlertChange::Raised)
             && let Some(before) = last.insert(it.logs.clone(), cancel(it))
             && !cancelled.contains(&before)
@@ -96,23 +106,6 @@ pub fn name_cancels(copies: &mut [Entry]) {
         {
             replaced.values_mut().filter(|by| **by == before).for_each(|by| *by = cancel(it));
             replaced.insert(before, cancel(it));
-        }
-    }
-}
-
-/// The same where a cancel says which alerts it covers. The latest of a chain covers most.
-fn name_covered_cancels(copies: &mut [Entry]) {
-    let mut notes = Vec::from_iter(copies.iter().map(|it| &it.row.note));
-    notes.sort_by_key(|it| it.covers.len());
-    let covered =
-        notes.into_iter().flat_map(|it| it.covers.iter().map(|id| (id.clone(), it.id.clone())));
-    let covered = BTreeMap::from_iter(covered);
-    for it in copies.iter_mut().filter(|it| it.row.state == Some(AlertChange::Cancelled)) {
-        if let Some(last) = it.row.note.id.as_ref().and_then(|id| covered.get(id)) {
-            it.row.note.id.clone_from(last);
-            it.id = it.row.note.key(it.row.state);
-            // It may be from before that alert came, which must not then seem to stand.
-            it.timing = it.timing.max(Timing::Late);
         }
     }
 }
