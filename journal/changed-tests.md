@@ -1076,3 +1076,11 @@ Two browser tests in `web/tests/drafts.test.js` demanded what was wrong. Not yet
 
 `an_old_fix_is_dated_and_said_to_be_old` demanded that an alert's `start` go back 20 minutes, [which kept its marker fresh](bugs/old-fix-stayed-fresh.md). It now demands one minute, as exactly.
 It also demands the fix's own time for a young alert, and for a person together with `stale`. Not yet judged by anybody else.
+
+## The log of version 5
+
+Not yet judged by anybody else.
+
+- `a_file_that_is_lost_from_an_earlier_release_s_log_is_noticed` let the oldest file go from a log of three. Now that must fail with 50, and only a full log may lack it. That is stricter.
+- `one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert` and `one_of_many_who_hangs_up_straight_after_a_jump_has_every_step` have lost their marks, and demand what they did. The second's case on a shared radio is new, and marked.
+- `a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed` still cuts at every byte after the header, which is now longer.

@@ -491,7 +491,9 @@ fn a_file_that_is_lost_from_an_earlier_release_s_log_is_noticed() {
     assert_eq!(ann.run(&["log"]).exit(), 0);
     fs::remove_file(file(2)).unwrap();
     assert!(ann.run(&["log"]).fails(50, "bad_log").contains("00000002.jsonl"));
-    // The oldest may go.
+    // The oldest may go, but only from a log that is full.
     fs::remove_file(file(1)).unwrap();
+    assert!(ann.run(&["log"]).fails(50, "bad_log").contains("00000002.jsonl"));
+    (4..=18).for_each(|number| _ = fs::copy(file(3), file(number)).unwrap());
     assert_eq!(ann.run(&["log"]).exit(), 0);
 }
