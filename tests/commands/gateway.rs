@@ -45,16 +45,21 @@ impl Rig {
     }
 
     fn start_at(address: String) -> Self {
+        Self::start_with(address, &[])
+    }
+
+    fn start_with(address: String, options: &[&str]) -> Self {
         let mut command = Command::new("rigctld");
         let port = address.rsplit(':').next().unwrap();
         command
             .args(["-m", "1", "-P", "RIG", "-D", "RIG", "-T", "127.0.0.1", "-t", port])
+            .args(options)
             .stderr(Stdio::null());
         let daemon = Process::adopt(command.spawn().expect("libhamlib-utils is installed"));
         // A child of another test may hold the listener that chose the port, until it has started.
         let stream = eventually(|| {
             let mut stream = TcpStream::connect(&address).ok()?;
-            stream.write_all(b"t\n").ok()?;
+            stream.write_all(b"\\chk_vfo\n").ok()?;
             BufReader::new(&stream).lines().next()?.ok()?;
             Some(stream)
         });
@@ -233,6 +238,19 @@ fn a_lost_rig_is_reported_and_found_again_and_endless_talk_times_out() {
     rig.until(false);
     thread::sleep(Duration::from_secs(2));
     assert!(!rig.is_keyed() && (50..=200).contains(&gateway.sounds().len()));
+}
+
+#[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
+fn a_rigctld_that_wants_a_vfo_in_each_order_is_keyed_and_let_go() {
+    let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let rig = Rig::start_with(address.to_string(), &["--vfo"]);
+    let (_anns, ticket) = endless_talk(&ann);
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    eventually(|| (rig.ask("t currVFO") != "0").then_some(()));
+    gateway.process.signal(Signal::SIGTERM);
+    eventually(|| (rig.ask("t currVFO") == "0").then_some(()));
 }
 
 /// The dummy's squelch is open at every other look.

@@ -71,9 +71,16 @@ pub enum SquelchSource {
 }
 
 pub enum Connection {
-    /// With the command that keys it.
-    Rigctld(BufReader<TcpStream>, &'static str),
+    Rigctld(Rigctld),
     Serial(SerialPort, Pins),
+}
+
+pub struct Rigctld {
+    stream: BufReader<TcpStream>,
+    /// What follows the name of each order. With `--vfo` it must name one, or `rigctld` waits for more.
+    vfo: &'static str,
+    /// The state of the key that sends.
+    down: &'static str,
 }
 
 impl Line {
@@ -93,9 +100,14 @@ impl Line {
                 // Or the system would go on repeating an order on a connection that we have given up.
                 SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
                 let mut stream = BufReader::new(stream);
+                let vfo = if wants_vfo(&mut stream)? { " currVFO" } else { "" };
                 // To a CM108's key, the order for the data input means to let go.
                 let is_data = *input == Input::Data && has_two_inputs(&mut stream)?;
-                Ok(Connection::Rigctld(stream, if is_data { "T 3" } else { "T 1" }))
+                Ok(Connection::Rigctld(Rigctld {
+                    stream,
+                    vfo,
+                    down: if is_data { " 3" } else { " 1" },
+                }))
             }
         }
     }
@@ -104,7 +116,7 @@ impl Line {
     pub fn is_squelch_open(&self, connection: &mut Connection) -> io::Result<Option<bool>> {
         let is_on = match (self.squelch, connection) {
             (SquelchSource::Sound, _) => return Ok(None),
-            (_, Connection::Rigctld(stream, _)) => ask(stream, "\\get_dcd", &["0", "1"])? == "1",
+            (_, Connection::Rigctld(rig)) => rig.ask("\\get_dcd", "", &["0", "1"])? == "1",
             (SquelchSource::Cts, Connection::Serial(port, _)) => port.read_cts()?,
             (SquelchSource::Dsr, Connection::Serial(port, _)) => port.read_dsr()?,
             (_, Connection::Serial(port, _)) => port.read_cd()?,
@@ -116,14 +128,14 @@ impl Line {
 impl Connection {
     /// Whether the key is down, unless it is of a kind that cannot be read.
     pub fn key(&mut self) -> io::Result<Option<bool>> {
-        let Self::Rigctld(stream, _) = self else { return Ok(None) };
-        Ok(ask(stream, "t", &KEY_STATES)?.parse().ok().map(|state: u8| state != 0))
+        let Self::Rigctld(rig) = self else { return Ok(None) };
+        Ok(rig.ask("t", "", &KEY_STATES)?.parse().ok().map(|state: u8| state != 0))
     }
 
     pub fn set_key(&mut self, is_down: bool) -> io::Result<()> {
         match self {
-            Self::Rigctld(stream, press) => {
-                ask(stream, if is_down { press } else { "T 0" }, &["RPRT 0"]).map(drop)
+            Self::Rigctld(rig) => {
+                rig.ask("T", if is_down { rig.down } else { " 0" }, &["RPRT 0"]).map(drop)
             }
             // Opening a port raises both lines, and many cables key on either.
             Self::Serial(port, Pins { key, is_other_raised }) => {
@@ -137,6 +149,18 @@ impl Connection {
     }
 }
 
+impl Rigctld {
+    /// Gives the answer, if it is one of the `good` ones.
+    fn ask(&mut self, name: &str, value: &str, good: &[&str]) -> io::Result<String> {
+        let command = format!("{name}{}{value}", self.vfo);
+        self.stream.get_mut().write_all(format!("{command}\n").as_bytes())?;
+        match answer(&mut self.stream)? {
+            answer if good.contains(&&*answer) => Ok(answer),
+            answer => Err(io::Error::other(format!("it answers {command} with {answer:.80?}"))),
+        }
+    }
+}
+
 impl fmt::Display for Port {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
@@ -146,10 +170,14 @@ impl fmt::Display for Port {
     }
 }
 
-/// `rigctld` describes its key only to a client that has asked the first question.
-fn has_two_inputs(stream: &mut BufReader<TcpStream>) -> io::Result<bool> {
+/// Hamlib 3 puts a word before the digit.
+fn wants_vfo(stream: &mut BufReader<TcpStream>) -> io::Result<bool> {
     stream.get_mut().write_all(b"\\chk_vfo\n")?;
-    answer(stream)?;
+    Ok(["1", "CHKVFO 1"].contains(&&*answer(stream)?))
+}
+
+/// `rigctld` describes its key only to a client that has asked [`wants_vfo`].
+fn has_two_inputs(stream: &mut BufReader<TcpStream>) -> io::Result<bool> {
     stream.get_mut().write_all(b"+\\dump_state\n")?;
     let mut has_two = false;
     for _ in 0..MOST_LINES {
@@ -159,15 +187,6 @@ fn has_two_inputs(stream: &mut BufReader<TcpStream>) -> io::Result<bool> {
         }
     }
     Err(io::Error::other("it does not answer as rigctld does"))
-}
-
-/// Gives the answer, if it is one of the `good` ones.
-fn ask(stream: &mut BufReader<TcpStream>, command: &str, good: &[&str]) -> io::Result<String> {
-    stream.get_mut().write_all(format!("{command}\n").as_bytes())?;
-    match answer(stream)? {
-        answer if good.contains(&&*answer) => Ok(answer),
-        answer => Err(io::Error::other(format!("it answers {command} with {answer:.80?}"))),
-    }
 }
 
 fn answer(stream: &mut BufReader<TcpStream>) -> io::Result<String> {
