@@ -10,6 +10,7 @@ mod damage;
 mod decisions;
 mod gateway;
 mod handover;
+mod handset_name;
 mod ics309;
 mod levels;
 mod log;

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 
-use mdns_sd::{IfKind, ServiceDaemon, ServiceInfo};
+use mdns_sd::{IfKind, IfPredicate, ServiceDaemon, ServiceInfo};
 
 /// The library answers for a host only if that offers a service.
 const SERVICE: &str = "_muster-laptop._tcp.local.";
@@ -20,10 +20,13 @@ impl Announcement {
                 daemon.0.disable_interface(IfKind::All)?;
                 daemon.0.enable_interface(bound)?;
             }
-            // A browser can make no use of a link-local address, which is all that most LANs have of IPv6.
-            if bound.is_unspecified() {
-                daemon.0.disable_interface(IfKind::IPv6)?;
-            }
+            // A browser can make no use of an IPv6 address that is link-local.
+            let is_useless = move |ip| match ip {
+                IpAddr::V6(ip) => ip.is_unicast_link_local() || bound.is_ipv4(),
+                IpAddr::V4(_) => false,
+            };
+            let useless = IfPredicate::new(move |interface| is_useless(interface.ip()));
+            daemon.0.disable_interface(IfKind::Predicate(useless))?;
             let (label, host) = (name.trim_end_matches(".local"), format!("{name}."));
             let mut service =
                 ServiceInfo::new(SERVICE, label, &host, (), 0, None)?.enable_addr_auto();

@@ -6,7 +6,7 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -23,17 +23,25 @@ use rustls::{ServerConfig, ServerConnection, StreamOwned};
 /// A server's certificate is good for this long either side of its making, since clocks in the field
 /// are often wrong. iOS takes none that lasts over 825 days.
 const LEEWAY: Duration = Duration::from_secs(400 * 24 * 3_600);
+/// It is made again once the clock is this far from its making, either way. The clock may have been
+/// wrong then.
+const RENEW_AFTER: Duration = Duration::from_secs(24 * 3_600);
 
 /// The authority, with the key of its intermediate.
+#[derive(Clone)]
 pub struct Root {
     name: String,
-    key: KeyPair,
+    key: Arc<KeyPair>,
     certificate: Vec<u8>,
     intermediate: Vec<u8>,
 }
 
 /// What a server needs to prove that it has the root's name.
-pub struct Tls(Arc<ServerConfig>);
+pub struct Tls {
+    root: Root,
+    /// With what the clock read at its making.
+    config: Mutex<(Arc<ServerConfig>, SystemTime)>,
+}
 
 impl Root {
     /// Makes one, for a name of its own under `.local`.
@@ -44,7 +52,8 @@ impl Root {
             let certificate = root(&name).self_signed(&root_key)?.der().to_vec();
             let signed =
                 intermediate(&name).signed_by(&key, &Issuer::new(root(&name), root_key))?;
-            Ok(Self { name: name.clone(), key, certificate, intermediate: signed.der().to_vec() })
+            let (key, intermediate) = (key.into(), signed.der().to_vec());
+            Ok(Self { name: name.clone(), key, certificate, intermediate })
         };
         make().map_err(io::Error::other::<rcgen::Error>)
     }
@@ -53,7 +62,7 @@ impl Root {
     pub fn parse(text: &str) -> Option<Self> {
         let [name, key, root, signed] = Vec::from_iter(text.lines())[..] else { return None };
         let [key, root, signed] = [key, root, signed].map(|it| BASE64.decode(it.as_bytes()).ok());
-        let (name, key) = (name.into(), key?.try_into().ok()?);
+        let (name, key) = (name.into(), Arc::new(key?.try_into().ok()?));
         Some(Self { name, key, certificate: root?, intermediate: signed? })
     }
 
@@ -81,18 +90,21 @@ impl Root {
 
     /// Makes a key and a certificate for a server.
     pub fn tls(&self) -> io::Result<Tls> {
-        self.tls_for(&self.name)
+        self.tls_for(&self.name, SystemTime::now())
     }
 
-    fn tls_for(&self, name: &str) -> io::Result<Tls> {
+    fn tls_for(&self, name: &str, now: SystemTime) -> io::Result<Tls> {
+        Ok(Tls { root: self.clone(), config: Mutex::new((self.config(name, now)?, now)) })
+    }
+
+    fn config(&self, name: &str, now: SystemTime) -> io::Result<Arc<ServerConfig>> {
         let mut server = CertificateParams::new([name.to_owned()]).map_err(io::Error::other)?;
         server.distinguished_name.push(DnType::CommonName, name);
         server.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         server.use_authority_key_identifier_extension = true;
-        let now = SystemTime::now();
         (server.not_before, server.not_after) = ((now - LEEWAY).into(), (now + LEEWAY).into());
         let key = KeyPair::generate().map_err(io::Error::other)?;
-        let signed = server.signed_by(&key, &Issuer::new(intermediate(&self.name), &self.key));
+        let signed = server.signed_by(&key, &Issuer::new(intermediate(&self.name), &*self.key));
         let chain =
             vec![signed.map_err(io::Error::other)?.der().clone(), self.intermediate.clone().into()];
         let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
@@ -100,17 +112,20 @@ impl Root {
             .with_safe_default_protocol_versions();
         let config =
             config.map_err(io::Error::other)?.with_no_client_auth().with_single_cert(chain, key);
-        Ok(Tls(Arc::new(config.map_err(io::Error::other)?)))
+        Ok(Arc::new(config.map_err(io::Error::other)?))
     }
 }
 
 impl Tls {
     /// The handshake takes place in the first read.
     pub fn accept(&self, stream: TcpStream) -> io::Result<impl io::Read + io::Write + use<>> {
-        Ok(StreamOwned::new(
-            ServerConnection::new(self.0.clone()).map_err(io::Error::other)?,
-            stream,
-        ))
+        let mut held = self.config.lock().unwrap_or_else(PoisonError::into_inner);
+        let now = SystemTime::now();
+        if now.duration_since(held.1).unwrap_or_else(|back| back.duration()) > RENEW_AFTER {
+            *held = (self.root.config(&self.root.name, now)?, now);
+        }
+        let connection = ServerConnection::new(held.0.clone()).map_err(io::Error::other)?;
+        Ok(StreamOwned::new(connection, stream))
     }
 }
 
@@ -147,10 +162,11 @@ mod tests {
 
     use super::*;
 
-    /// Whether a client that trusts `root` talks to a server with its certificate for `name`.
-    fn is_believed(root: &Root, name: &str) -> bool {
+    /// Whether a client that trusts `root` talks to a server with its certificate for `name`, if
+    /// the server's clock read `started` as it started.
+    fn is_believed(root: &Root, name: &str, started: SystemTime) -> bool {
         let (listener, tls) =
-            (TcpListener::bind("127.0.0.1:0").unwrap(), root.tls_for(name).unwrap());
+            (TcpListener::bind("127.0.0.1:0").unwrap(), root.tls_for(name, started).unwrap());
         let mut trusted = RootCertStore::empty();
         trusted.add(root.certificate().to_vec().into()).unwrap();
         // As Chrome does on Android.
@@ -172,6 +188,15 @@ mod tests {
             Root::parse(&Root::new(&mut Random::from_seed([1; 32])).unwrap().text()).unwrap();
         let names =
             [root.name(), "bank.example", "muster-00000000.local", "192.168.1.1", "fd00::1"];
-        assert_eq!(names.map(|name| is_believed(&root, name)), [true, false, false, false, false]);
+        let believed = names.map(|name| is_believed(&root, name, SystemTime::now()));
+        assert_eq!(believed, [true, false, false, false, false]);
+    }
+
+    #[test]
+    fn a_server_that_started_with_a_wrong_clock_is_believed_once_that_is_right() {
+        let root = Root::new(&mut Random::from_seed([1; 32])).unwrap();
+        for started in [SystemTime::UNIX_EPOCH, SystemTime::now() + 9 * LEEWAY] {
+            assert!(is_believed(&root, root.name(), started));
+        }
     }
 }
