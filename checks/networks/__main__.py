@@ -15,6 +15,8 @@ import forgeries
 import hazards
 import judges
 import radio
+import wandering
+import ways
 from running import Story, parse, play_isolated, played_inside
 from verdict import EVERYWHERE, judge
 
@@ -22,9 +24,16 @@ from verdict import EVERYWHERE, judge
 SHARING: list[Story] = [
     carrying.no_carrier,
     hazards.into_range,
+    wandering.wandering,
     finding.mesh,
     finding.introductions,
     carrying.carriers,
+    ways.thrift,
+    ways.way_out_ipv4,
+    ways.way_out_ipv6,
+    ways.dead_flow,
+    ways.carrier_at_the_base,
+    ways.route_taken,
     radio.groups,
     radio.sites,
     hazards.many_interfaces,

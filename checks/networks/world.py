@@ -68,6 +68,8 @@ class World:
         """`legs` gives its address on each switch. A NAT's outside is the first."""
         self._add(name)
         self.set(name, "ipv4/ip_forward", 1)
+        if any(":" in address for address in legs.values()):
+            self.set(name, "ipv6/conf/all/forwarding", 1)
         for n, (switch, address) in enumerate(legs.items()):
             self.plug(name, switch, address, card=f"eth{n}")
         if nat:

@@ -20,7 +20,7 @@ const MAX_SOCKETS: usize = 512;
 const TOO_MANY: i32 = if cfg!(windows) { 10_024 } else { 24 };
 
 /// Where a datagram leaves from. Interface 0 is whichever its route takes.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SendFrom {
     pub ip: IpAddr,
     pub interface: u32,
@@ -105,6 +105,17 @@ impl<S> Groups<S> {
 /// The byte of an IP header by which Wi-Fi and routers put voice first: Expedited Forwarding.
 pub fn traffic_class(datagram: &Transmit) -> u8 {
     if datagram.is_voice() { 46 << 2 } else { 0 }
+}
+
+/// Marks what `socket` sends from now on. Windows leaves marks to its administrator's policy.
+pub fn set_traffic_class(socket: &Socket, is_ipv4: bool, class: u8) {
+    let _ = match is_ipv4 {
+        true => socket.set_tos_v4(class.into()),
+        #[cfg(unix)]
+        false => socket.set_tclass_v6(class.into()),
+        #[cfg(windows)]
+        false => Ok(()),
+    };
 }
 
 fn join(group: SocketAddr, source: &SendFrom) -> io::Result<Socket> {

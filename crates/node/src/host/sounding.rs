@@ -49,7 +49,7 @@ pub fn look_around(bound: IpAddr) -> io::Result<Vec<SocketAddr>> {
     let _lan =
         Lan::open(Arc::new(System), &interfaces(bound), None, move |all| drop(sender.send(all)))?;
     std::thread::sleep(LOOK_FOR);
-    Ok(found.try_iter().last().unwrap_or_default())
+    Ok(found.try_iter().last().into_iter().flatten().flat_map(|it| it.best).collect())
 }
 
 /// Hails each address from a port of its own on `from`, for two seconds at most. Whoever replies

@@ -23,7 +23,7 @@ use muster_org::{Card, Channel, Notice, Notices, Secret};
 
 use self::apart::Apart;
 use self::carriage::Carriage;
-use self::client::Client;
+use self::client::{Client, Reason};
 use self::directory::Directory;
 use self::session::{Envelope, ListingTag, Lookup};
 use super::{Action, Peer, RingState, ringing};
@@ -32,6 +32,8 @@ use crate::ViewNumber;
 /// How many of those who ask us are asked in turn. With that it does not matter which of two
 /// devices was given the other's address.
 const ASKED_BACK: usize = 2;
+/// The most addresses of carriers that are taken from the LAN.
+const NEARBY: usize = 8;
 /// How soon an introducer is asked again that has named people in another call.
 const SECOND_LOOK: Duration = ms(2_500);
 
@@ -48,6 +50,8 @@ pub(super) struct Introducing {
     links: Links,
     directory: Directory,
     clients: Vec<Client>,
+    /// The carriers that the LAN shows.
+    nearby: Vec<SocketAddr>,
     /// Numbers the requests of all sessions, since a repeated answer brings the same key again.
     requests: u64,
     /// The same for parcels.
@@ -81,6 +85,7 @@ impl Introducing {
             links,
             directory,
             clients,
+            nearby: Vec::new(),
             requests,
             parcels,
             carriage,
@@ -93,7 +98,7 @@ impl Introducing {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.clients.iter().map(Client::due).chain(self.links.poll_timeout()).min()
+        self.active().map(Client::due).chain(self.links.poll_timeout()).min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -102,24 +107,81 @@ impl Introducing {
 
     /// Whether the device at `address` is answering, which keeps the way to it open.
     pub fn is_in_touch_with(&self, address: SocketAddr) -> bool {
-        self.clients.iter().any(|client| client.address == address && client.is_answered())
+        let is_served = |it: &Client| it.is_answered() || self.stands_by(it);
+        self.clients.iter().any(|client| client.address == address && is_served(client))
     }
 
     /// Asks at `address` from now on, and at once.
     pub fn consult(&mut self, address: SocketAddr) {
         self.clients.retain(|client| client.address != address);
-        self.clients.push(Client::new(address, true));
+        self.clients.push(Client::new(address, Reason::Chosen));
     }
 
     /// Starts afresh with every introducer, since each knows us by an address.
     pub fn handle_move(&mut self) {
-        self.clients.iter_mut().for_each(|it| *it = Client::new(it.address, it.is_chosen));
+        self.clients.iter_mut().for_each(Client::start_afresh);
+    }
+
+    /// Takes the carriers that the LAN shows. Anybody can say goodbye for one, so one that has answered
+    /// stays until it is lost.
+    pub fn set_nearby(&mut self, carriers: &[SocketAddr]) {
+        self.clients.retain(|it| {
+            it.reason != Reason::Nearby || it.device.is_some() || carriers.contains(&it.address)
+        });
+        for address in carriers {
+            let room = self.count(Reason::Nearby) < NEARBY;
+            match self.clients.iter_mut().find(|client| client.address == *address) {
+                Some(client) if client.reason == Reason::AskedBack => {
+                    client.reason = Reason::Nearby
+                }
+                None if room => self.clients.push(Client::new(*address, Reason::Nearby)),
+                _ => {}
+            }
+        }
+        self.nearby = carriers.to_vec();
+    }
+
+    /// The silent ones that the device depends on.
+    pub fn awaited(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let has_none = self.has_none();
+        let silent = self.active().filter(move |it| it.is_silent(now) && it.is_vital(has_none));
+        silent.map(|client| client.address)
+    }
+
+    pub fn handle_reached(&mut self, now: Time, address: SocketAddr) {
+        let there = self.clients.iter_mut().filter(|it| it.address == address && it.is_silent(now));
+        there.for_each(|client| client.ask_within(now, Duration::ZERO));
+    }
+
+    pub fn handle_hail_reply(&mut self, now: Time, from: SocketAddr) {
+        let there = self.clients.iter_mut().filter(|client| client.address == from);
+        there.for_each(|client| client.handle_hail_reply(now));
+    }
+
+    /// Whether no introducer works, other than those who only ask us.
+    fn has_none(&self) -> bool {
+        !self.clients.iter().any(|it| it.reason != Reason::AskedBack && it.is_working())
+    }
+
+    /// An introducer keeps one session for each device. So of two addresses that lead to the same one,
+    /// the second waits until the first fails.
+    fn stands_by(&self, client: &Client) -> bool {
+        let serves = |other: &Client| other.device == client.device && other.is_working();
+        client.device.is_some() && !client.is_answered() && self.clients.iter().any(serves)
+    }
+
+    fn active(&self) -> impl Iterator<Item = &Client> {
+        self.clients.iter().filter(|client| !self.stands_by(client))
+    }
+
+    fn count(&self, reason: Reason) -> usize {
+        self.clients.iter().filter(|client| client.reason == reason).count()
     }
 
     fn ask_back(&mut self, address: SocketAddr) {
-        let room = self.clients.iter().filter(|client| !client.is_chosen).count() < ASKED_BACK;
+        let room = self.count(Reason::AskedBack) < ASKED_BACK;
         if room && self.clients.iter().all(|client| client.address != address) {
-            self.clients.push(Client::new(address, false));
+            self.clients.push(Client::new(address, Reason::AskedBack));
         }
     }
 
@@ -207,7 +269,7 @@ impl Peer {
         }
         let (card, notices) = (&it.card, &self.notices);
         let notice = if let Some(client) = it.clients.iter_mut().find(|it| it.awaits(&envelope)) {
-            let was_away = client.is_returning();
+            let (was_away, was_answered) = (client.is_returning(), client.is_answered());
             let Some(notice) = client.handle_reply(now, &envelope, card, notices, &mut it.random)
             else {
                 return false;
@@ -216,9 +278,15 @@ impl Peer {
                 it.carriage.prefer(now, client.address);
             }
             self.upkeep.unsaved |=
-                client.is_chosen && self.neighbours.add_introducer(client.address);
+                client.reason == Reason::Chosen && self.neighbours.add_introducer(client.address);
             if it.apart.handle_sightings(now, &client.apart) {
                 client.ask_within(now, SECOND_LOOK);
+            }
+            if !was_answered {
+                // The introducer has just ended any session that we had at another of its addresses.
+                let (address, device) = (client.address, client.device);
+                let twins = it.clients.iter_mut().filter(|it| it.device == device);
+                twins.filter(|it| it.address != address).for_each(Client::start_afresh);
             }
             let named = || it.clients.iter().flat_map(|client| &client.apart);
             it.apart.retain(|tag| named().any(|sighting| sighting.channel == *tag));
@@ -269,17 +337,23 @@ impl Peer {
 
         let (typed, kept) = (self.neighbours.typed(), self.neighbours.introducers());
         let before = it.clients.len();
-        it.clients.retain(|client| match client.is_chosen {
+        it.clients.retain(|client| match client.reason {
             _ if client.is_revoked(&self.notices) => false,
-            true => typed.contains(&client.address) || kept.contains(&client.address),
-            false => !client.is_lost(now),
+            Reason::Chosen => typed.contains(&client.address) || kept.contains(&client.address),
+            Reason::Nearby if it.nearby.contains(&client.address) => true,
+            Reason::Nearby | Reason::AskedBack => !client.is_lost(now),
         });
         it.stirred |= it.clients.len() < before;
-        for client in it.clients.iter_mut().filter(|client| client.due() <= now) {
+        let due = Vec::from_iter(it.active().filter(|it| it.due() <= now).map(|it| it.address));
+        let has_none = it.has_none();
+        for client in it.clients.iter_mut().filter(|client| due.contains(&client.address)) {
             (it.requests, it.stirred) = (it.requests + 1, true);
             let request =
                 client.ask(now, it.requests, &it.question, &it.card, &self.notices, &mut it.random);
             self.actions.extend(request.map(Action::Send));
+            if client.is_vital(has_none) {
+                client.keep_trying(now);
+            }
             if client.needs_knock(now) {
                 it.links.knock(now, it.gate, client.address, &[]);
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use muster_base::{CallId, DeviceId, Time};
 use muster_link::{Hail, Hails, Mismatches};
 use muster_membership::{Neighbours, Route};
+use muster_net::Alias;
 
 use super::other_versions::OtherVersions;
 use super::{Action, Peer};
@@ -32,6 +33,15 @@ pub(super) struct Upkeep {
     pub ways_in: Vec<SocketAddr>,
 }
 
+/// The addresses that do not answer a peer, the most important first. A host may know another way there.
+#[derive(Debug, Default)]
+pub struct Unanswered {
+    /// Introducers and members who owe a reply.
+    pub awaited: Vec<SocketAddr>,
+    /// Where a call that has no company has knocked. Whoever is there may just be in another call.
+    pub knocked: Vec<SocketAddr>,
+}
+
 impl Peer {
     /// Where other devices may be.
     pub fn neighbours(&self) -> &Neighbours {
@@ -48,6 +58,35 @@ impl Peer {
     pub fn set_nearby(&mut self, nearby: Vec<SocketAddr>) {
         self.neighbours.set_nearby(nearby);
         self.share_neighbours();
+    }
+
+    /// Says which of those are carriers. They are asked for introductions for as long as they are
+    /// named here, since a router may not turn its own people's packets back to a forwarded port.
+    pub fn set_nearby_carriers(&mut self, mut carriers: Vec<SocketAddr>) {
+        carriers.retain(|at| !self.addresses.contains(at));
+        self.introducing.iter_mut().for_each(|it| it.set_nearby(&carriers));
+    }
+
+    /// Who does not answer. It is empty while all is well, and asking changes nothing.
+    pub fn unanswered(&mut self, now: Time) -> Unanswered {
+        let awaited = self.introducing.iter().flat_map(|it| it.awaited(now)).collect();
+        let mut all = Unanswered { awaited, knocked: Vec::new() };
+        for links in self.calls.branches_mut().map(|it| &mut it.links).chain(self.ringing.links()) {
+            all.awaited.extend(links.awaited(now));
+            all.knocked.extend(links.knocked_in_vain(now));
+        }
+        for addresses in [&mut all.awaited, &mut all.knocked] {
+            addresses.retain(|address| Alias::at(*address).is_none());
+        }
+        all
+    }
+
+    /// Says that a way has opened to one of the [`Self::unanswered`], so that it is tried at once.
+    pub fn handle_reached(&mut self, now: Time, address: SocketAddr) {
+        self.introducing.iter_mut().for_each(|it| it.handle_reached(now, address));
+        for links in self.calls.branches_mut().map(|it| &mut it.links).chain(self.ringing.links()) {
+            links.handle_reached(now, address);
+        }
     }
 
     /// Takes an address that a person typed. Calls knock there, and the peer hails it from time to
@@ -138,6 +177,7 @@ impl Peer {
             let Some((hail, _)) = Hail::replied(datagram) else { return false };
             self.upkeep.other_versions.handle_own_version(from);
             self.widths.handle_reply(now, hail);
+            self.introducing.iter_mut().for_each(|it| it.handle_hail_reply(now, from));
             return true;
         };
         self.actions.push_back(Action::Send(reply));

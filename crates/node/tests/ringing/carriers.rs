@@ -279,3 +279,108 @@ fn one_client_gets_two_megabits_a_second_at_most() {
         long(0)
     );
 }
+
+/// How long after an outage of `who` everybody hears everybody again. A carrier also restarts.
+fn back_after(seed: u8, who: &[usize], seconds: u64) -> u128 {
+    let mut lan = sites(seed, 1, &["MED"]);
+    lan.unplugged.insert(BASES[1]);
+    lan.within(10_000, |lan| together(lan, &TEAM));
+    lan.unplugged.extend(who);
+    lan.advance(1_000 * seconds + 130 * u64::from(seed));
+    if who == [0] {
+        restart_carrier(&mut lan);
+    }
+    lan.unplugged.retain(|it| *it == BASES[1]);
+    lan.devices.iter_mut().for_each(|device| device.heard.clear());
+    let hears_all = |lan: &Lan, who: &usize| lan.devices[*who].heard.len() == TEAM.len() - 1;
+    lan.within(30_000, |lan| TEAM.iter().all(|who| hears_all(lan, who))).as_millis()
+}
+
+fn restart_carrier(lan: &mut Lan) {
+    lan.add_stranger(lan.devices[0].card.clone());
+    lan.devices.swap_remove(0);
+    lan.act(0, |peer, _| peer.carry());
+}
+
+#[test]
+fn the_way_through_a_carrier_is_back_within_two_seconds_of_a_long_outage() {
+    for who in [&[BEN][..], &[0]] {
+        let times = Vec::from_iter((0..6).map(|seed| back_after(seed, who, 5 + 12 * seed as u64)));
+        println!("{who:?}: {times:?} ms");
+        assert!(times.iter().all(|it| *it <= 2_000), "{who:?}: {times:?} ms");
+    }
+}
+
+#[test]
+fn a_carrier_that_has_long_been_silent_is_told_of_until_it_answers() {
+    let mut lan = one_call(0, 1);
+    let lost = |lan: &Lan| {
+        Vec::from_iter(lan.devices[ANA].peer.carriers_lost(lan.now).iter().map(|it| it.0))
+    };
+    assert_eq!(lost(&lan), []);
+    lan.unplugged.extend(BASES);
+    lan.within(8_000, |lan| lost(lan) == [address(0)]);
+    lan.unplugged.clear();
+    lan.within(2_000, |lan| lost(lan).is_empty());
+}
+
+#[test]
+fn a_carrier_that_the_lan_shows_is_used_and_not_remembered() {
+    let mut lan = Lan::of(&[], 0);
+    let [base, ana, ben] = [&[][..], &["MED"], &["MED"]].map(|it| enrol(&mut lan, "Ana", it));
+    lan.act(base, |peer, _| peer.carry());
+    lan.nats.extend([(ana, 0), (ben, 1)]);
+    via(&mut lan, ben, base);
+    lan.act(ana, |peer, _| peer.set_nearby_carriers(vec![address(base)]));
+    lan.within(10_000, |lan| together(lan, &[ana, ben]));
+    assert_eq!(lan.devices[ana].peer.neighbours().introducers(), []);
+}
+
+#[test]
+fn nobody_is_unanswered_in_a_sound_call_and_a_way_that_fails_outwards_is() {
+    let mut lan = one_call(0, 1);
+    lan.loss = 0;
+    for _ in 0..100 {
+        lan.advance(100);
+        let unanswered = lan.act(ANA, Peer::unanswered);
+        assert_eq!((unanswered.awaited, unanswered.knocked), (vec![], vec![]));
+    }
+    lan.cuts.insert((ANA, 0));
+    lan.advance(1_200);
+    assert_eq!(lan.act(ANA, Peer::unanswered).awaited[0], address(0));
+}
+
+/// Prints what it costs a carrier that 2,000 clients wait for.
+#[test]
+#[ignore = "a measurement, which takes a minute"]
+fn a_carrier_with_a_whole_region_restarts() {
+    let mut lan = Lan::of(&[], 0);
+    enrol(&mut lan, "Base", &[]);
+    lan.act(0, |peer, _| peer.carry());
+    let clients = Vec::from_iter((0..2_000).map(|_| enrol(&mut lan, "Ana", &[])));
+    clients.iter().for_each(|who| via(&mut lan, *who, 0));
+    let carried = |lan: &Lan| {
+        clients.iter().filter(|who| !lan.devices[**who].peer.carriers().is_empty()).count()
+    };
+    let report = |lan: &mut Lan, text: &str, seconds: u64| {
+        let (since, worked) = (lan.sent.len(), lan.devices[0].worked);
+        lan.advance(1_000 * seconds);
+        let [inward, outward] = [false, true].map(|is_out| {
+            let sent = lan.sent[since..].iter().filter(|it| (it.0 == 0) == is_out);
+            let bytes: usize = sent.clone().map(|it| it.2.len() + 28).sum();
+            (sent.count() as u64 / seconds, bytes as u64 / 125 / seconds)
+        });
+        let (work, carried) = ((lan.devices[0].worked - worked) / seconds as u32, carried(lan));
+        println!("{text}: packets and kbit a second, in {inward:?}, out {outward:?}");
+        println!("    {work:?} of work a second, {carried} carried");
+    };
+    lan.advance(20_000);
+    report(&mut lan, "idle", 20);
+    lan.unplugged.insert(0);
+    lan.advance(60_000);
+    report(&mut lan, "off", 10);
+    restart_carrier(&mut lan);
+    lan.unplugged.clear();
+    (1..=6).for_each(|second| report(&mut lan, &format!("second {second}"), 1));
+    lan.within(120_000, |lan| carried(lan) == clients.len());
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use muster_node::*;
 
@@ -43,6 +43,8 @@ pub struct Device {
     pub heard: BTreeMap<DeviceId, (u32, u32)>,
     pub saves: usize,
     pub is_disk_full: bool,
+    /// The real time that it has spent on datagrams and their answers.
+    pub worked: Duration,
     records: BTreeMap<CallId, Vec<Vec<u8>>>,
     stirred: bool,
 }
@@ -115,6 +117,7 @@ impl Lan {
             heard: BTreeMap::new(),
             saves: 0,
             is_disk_full: false,
+            worked: Duration::ZERO,
             records: BTreeMap::new(),
             stirred: true,
         });
@@ -252,8 +255,9 @@ impl Lan {
         {
             let (from, _, mut bytes) = self.sent[number].clone();
             if to < self.devices.len() {
-                let from = self.seen_by(to, from);
+                let (from, began) = (self.seen_by(to, from), Instant::now());
                 self.act(to, |peer, now| peer.handle_datagram(now, from, &mut bytes));
+                self.devices[to].worked += began.elapsed();
             }
         }
         let ticks = now.as_micros() / 1_000;
@@ -268,7 +272,9 @@ impl Lan {
                 self.act(who, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
             }
             if std::mem::take(&mut self.devices[who].stirred) {
+                let began = Instant::now();
                 self.carry_out(who);
+                self.devices[who].worked += began.elapsed();
             }
         }
     }

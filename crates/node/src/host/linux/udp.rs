@@ -170,6 +170,10 @@ impl Socket for Udp {
         self.letters.clear();
     }
 
+    fn release_source(&mut self, now: Time, peer: SocketAddr) {
+        self.reader.sources.release(now, peer);
+    }
+
     fn faults(&self) -> Faults {
         self.faults.clone()
     }

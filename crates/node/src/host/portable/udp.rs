@@ -12,7 +12,7 @@ use muster_link::MAX_DATAGRAM;
 use polling::{Event, Events, PollMode, Poller};
 use socket2::{Domain, SockRef, Type};
 
-use crate::host::groups::{Groups, SOCKET_BUFFER, SendFrom, traffic_class};
+use crate::host::groups::{Groups, SOCKET_BUFFER, SendFrom, set_traffic_class, traffic_class};
 use crate::host::scopes::Scopes;
 use crate::{
     App, BoundPort, Faults, HostAddresses, Inlet, Ready, Sleeper, Socket, Time, Transmit, Urgencies,
@@ -165,14 +165,7 @@ impl Outlet {
     fn send(&mut self, one: &Transmit, to: SocketAddr, source: Option<SendFrom>) -> io::Result<()> {
         let (socket, class) = (SockRef::from(&self.socket.socket), traffic_class(one));
         if std::mem::replace(&mut self.class, class) != class {
-            // Windows leaves marks to its administrator's policy.
-            let _ = match self.is_ipv4 {
-                true => socket.set_tos_v4(class.into()),
-                #[cfg(unix)]
-                false => socket.set_tclass_v6(class.into()),
-                #[cfg(windows)]
-                false => Ok(()),
-            };
+            set_traffic_class(&socket, self.is_ipv4, class);
         }
         if let Some(source) = source.filter(|it| self.source != Some(*it)) {
             match source.ip {

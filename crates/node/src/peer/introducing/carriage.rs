@@ -13,6 +13,10 @@ use muster_net::Alias;
 const ASK_EVERY: Duration = ms(40);
 /// It has failed when so many in a row are overdue.
 const MISSED: u8 = 3;
+/// The way out can fail while others' datagrams still come in. So a carrier that is heard is asked too,
+/// this often, and has failed once so many are overdue by the second time.
+const CHECK_EVERY: Duration = ms(150);
+const DEAF_AFTER: Duration = ms(450);
 /// A choice of carrier stands for this long against the other party's, and so does a carrier's word
 /// that it does not know a party.
 const STANDS: Duration = ms(1_000);
@@ -25,6 +29,9 @@ pub struct Receipts {
     /// When it was last heard or asked.
     since: Time,
     missed: u8,
+    asked_at: Time,
+    /// The first of the questions since its last answer, and how many they are.
+    owed: Option<(Time, u8)>,
 }
 
 impl Receipts {
@@ -34,15 +41,23 @@ impl Receipts {
         if asks {
             (self.since, self.missed) = (now, self.missed + 1);
         }
+        let asks = asks || now - self.asked_at >= CHECK_EVERY;
+        if asks {
+            let (_, count) = self.owed.get_or_insert((now, 0));
+            (self.asked_at, *count) = (now, count.saturating_add(1));
+        }
         asks
     }
 
-    pub fn hear(&mut self, now: Time) {
+    /// Notes anything from the carrier. Only an `answer` shows that it hears us.
+    pub fn hear(&mut self, now: Time, is_answer: bool) {
         (self.since, self.missed) = (now, 0);
+        self.owed.take_if(|_| is_answer);
     }
 
     pub fn have_stopped(&self, now: Time, round_trip: Duration) -> bool {
-        self.missed == MISSED && now - self.since > round_trip
+        let is_deaf = |(since, count)| count >= MISSED && now - since > DEAF_AFTER + round_trip;
+        self.missed == MISSED && now - self.since > round_trip || self.owed.is_some_and(is_deaf)
     }
 }
 

@@ -1,14 +1,18 @@
 //! Where datagrams enter and leave carriers. To a call or a ring, an [`Alias`] is one more address.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use muster_base::Time;
+use muster_base::{Time, ms};
 use muster_link::Transmit;
 use muster_net::Alias;
 
 use super::parcel::{self, Parcel};
 use super::session::Envelope;
 use crate::{Action, Peer};
+
+/// A carrier that restarts is silent for less than this.
+const LOST_AFTER: Duration = ms(6_000);
 
 impl Peer {
     /// Agrees to pass datagrams between the card holders who ask this peer for introductions.
@@ -23,6 +27,16 @@ impl Peer {
         clients.filter(|it| it.outside().is_some()).map(|it| it.address).collect()
     }
 
+    /// The carriers that have long been silent, each with since when. If no introducer works, a typed
+    /// or remembered address that has never answered counts too.
+    pub fn carriers_lost(&self, now: Time) -> Vec<(SocketAddr, Time)> {
+        let Some(it) = self.introducing.as_deref() else { return Vec::new() };
+        let awaited = Vec::from_iter(it.awaited(now));
+        let silent = it.clients.iter().filter(|client| awaited.contains(&client.address));
+        let silent = silent.filter_map(|client| Some((client.address, client.silent_since()?)));
+        silent.filter(|(_, since)| now - *since >= LOST_AFTER).collect()
+    }
+
     /// The carrier by which datagrams go to `address`, if that is an alias.
     pub fn carrier_of(&self, address: SocketAddr) -> Option<SocketAddr> {
         self.introducing.as_ref()?.carriage.carrier_of(Alias::at(address)?)
@@ -31,7 +45,9 @@ impl Peer {
     /// Gives each member's link its alias, for when no other way works.
     pub(super) fn offer_carriage(&mut self, now: Time) {
         let Some(it) = self.introducing.as_deref_mut() else { return };
-        let outside = it.clients.iter().find_map(|client| client.outside());
+        // One on our own LAN sees no NAT.
+        let seen_at = it.clients.iter().filter_map(|client| client.outside());
+        let outside = seen_at.min_by_key(|at| self.addresses.contains(at));
         let views = self.calls.branches().filter(|_| outside.is_some());
         let views = views.filter_map(|call| Some((call.id(), call.membership.view()?.number)));
         if outside == it.offered.0 && views.clone().eq(it.offered.1.iter().copied()) {

@@ -19,22 +19,43 @@ use super::session::{
 const RETRY: Duration = ms(400);
 /// An address that is silent is tried this often, or once a turn if turns were longer.
 const PATIENCE: Duration = ms(20_000);
+/// One that the device depends on is tried this often, however long it has been silent.
+const EAGERLY: Duration = ms(800);
+/// A peer that answers so many hails, and no knock, holds no card of ours.
+const HAILS: u8 = 5;
 /// After so many requests with no reply, the introducer has probably restarted.
 const TRIES: u32 = 4;
 /// A carrier is asked at least this often, since a NAT commonly keeps a hole open for 30 s.
 const KEEP_OPEN: Duration = ms(20_000);
 
+/// Why an address is asked.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reason {
+    /// A person named it, so it is tried for as long as it is silent.
+    Chosen,
+    /// The LAN shows a carrier there.
+    Nearby,
+    /// It asks us.
+    AskedBack,
+}
+
 pub struct Client {
     pub address: SocketAddr,
-    /// A person named this address, so it is tried for as long as it is silent.
-    pub is_chosen: bool,
+    pub reason: Reason,
+    /// Who has last proved itself there, and whether it carried. These outlast a session.
+    pub device: Option<DeviceId>,
+    carries: Option<bool>,
+    /// How many hails have been answered there since its last reply.
+    hails: u8,
     /// What it last said.
     pub found: Vec<SocketAddr>,
     pub apart: Vec<Sighting>,
     shares_channel: Option<bool>,
     line: Option<Introducer>,
     due: Time,
+    /// The first try without a reply, of the present question and of any.
     waiting_since: Option<Time>,
+    silent_since: Option<Time>,
     turn: Duration,
 }
 
@@ -58,19 +79,61 @@ struct Introducer {
 }
 
 impl Client {
-    pub fn new(address: SocketAddr, is_chosen: bool) -> Self {
+    pub fn new(address: SocketAddr, reason: Reason) -> Self {
+        let (device, carries, hails, silent_since) = Default::default();
         let (found, apart, shares_channel, line, due, waiting_since) = Default::default();
         Self {
             address,
-            is_chosen,
+            reason,
+            device,
+            carries,
+            hails,
             found,
             apart,
             shares_channel,
             line,
             due,
             waiting_since,
+            silent_since,
             turn: SHORTEST_TURN,
         }
+    }
+
+    /// Forgets the session, and all that it said.
+    pub fn start_afresh(&mut self) {
+        let (device, carries) = (self.device, self.carries);
+        *self = Self { device, carries, ..Self::new(self.address, self.reason) };
+    }
+
+    /// Since when a reply has been awaited.
+    pub fn silent_since(&self) -> Option<Time> {
+        self.silent_since
+    }
+
+    /// Whether it has a session, and has missed one request at most.
+    pub fn is_working(&self) -> bool {
+        self.line.as_ref().is_some_and(|line| line.introducer.is_some() && line.unanswered <= 2)
+    }
+
+    /// Whether the device may be out of its calls until this one answers: it has carried, or it may be
+    /// a carrier and the device `has_none` that works.
+    pub fn is_vital(&self, has_none: bool) -> bool {
+        let may_carry = self.reason == Reason::Chosen && has_none && self.hails < HAILS;
+        self.carries.map_or(may_carry, |carries| carries && self.reason != Reason::AskedBack)
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        let has_stopped = |line: &Introducer| line.receipts.have_stopped(now, line.round_trip);
+        self.silent_since.is_some_and(|since| now - since >= RETRY)
+            || self.line.as_ref().is_some_and(has_stopped)
+    }
+
+    /// Some peer answers hails there. If that is news, it is asked at once.
+    pub fn handle_hail_reply(&mut self, now: Time) {
+        if self.hails == 0 && self.is_silent(now) {
+            self.due = now;
+        }
+        self.hails = self.hails.saturating_add(1);
     }
 
     pub fn due(&self) -> Time {
@@ -117,6 +180,11 @@ impl Client {
         self.line.as_ref().is_none_or(|line| line.receipts.have_stopped(now, line.round_trip))
     }
 
+    /// Leaves no long wait after a try of one that [`Self::is_vital`].
+    pub fn keep_trying(&mut self, now: Time) {
+        self.ask_within(now, EAGERLY);
+    }
+
     /// The request that is due, if there is a session.
     pub fn ask(
         &mut self,
@@ -128,6 +196,7 @@ impl Client {
         random: &mut Random,
     ) -> Option<Transmit> {
         let silence = now - *self.waiting_since.get_or_insert(now);
+        self.silent_since.get_or_insert(now);
         self.due = now + (silence / 3).clamp(RETRY, PATIENCE.max(self.turn));
         self.line.take_if(|line| line.unanswered == TRIES);
         let line = self.line.as_mut()?;
@@ -185,7 +254,7 @@ impl Client {
                 // One check for each request that we have sent.
                 line.open_from = line.next;
                 line.introducer = Some(line.session.check(&proof, card, notices)?);
-                line.outside = line.was_seen_at;
+                (line.outside, self.device) = (line.was_seen_at, line.introducer);
                 (Duration::ZERO, None)
             }
             (IntroducerReply::Found { findings, again_in_s, gossip }, Some(device))
@@ -194,6 +263,7 @@ impl Client {
                 self.found = findings.addresses.into_iter().take(MAX_FOUND).collect();
                 self.apart = findings.apart.into_iter().take(MAX_FOUND).collect();
                 line.outside = findings.carrier.as_ref().map(|carrier| carrier.outside);
+                self.carries = Some(line.outside.is_some());
                 if let Some(carrier) = findings.carrier {
                     let aliases = self.apart.iter().map(|it| it.who).chain(carrier.named);
                     self.found.extend(aliases.take(2 * MAX_FOUND).map(Alias::address));
@@ -209,9 +279,10 @@ impl Client {
         if envelope.number + 1 == line.next {
             line.round_trip = now - line.asked_at;
         }
-        line.receipts.hear(now);
+        line.receipts.hear(now, true);
         (line.open_from, line.unanswered) = (line.next, 0);
         (self.due, self.waiting_since) = (now + wait, None);
+        (self.silent_since, self.hails) = (None, 0);
         Some(notice)
     }
 
@@ -257,6 +328,6 @@ impl Client {
     pub fn unwrap(&mut self, now: Time, envelope: &Envelope) -> Option<Parcel> {
         let line = self.line.as_mut().filter(|line| line.introducer.is_some())?;
         Parcel::open(&line.session, envelope, &mut line.parcels)
-            .inspect(|_| line.receipts.hear(now))
+            .inspect(|parcel| line.receipts.hear(now, !matches!(parcel, Parcel::Datagram { .. })))
     }
 }
