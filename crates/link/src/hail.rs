@@ -43,14 +43,25 @@ impl Hail {
 
 /// Replies to hails, at a bounded rate.
 #[derive(Default)]
-pub struct Hails(Bucket<64, 50>);
+pub struct Hails {
+    usual: Bucket<64, 50>,
+    /// A carrier's, since all its clients hail it after an outage.
+    more: Option<Bucket<1_000, 4_000>>,
+}
 
 impl Hails {
+    /// Raises the bound to what a whole region may ask.
+    pub fn serve_many(&mut self) {
+        self.more.get_or_insert_default();
+    }
+
     /// The reply to `datagram`, if it is a hail and not one too many.
     pub fn reply(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<Transmit> {
         let hail: &[u8; 8] = datagram.strip_prefix(HAIL)?.first_chunk()?;
         let bytes = || [REPLY, &wire::encode(&(hail, from))].concat();
-        ([LENGTH, MAX_DATAGRAM].contains(&datagram.len()) && self.0.take(now, 1))
+        let mut may_reply =
+            || self.usual.take(now, 1) || self.more.as_mut().is_some_and(|it| it.take(now, 1));
+        ([LENGTH, MAX_DATAGRAM].contains(&datagram.len()) && may_reply())
             .then(|| Transmit { to: from, bytes: bytes() })
     }
 }

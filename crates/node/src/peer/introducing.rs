@@ -105,9 +105,9 @@ impl Introducing {
         self.links.handle_timeout(now);
     }
 
-    /// Whether the device at `address` is answering, which keeps the way to it open.
-    pub fn is_in_touch_with(&self, address: SocketAddr) -> bool {
-        let is_served = |it: &Client| it.is_answered() || self.stands_by(it);
+    /// Whether the device at `address` is answering or being hailed, which keeps the way to it open.
+    pub fn keeps_open(&self, address: SocketAddr) -> bool {
+        let is_served = |it: &Client| it.is_answered() || it.is_hailing() || self.stands_by(it);
         self.clients.iter().any(|client| client.address == address && is_served(client))
     }
 
@@ -347,13 +347,14 @@ impl Peer {
         let due = Vec::from_iter(it.active().filter(|it| it.due() <= now).map(|it| it.address));
         let has_none = it.has_none();
         for client in it.clients.iter_mut().filter(|client| due.contains(&client.address)) {
+            if let Some(hail) = client.hail(now, client.is_vital(has_none)) {
+                self.actions.push_back(Action::Send(hail));
+                continue;
+            }
             (it.requests, it.stirred) = (it.requests + 1, true);
             let request =
                 client.ask(now, it.requests, &it.question, &it.card, &self.notices, &mut it.random);
             self.actions.extend(request.map(Action::Send));
-            if client.is_vital(has_none) {
-                client.keep_trying(now);
-            }
             if client.needs_knock(now) {
                 it.links.knock(now, it.gate, client.address, &[]);
             }

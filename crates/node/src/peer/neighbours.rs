@@ -21,7 +21,7 @@ const KEEP_OPEN: Duration = Duration::from_secs(15);
 /// What keeps the list current, and the way to typed addresses open.
 #[derive(Default)]
 pub(super) struct Upkeep {
-    hails: Hails,
+    pub hails: Hails,
     mismatches: Mismatches,
     pub other_versions: OtherVersions,
     remember_at: Time,
@@ -215,7 +215,7 @@ impl Peer {
         if self.upkeep.hail_at.is_some_and(|at| now >= at) {
             let gap = if self.upkeep.rounds < EAGER_ROUNDS { ROUND } else { KEEP_OPEN };
             (self.upkeep.hail_at, self.upkeep.rounds) = (Some(now + gap), self.upkeep.rounds + 1);
-            let is_open = |to| self.introducing.as_ref().is_some_and(|it| it.is_in_touch_with(to));
+            let is_open = |to| self.introducing.as_ref().is_some_and(|it| it.keeps_open(to));
             let silent = self.neighbours.typed().iter().filter(|to| !is_open(**to));
             let hails = silent.map(|to| Hail::default().send(*to));
             self.actions.extend(hails.map(Action::Send));

@@ -86,7 +86,7 @@ fn bind(SendFrom { ip, interface }: SendFrom) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(SOCKET_BUFFER)?;
     socket.set_send_buffer_size(SOCKET_BUFFER)?;
-    if let IpAddr::V6(_) = ip {
+    if ip.is_ipv6() {
         socket.set_only_v6(true)?;
     }
     keep_to(&socket, ip, interface)?;

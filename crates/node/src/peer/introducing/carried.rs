@@ -18,6 +18,7 @@ impl Peer {
     /// Agrees to pass datagrams between the card holders who ask this peer for introductions.
     /// Returns false if it has no card.
     pub fn carry(&mut self) -> bool {
+        self.introducing.iter().for_each(|_| self.upkeep.hails.serve_many());
         self.introducing.as_mut().map(|it| it.directory.carries = true).is_some()
     }
 

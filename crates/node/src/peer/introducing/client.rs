@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Digest, Random, Time, Window, ms, wire};
-use muster_link::Transmit;
+use muster_link::{Hail, Transmit};
 use muster_net::Alias;
 use muster_org::{Card, Notice, Notices, Summary};
 
@@ -19,7 +19,8 @@ use super::session::{
 const RETRY: Duration = ms(400);
 /// An address that is silent is tried this often, or once a turn if turns were longer.
 const PATIENCE: Duration = ms(20_000);
-/// One that the device depends on is tried this often, however long it has been silent.
+/// One that the device depends on is also hailed this often, however long it has been silent. A knock
+/// is eight times as long.
 const EAGERLY: Duration = ms(800);
 /// A peer that answers so many hails, and no knock, holds no card of ours.
 const HAILS: u8 = 5;
@@ -47,6 +48,9 @@ pub struct Client {
     carries: Option<bool>,
     /// How many hails have been answered there since its last reply.
     hails: u8,
+    /// When it is next hailed, and whether the last hail has yet to be answered.
+    hail_at: Option<Time>,
+    is_hailed: bool,
     /// What it last said.
     pub found: Vec<SocketAddr>,
     pub apart: Vec<Sighting>,
@@ -80,7 +84,7 @@ struct Introducer {
 
 impl Client {
     pub fn new(address: SocketAddr, reason: Reason) -> Self {
-        let (device, carries, hails, silent_since) = Default::default();
+        let (device, carries, hails, hail_at, is_hailed, silent_since) = Default::default();
         let (found, apart, shares_channel, line, due, waiting_since) = Default::default();
         Self {
             address,
@@ -88,6 +92,8 @@ impl Client {
             device,
             carries,
             hails,
+            hail_at,
+            is_hailed,
             found,
             apart,
             shares_channel,
@@ -128,16 +134,27 @@ impl Client {
             || self.line.as_ref().is_some_and(has_stopped)
     }
 
-    /// Some peer answers hails there. If that is news, it is asked at once.
+    /// Some peer answers there, so it is asked at once. Anybody can forge this, so each hail earns one try.
     pub fn handle_hail_reply(&mut self, now: Time) {
-        if self.hails == 0 && self.is_silent(now) {
-            self.due = now;
+        if std::mem::take(&mut self.is_hailed) {
+            (self.due, self.hails) = (now, self.hails.saturating_add(1));
         }
-        self.hails = self.hails.saturating_add(1);
+    }
+
+    pub fn is_hailing(&self) -> bool {
+        self.hail_at.is_some()
+    }
+
+    /// Fills the long waits between the tries of one that [`Self::is_vital`]. Gives the hail that is
+    /// due, unless it is time to [`Self::ask`].
+    pub fn hail(&mut self, now: Time, is_vital: bool) -> Option<Transmit> {
+        self.hail_at = is_vital.then_some(now + EAGERLY);
+        self.is_hailed |= now < self.due;
+        (now < self.due).then(|| Hail::default().send(self.address))
     }
 
     pub fn due(&self) -> Time {
-        self.due
+        self.hail_at.map_or(self.due, |at| at.min(self.due))
     }
 
     pub fn is_answered(&self) -> bool {
@@ -178,11 +195,6 @@ impl Client {
     /// a new address.
     pub fn needs_knock(&self, now: Time) -> bool {
         self.line.as_ref().is_none_or(|line| line.receipts.have_stopped(now, line.round_trip))
-    }
-
-    /// Leaves no long wait after a try of one that [`Self::is_vital`].
-    pub fn keep_trying(&mut self, now: Time) {
-        self.ask_within(now, EAGERLY);
     }
 
     /// The request that is due, if there is a session.
@@ -282,7 +294,7 @@ impl Client {
         line.receipts.hear(now, true);
         (line.open_from, line.unanswered) = (line.next, 0);
         (self.due, self.waiting_since) = (now + wait, None);
-        (self.silent_since, self.hails) = (None, 0);
+        (self.silent_since, self.hails, self.hail_at, self.is_hailed) = Default::default();
         Some(notice)
     }
 
