@@ -16,4 +16,7 @@ A longer one would take whole sentences from programs that are used as the manua
 
 **Not built.** Short gaps at random times, whose return would prove a loop. And leaving other pipes out unless an option is given, which would silence today's programs.
 
+**Weighed again, and not built.** To turn down only talk that repeats itself: a program's steady tone or looped message does too, and would get a gap of seconds, against promise 5.
+To ask besides that it grows louder: that would pass the marked test, but a radio's limiter can make the first round as loud as the last.
+
 **Test.** `two_peers_on_bare_pipes_do_not_loop_through_radios_that_amplify`, marked.

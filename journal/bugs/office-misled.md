@@ -15,6 +15,7 @@
 
 - **To fail at the limit of notices.** `notice` would be truthful, and the device would still hear. Only the holder of the key can make these, so the limit guarded against nobody. It stays for other organisations', which anybody can make.
 - **A new key when a channel is taken away.** The old advice would then be right. But a card would depend on the roster's history, and a key alone could no longer make the same cards.
+  For the same reason an old card opens a channel that was taken off the new one, until it is revoked. The manual and `enrol` both say so.
 - **To refuse a status that is not known.** Rosters use that column for anything, and in any language. So those rows get cards, and each such word is shown with its count. One that says both things is refused.
 
 Of 111 other ways to save a plan and a roster with a status, none was misread.

@@ -10,3 +10,5 @@ In ATAK that is 7.5 and at most 9 minutes after the last event.
 **Not chosen.** To put the fix's time in `time`: a map that orders events by it could drop an alert's renewal.
 
 **Test.** `an_old_fix_is_dated_and_said_to_be_old`, which had demanded the long span.
+
+**Left.** An alert with no position is still at 0°, 0°, with an unknown error and a remark that says so. An event must have a point, and to leave it out would hide the alert.

@@ -126,6 +126,23 @@ fn a_wav_goes_through_a_call_and_the_recording_is_whole_after_ctrl_c() {
 }
 
 #[test]
+fn a_source_is_told_of_sound_that_was_too_old_for_a_listener() {
+    let [radio, ann] = ["Radio", "Ann"].map(Device::new);
+    let mut command = peer(&radio, &["call", "--mic", "-", "--rate", "8000"]);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    let ticket = gateway.ticket();
+    std::thread::sleep(Duration::from_secs(3));
+    let _anns = ann.join(&ticket);
+    gateway.hears(&["Ann"]);
+    // For all that the peer can tell, the source has held it since its start.
+    gateway.child.stdin.as_mut().unwrap().write_all(&pcm(tune(8_000))).unwrap();
+    assert!(sound(&mut gateway, "microphone", "failed").contains("has missed some"));
+    feed(&mut gateway, 8_000, std::iter::repeat(0.0));
+    sound(&mut gateway, "microphone", "working");
+}
+
+#[test]
 fn pipes_carry_raw_sound_and_events_step_aside() {
     let [radio, log] = ["Radio", "Log"].map(Device::new);
     let mut command = peer(&radio, &["call", "--mic", "-", "--rate", "8000"]);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use muster_base::{Time, ms};
 
 use crate::lag::Lag;
-use crate::{BLOCK_TIME, Backlog, Block};
+use crate::{AUDIBLE, BLOCK_TIME, Backlog, Block, power};
 
 /// The most blocks that wait: a minute.
 const CAPACITY: usize = 6_000;
@@ -25,6 +25,8 @@ const LUMP: Duration = ms(5);
 const LATENCY: Duration = ms(30);
 /// No drift or buffer of a sound card puts a source this far ahead of real time.
 const AHEAD: Duration = ms(1_000);
+/// So many blocks of sound are more than a join costs a source that keeps its lumps short.
+const LOST: u8 = 100;
 
 /// Takes a pipe's blocks as fast as they come, and gives them out with their age.
 pub struct Intake {
@@ -37,6 +39,17 @@ pub struct Intake {
     /// All the sound that has come.
     taken: Duration,
     lag: Lag,
+    /// Sound from before this does not reach everybody.
+    cutoff: Time,
+    loss: Loss,
+}
+
+/// The audible blocks that have not reached everybody, less the blocks that have since.
+#[derive(Default)]
+struct Loss {
+    count: u8,
+    /// From when the count is [`LOST`] until it is nothing again.
+    stands: bool,
 }
 
 struct Waiting {
@@ -48,8 +61,8 @@ struct Waiting {
 impl Intake {
     /// For a source that `started` to write then.
     pub fn new(started: Time) -> Self {
-        let (waiting, unsettled, backlog, taken, lag) = Default::default();
-        Self { waiting, clock: started, unsettled, backlog, taken, lag }
+        let (waiting, unsettled, backlog, taken, lag, cutoff, loss) = Default::default();
+        Self { waiting, clock: started, unsettled, backlog, taken, lag, cutoff, loss }
     }
 
     /// Whether to read on.
@@ -60,6 +73,16 @@ impl Intake {
     /// Whether more has come than a live source could have captured.
     pub fn is_ahead(&self, now: Time) -> bool {
         self.clock > now + AHEAD
+    }
+
+    /// Whether a second of sound has lately been dropped, or been too old for some listener.
+    pub fn is_losing(&self) -> bool {
+        self.loss.stands
+    }
+
+    /// Says when the listeners last changed, for [`Self::is_losing`].
+    pub fn set_cutoff(&mut self, cutoff: Time) {
+        self.cutoff = cutoff;
     }
 
     /// Takes a block that has just been read.
@@ -92,11 +115,25 @@ impl Intake {
 
     /// The block whose turn it is, and a time before which none of it was captured.
     pub fn pop(&mut self) -> Option<(Time, Block)> {
-        while self.waiting.pop_front_if(|next| self.backlog.drops(&next.block)).is_some() {}
+        while let Some(dropped) = self.waiting.pop_front_if(|it| self.backlog.drops(&it.block)) {
+            self.loss.note(true, &dropped.block);
+        }
         let later = self.waiting.iter().zip(0..);
         let latest = later.map(|(it, between)| earlier(it.arrived, BLOCK_TIME * between)).min()?;
         let Waiting { counted, block, .. } = self.waiting.pop_front()?;
-        Some((earlier(counted.min(latest), LATENCY), block))
+        let captured = earlier(counted.min(latest), LATENCY);
+        self.loss.note(captured < self.cutoff, &block);
+        Some((captured, block))
+    }
+}
+
+impl Loss {
+    fn note(&mut self, is_lost: bool, block: &Block) {
+        self.count = match is_lost {
+            true => LOST.min(self.count + u8::from(power(block) > AUDIBLE)),
+            false => self.count.saturating_sub(1),
+        };
+        self.stands = self.count == LOST || self.stands && self.count > 0;
     }
 }
 

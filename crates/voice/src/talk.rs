@@ -221,6 +221,11 @@ impl Talk {
         self.target().filter(|_| captured >= self.settled_at)
     }
 
+    /// Sound from before this time goes to no call.
+    pub fn settled_at(&self) -> Time {
+        self.settled_at
+    }
+
     /// The call that the button talks on.
     pub fn selected(&self) -> Option<CallId> {
         self.selected

@@ -6,7 +6,7 @@
 mod system;
 
 use std::io::Read;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::{io, thread};
 
@@ -28,12 +28,15 @@ const HUNG: u128 = super::HUNG.as_millis() / BLOCK_TIME.as_millis();
 const WORD: u32 = 30;
 const NOT_LIVE: &str = "Standard input comes faster than it plays, so some of it may not be heard. \
     --mic - is for live sound: check --rate, and send messages with `muster say`.";
+const TOO_OLD: &str = "Standard input has come late or all at once, so somebody has missed some of \
+    it. --mic - is for live sound: send messages with `muster say`.";
 
 /// What has been read from standard input.
 struct StandardInput {
     /// And, after the last block, how the input ended.
     intake: Mutex<(Intake, Option<io::Result<()>>)>,
     stirred: Condvar,
+    is_troubled: AtomicBool,
 }
 
 /// Standard input, which counts down the bytes that are `left` over.
@@ -54,7 +57,11 @@ pub fn send(sound: &Sound) -> io::Result<()> {
     // A pipe can outlive its readers, so what waits in it may be from before a listener's seat.
     let (left, age) = leftovers()?;
     let intake = Intake::new(earlier(now(), age.unwrap_or_default()));
-    let inlet = StandardInput { intake: Mutex::new((intake, None)), stirred: Condvar::new() };
+    let inlet = StandardInput {
+        intake: Mutex::new((intake, None)),
+        stirred: Condvar::new(),
+        is_troubled: false.into(),
+    };
     thread::scope(|scope| {
         scope.spawn(|| {
             let end = inlet.fill(sound, if age.is_some() { 0 } else { left });
@@ -62,7 +69,7 @@ pub fn send(sound: &Sound) -> io::Result<()> {
             inlet.stirred.notify_all();
         });
         let mut pace = Ticker::new(BLOCK_TIME);
-        while let Some((captured, block)) = inlet.next(&mut pace)? {
+        while let Some((captured, block)) = inlet.next(sound, &mut pace)? {
             sound.capture(captured, &block);
         }
         Ok(())
@@ -73,7 +80,7 @@ impl StandardInput {
     /// Reads all but the first `unwanted` bytes.
     fn fill(&self, sound: &Sound, unwanted: usize) -> io::Result<()> {
         let left = Arc::new(AtomicUsize::new(unwanted));
-        let (mut is_left_over, mut was_ahead) = (unwanted > 0, false);
+        let mut is_left_over = unwanted > 0;
         let mut reader = Reader::pipe(CountedInput { left: left.clone() }, sound.options.rate)?;
         while let (more_left, Some(block)) = (left.load(Ordering::Relaxed) > 0, reader.read()?) {
             // The resampler carries the end of one block into the next.
@@ -84,23 +91,34 @@ impl StandardInput {
             let (intake, _) = &mut *intake.unwrap_or_else(PoisonError::into_inner);
             intake.push(now(), block);
             self.stirred.notify_all();
-            let report =
-                |condition, message| sound.report(SoundPart::Microphone, condition, message);
-            match (std::mem::replace(&mut was_ahead, intake.is_ahead(now())), was_ahead) {
-                (false, true) => report(Condition::Failed, NOT_LIVE),
-                (true, false) => report(Condition::Working, "Standard input is live again."),
-                _ => {}
-            }
+            self.tell(sound, intake);
         }
         Ok(())
     }
 
+    /// Reports when sound begins or ceases to be lost.
+    fn tell(&self, sound: &Sound, intake: &Intake) {
+        let (condition, message) = match (intake.is_ahead(now()), intake.is_losing()) {
+            (true, _) => (Condition::Failed, NOT_LIVE),
+            (false, true) => (Condition::Failed, TOO_OLD),
+            (false, false) => (Condition::Working, "Standard input is live again."),
+        };
+        let is_troubled = condition == Condition::Failed;
+        if self.is_troubled.swap(is_troubled, Ordering::Relaxed) != is_troubled {
+            sound.report(SoundPart::Microphone, condition, message);
+        }
+    }
+
     /// Waits for the next block's turn. Time in which the source gave nothing is not made up.
-    fn next(&self, pace: &mut Ticker) -> io::Result<Option<(Time, Block)>> {
+    fn next(&self, sound: &Sound, pace: &mut Ticker) -> io::Result<Option<(Time, Block)>> {
         pace.wait();
+        let mark = Time::from_micros(sound.mark.load(Ordering::Relaxed));
+        let cutoff = mark.max(lock(&sound.talk).settled_at());
         let mut intake = lock(&self.intake);
+        intake.0.set_cutoff(cutoff);
         loop {
             if let Some(next) = intake.0.pop() {
+                self.tell(sound, &intake.0);
                 self.stirred.notify_all();
                 return Ok(Some(next));
             } else if let Some(end) = intake.1.take() {
