@@ -23,9 +23,9 @@ pub use self::cancels::{Cancel, Ending};
 pub(crate) use self::lore::Fact;
 use self::lore::Lore;
 pub(crate) use self::order::Moment;
-pub(crate) use self::roll::tenure;
 use self::roll::{Company, Roll};
 pub use self::roll::{RollLine, Sighting};
+pub(crate) use self::roll::{listed, tenure};
 use self::room::MAX_HELD;
 pub use self::saving::Page;
 use self::saving::Saving;
@@ -81,6 +81,8 @@ pub struct Held {
     pub(crate) is_second_hand: bool,
     /// Of our own: somebody has said that they have it, if only in memory.
     pub(crate) has_left: bool,
+    /// Somebody has told us who else has it.
+    pub(crate) is_tallied: bool,
     /// The seat in which we knew it to be older than its author's bar. Once that is lost we may have
     /// been behind, and have had it from the author afterwards.
     pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
@@ -230,6 +232,11 @@ impl Board {
         self.held.get(self.places.get(&id)?)
     }
 
+    /// Those of these notes that we hold.
+    pub(crate) fn pick(&self, ids: &[NoteId]) -> impl Iterator<Item = &Held> + Clone {
+        ids.iter().filter_map(|id| self.get(*id))
+    }
+
     /// The next news, and whose call it is of.
     pub fn poll_news(&mut self) -> Option<(Origin, News)> {
         self.news.pop_front()
@@ -342,8 +349,8 @@ impl Board {
         }
     }
 
-    /// Notes that `device` has saved a note, and says whether that is news.
-    pub(crate) fn credit(&mut self, now: Time, id: NoteId, device: DeviceId) -> bool {
+    /// Notes that `device` has saved a note.
+    pub(crate) fn credit(&mut self, now: Time, id: NoteId, device: DeviceId) {
         let is_ours = self.get(id).is_some_and(|held| held.note.author == self.me);
         let is_news = self.mark(now, id, |marks| {
             marks.memory.shown.remove(&device);
@@ -354,7 +361,6 @@ impl Board {
         if is_news && is_ours {
             self.count_once_saved(now, id, device);
         }
-        is_news
     }
 
     /// Notes that the person at `device` has answered our own note.
@@ -423,12 +429,16 @@ impl Board {
     }
 
     /// Whoever was given a text or a roll call outside its readers passes it to nobody.
-    fn first_marks(&self, note: &Note) -> Marks {
-        let is_ours = note.author == self.me;
-        // Those whom a roll call lists as missing are owed it only once they have seats.
+    pub(crate) fn passes(&self, note: &Note) -> bool {
         let is_roll = note.body == Body::RollCall;
         let reads = if is_roll { note.is_for(&self.me) } else { note.names(&self.me) };
-        let passes = is_ours || reads || note.body.is_urgent();
+        note.author == self.me || reads || note.body.is_urgent()
+    }
+
+    fn first_marks(&self, note: &Note) -> Marks {
+        let (is_ours, passes) = (note.author == self.me, self.passes(note));
+        // Those whom a roll call lists as missing are owed it only once they have seats.
+        let is_roll = note.body == Body::RollCall;
         let owed = note.readers().filter(|device| passes && **device != self.me);
         let owed = owed.chain(note.withheld().filter(|_| is_ours && !is_roll));
         Marks { owed: owed.copied().collect(), ..Marks::default() }
@@ -461,6 +471,7 @@ impl Held {
             came_at: now,
             is_second_hand: false,
             has_left: false,
+            is_tallied: false,
             vouched_in: None,
             trusted_in: None,
             was_taken_in_its_view: false,

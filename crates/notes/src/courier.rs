@@ -1,9 +1,10 @@
 //! Brings one call's notes to those who are owed them.
 //!
 //! An author gives its note to all its readers at once, and again to each until that one says that
-//! it has it. Then it tells them who still lacks it. A reader who is not told so, or whose author has
-//! gone, answers for one other: the next reader in touch, in a ring. So a note that anybody has
-//! reaches everybody, and a fault costs a member a few copies and receipts at most.
+//! it has it. Then it tells them who still lacks it. Every holder answers for every member in touch who is
+//! not known to have it, and waits the longer, the further before that member it sits in a ring. The first
+//! to get a receipt tells the rest. So a note that anybody has reaches everybody, along any chain, and a
+//! fault costs a member a few copies and receipts.
 
 mod dating;
 mod giving;
@@ -11,6 +12,7 @@ mod lore;
 mod pace;
 mod ring;
 mod taking;
+mod tally;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -24,8 +26,10 @@ use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 use self::giving::{Flight, Queue};
 use self::lore::Knowledge;
 use self::pace::Pace;
+use crate::board::listed;
 use crate::envelope::{Audience, TAG, ViewKey, Word};
-use crate::{Board, Note, NoteId};
+use crate::note::Devices;
+use crate::{Board, Held, Note, NoteId};
 
 /// How long a key outlives its view, and an envelope waits for its key.
 const GRACE: Duration = ms(2_000);
@@ -59,8 +63,10 @@ pub struct Courier {
     /// Those to whom links may be repeating envelopes, and when each was last sent one.
     posted: BTreeMap<(DeviceId, Incarnation), Time>,
     recalled_at: Time,
-    /// For our own notes, how many receipts their readers have not been told of, and since when.
-    untallied: BTreeMap<NoteId, (usize, Time)>,
+    /// The notes with receipts that the others have not been told of, and since when.
+    untallied: BTreeMap<NoteId, Time>,
+    /// Those whom the newest view seats, or lists as dropped.
+    listed: Devices,
     /// Our latest position and when it was written, until it is sent.
     position: Option<(Arc<Note>, Time)>,
     /// Whether we have said that our leave is no hang-up.
@@ -145,8 +151,10 @@ struct Contact {
     holds: BTreeSet<NoteId>,
     /// Those that it has said stand there.
     shows: BTreeSet<NoteId>,
-    /// It passes no alert to anybody new.
-    is_silent: bool,
+    /// Those that others have said it holds.
+    said_to_hold: BTreeSet<NoteId>,
+    /// When we last heard that it has been given a text that it lacked.
+    served_at: Time,
     /// Those that it has and cannot save. It says so once it can, but that word may be lost. So from
     /// this time on one of them is given again, which draws another.
     unsaved: (BTreeSet<NoteId>, Time),
@@ -181,6 +189,7 @@ impl Courier {
             recalled_at: Time::default(),
             has_stepped_out: false,
             untallied,
+            listed: Devices::new(),
             position,
             waived: Lately::default(),
             refused: Lately::default(),
@@ -198,7 +207,8 @@ impl Courier {
         if view.number > self.newest() {
             self.newest = Some(view.clone());
             self.keys.iter_mut().for_each(|(_, until)| _ = until.get_or_insert(now + GRACE));
-            self.contacts.retain(|it, _| view.seat(it).is_some() || view.dropped(it));
+            self.listed = listed(view).collect();
+            self.contacts.retain(|it, _| self.listed.contains(it));
         }
         let seat = view.seat_of(self.me).and_then(|_| view.index(&self.me.0));
         if let Some((secret, seat)) = secret.zip(seat).filter(|_| self.awaits(view.number)) {
@@ -289,6 +299,23 @@ impl Courier {
         self.wake_at
     }
 
+    /// The notes that may need any work, oldest first. Most are only history, or owed to people who have gone.
+    fn open_notes(&mut self, cx: &Scope) -> Vec<NoteId> {
+        let stands = |id: &NoteId| cx.board.get(*id).is_some_and(Held::stands);
+        let mut wanted = BTreeSet::new();
+        for contact in self.contacts.values_mut() {
+            contact.said_to_hold.retain(stands);
+            contact.wants.retain(|id| cx.board.get(*id).is_some());
+            wanted.extend(contact.wants.iter().copied());
+        }
+        let is_open = |it: &&Held| {
+            it.stands()
+                || it.owed().iter().any(|it| self.listed.contains(it))
+                || wanted.contains(&it.note.id())
+        };
+        cx.board.notes(cx.origin).filter(is_open).map(|it| it.note.id()).collect()
+    }
+
     fn newest(&self) -> ViewNumber {
         self.newest.as_ref().map(|it| it.number).unwrap_or_default()
     }
@@ -318,13 +345,14 @@ impl Courier {
     fn contact(&mut self, seat: &Seat) -> &mut Contact {
         let new = || {
             let (holds, unsaved, wants, noted, receipts, turn, flights) = Default::default();
-            let (incarnation, shows, is_silent) = (seat.incarnation, BTreeSet::new(), false);
-            let (shown, knowledge) = Default::default();
+            let (incarnation, shows) = (seat.incarnation, BTreeSet::new());
+            let (said_to_hold, served_at, shown, knowledge) = Default::default();
             Contact {
                 incarnation,
                 holds,
                 shows,
-                is_silent,
+                said_to_hold,
+                served_at,
                 unsaved,
                 wants,
                 noted,

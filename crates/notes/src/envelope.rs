@@ -24,8 +24,8 @@ pub(crate) enum Word {
     /// A note. No other word proves its origin, so no other is taken from a spread.
     Give(Box<Content<Packed>>, Signature, Gloss),
     /// The sender has this note. If it has not saved it, it says so again once it has.
-    /// It `shows` one that stands there, and `is_silent` while it passes no alert to anybody new.
-    Has { id: NoteId, saved: bool, answered: bool, shows: bool, is_silent: bool },
+    /// It `shows` one that stands there.
+    Has { id: NoteId, saved: bool, answered: bool, shows: bool },
     /// To a note's author: the sender takes it to stand, and its person has answered or not.
     Stands(NoteId, bool),
     /// The reply to that, if it does.
@@ -36,8 +36,8 @@ pub(crate) enum Word {
     Wants(NoteId),
     /// The reply if it is not to be waited for.
     Gone(NoteId),
-    /// From a note's author: all but these have it.
-    Lacking(NoteId, Packed),
+    /// What the sender knows of who has this note.
+    Tally(NoteId, Tally),
     /// The sender would give this note. The reply is that one has it, or wants it.
     Offers(NoteId),
     /// This text was written in that view, between these two times ago. Who had a seat then?
@@ -55,6 +55,14 @@ pub(crate) enum Word {
     Learnt(Vec<NoteId>, u64),
     /// The sender had hung up when this text was written.
     Declines(NoteId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// All its readers but these have saved it.
+    pub lacking: Packed,
+    /// Of a standing alert: the very incarnations that hold it. It is for others than its readers too.
+    pub holders: Seats,
 }
 
 /// What the giver of a note says of it.

@@ -1,5 +1,6 @@
 //! Alerts and texts among faults. The checker judges each run too.
 
+mod chains;
 mod ended;
 mod lost;
 mod missing;

@@ -256,9 +256,7 @@ impl Held {
 impl Company {
     /// All who have a seat, or may come back to one.
     pub fn listed(&self) -> Devices {
-        let seated = self.view.seats.iter().map(|it| it.device);
-        let dropped = self.view.absent.iter().filter(|it| it.dropped).map(|it| it.device);
-        seated.chain(dropped).chain(self.left_behind.keys().copied()).collect()
+        listed(&self.view).chain(self.left_behind.keys().copied()).collect()
     }
 
     fn after(before: Option<Self>, view: &Arc<View>) -> Self {
@@ -348,6 +346,12 @@ impl Company {
             line.has_left &= view.seat(device).is_none() && !said_missing.contains_key(device);
         }
     }
+}
+
+/// The seated and the dropped.
+pub(crate) fn listed(view: &View) -> impl Iterator<Item = DeviceId> {
+    let dropped = view.absent.iter().filter(|it| it.dropped).map(|it| it.device);
+    view.seats.iter().map(|it| it.device).chain(dropped)
 }
 
 /// Tells one seat of a device's from any other.

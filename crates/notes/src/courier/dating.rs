@@ -253,7 +253,7 @@ impl Courier {
         let readers =
             view.seats.iter().filter(|it| held.is_for(&it.device) && (cx.may_hear)(&it.device));
         let readers = Vec::from_iter(readers.map(|seat| &**seat));
-        let word = Word::Lacking(id, Packed::new(&view, held.owed()));
+        let word = self.tally(cx, &view, id)?;
         Some(self.send(cx, &readers, Delivery::Reliable, &[word]))
     }
 }

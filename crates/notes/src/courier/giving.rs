@@ -10,7 +10,7 @@ use muster_net::{Delivery, Health, Ping, Work};
 
 use super::pace::{Load, ORDINARY, REPORTS, SHORT, URGENT};
 use super::{Contact, Courier, GRACE, Scope};
-use crate::envelope::{Packed, Word};
+use crate::envelope::Word;
 use crate::{Held, News, Note, NoteId};
 
 /// The first wait for an answer in each lane, besides two round trips; and the longest.
@@ -18,10 +18,6 @@ const FIRST_WAITS: [Duration; 3] = [ms(80), ms(500), ms(500)];
 const LONGEST_WAIT: Duration = ms(5_000);
 /// How often an author looks whether a member who is owed a note is back in touch.
 const WATCH: Duration = ms(100);
-/// How long an author waits for slow receipts before it says who lacks a note.
-const TALLY_WAIT: Duration = ms(700);
-/// Saying so costs a packet for each reader out of earshot, and a copy that goes round the ring about this many.
-const RING_PACKETS: usize = 8;
 /// How long a reader waits for an author that is back in touch to give its alert again.
 const REPORT_WAIT: Duration = ms(2_500);
 /// A flight holds notes up to this many bytes, and one at least.
@@ -40,7 +36,7 @@ pub(super) struct Flight {
     /// Since when its receiver had then been in touch.
     present_since: Option<Time>,
     pub tries: u32,
-    due_at: Time,
+    pub due_at: Time,
     stage: Stage,
 }
 
@@ -53,9 +49,13 @@ enum Stage {
 }
 
 impl Flight {
+    pub fn bears(&self, id: NoteId) -> bool {
+        self.ids.contains(&id)
+    }
+
     /// Its receiver lacks this note.
     pub fn handle_want(&mut self, now: Time, id: NoteId) {
-        if self.stage == Stage::Offered && self.ids.contains(&id) {
+        if self.stage == Stage::Offered && self.bears(id) {
             (self.stage, self.due_at) = (Stage::Wanted, now);
         }
     }
@@ -90,29 +90,31 @@ impl Courier {
     }
 
     pub(super) fn give_alerts(&mut self, cx: &mut Scope, view: &View) {
-        let members = self.members(cx, view);
-        self.repeat_standing(cx, &members);
-        self.strike_shut_out(cx, view);
-        let mut debts = std::mem::take(&mut self.debts(cx, view, &members)[URGENT]);
+        let (members, open) = (self.members(cx, view), self.open_notes(cx));
+        self.repeat_standing(cx, &members, &open);
+        self.strike_shut_out(cx, view, &open);
+        let mut debts = std::mem::take(&mut self.debts(cx, view, &members, &open)[URGENT]);
         debts.retain(|(_, author), _| *author == self.me.0);
-        self.fly(cx, view, &members, URGENT, &debts);
-        self.report(cx, &members);
+        self.fly(cx, (view, &members, &open), URGENT, &debts);
+        self.report(cx, &members, &open);
+        self.tell_tallies(cx, view, &members);
     }
 
     pub(super) fn give(&mut self, cx: &mut Scope, view: &View) {
         let members = self.members(cx, view);
-        self.repeat_standing(cx, &members);
-        self.strike_shut_out(cx, view);
         self.owe_endings(cx, &members);
-        self.vouch(cx, view);
+        let open = self.open_notes(cx);
+        self.repeat_standing(cx, &members, &open);
+        self.strike_shut_out(cx, view, &open);
+        self.vouch(cx, view, &open);
         self.settle_vouches(cx, view, &members);
-        let debts = self.debts(cx, view, &members);
+        let debts = self.debts(cx, view, &members, &open);
         for lane in [URGENT, ORDINARY] {
-            self.fly(cx, view, &members, lane, &debts[lane]);
+            self.fly(cx, (view, &members, &open), lane, &debts[lane]);
         }
-        self.report(cx, &members);
+        self.report(cx, &members, &open);
         self.hand_on(cx, view, &members);
-        self.tally(cx, view, &members);
+        self.tell_tallies(cx, view, &members);
         if let Some((note, _)) = self.position.take().filter(|(_, at)| cx.now - *at < GRACE) {
             let to = Vec::from_iter(in_touch(&members).filter(|seat| note.is_for(&seat.device)));
             let audience = self.audience_of(view, &members, |device| note.is_for(device));
@@ -128,8 +130,8 @@ impl Courier {
     }
 
     /// Our alerts and roll calls are for whoever has a seat.
-    fn repeat_standing(&mut self, cx: &mut Scope, members: &Members) {
-        let own = cx.board.notes(cx.origin).filter(|it| it.stands() && it.note.author == self.me.0);
+    fn repeat_standing(&mut self, cx: &mut Scope, members: &Members, open: &[NoteId]) {
+        let own = cx.board.pick(open).filter(|it| it.stands() && it.note.author == self.me.0);
         let new = |held: &Held| Vec::from_iter(members.keys().filter(|it| !held.is_meant_for(it)));
         for (id, new) in Vec::from_iter(own.map(|held| (held.note.id(), new(held)))) {
             // Somebody may cease to be shut out, and our person may come to trust the call.
@@ -141,11 +143,9 @@ impl Courier {
     }
 
     /// Others may not know whom we shut out, and would pass them our alert. So it is given afresh, with that word.
-    fn strike_shut_out(&mut self, cx: &mut Scope, view: &View) {
-        let own = cx
-            .board
-            .notes(cx.origin)
-            .filter(|it| it.is_standing_alert() && it.note.author == self.me.0);
+    fn strike_shut_out(&mut self, cx: &mut Scope, view: &View, open: &[NoteId]) {
+        let own =
+            cx.board.pick(open).filter(|it| it.is_standing_alert() && it.note.author == self.me.0);
         let shut_out = |held: &Held| {
             let seated = view
                 .seats
@@ -170,7 +170,13 @@ impl Courier {
     }
 
     /// For each lane, the notes that are due to the members in touch.
-    fn debts(&mut self, cx: &mut Scope, view: &View, members: &Members) -> [Debts; 2] {
+    fn debts(
+        &mut self,
+        cx: &mut Scope,
+        view: &View,
+        members: &Members,
+        open: &[NoteId],
+    ) -> [Debts; 2] {
         let undated = self.date_texts(cx, view, members);
         let mut debts: [Debts; 2] = Default::default();
         let mut wants = BTreeMap::<_, BTreeSet<_>>::new();
@@ -178,7 +184,7 @@ impl Courier {
             contact.wants.iter().for_each(|id| _ = wants.entry(*id).or_default().insert(*to));
         }
         let mut asked = BTreeSet::new();
-        for held in cx.board.notes(cx.origin).filter(|it| !undated.contains(&it.note.id())) {
+        for held in cx.board.pick(open).filter(|it| !undated.contains(&it.note.id())) {
             let id = held.note.id();
             let mut to = wants.remove(&id).unwrap_or_default();
             // An alert that ends another waits for a press, like any that goes beyond its readers.
@@ -213,7 +219,13 @@ impl Courier {
     }
 
     /// Sends each member the first of its debts, if they are new or have gone unanswered.
-    fn fly(&mut self, cx: &mut Scope, view: &View, members: &Members, lane: usize, debts: &Debts) {
+    fn fly(
+        &mut self,
+        cx: &mut Scope,
+        (view, members, notes): (&View, &Members, &[NoteId]),
+        lane: usize,
+        debts: &Debts,
+    ) {
         let mut due = Vec::new();
         for ((device, author), notes) in debts {
             let (seat, notes) = (members[device].0, first_of(notes));
@@ -235,7 +247,7 @@ impl Courier {
         };
         // Those who do not answer must not keep the rest waiting.
         due.sort_by_key(|it| it.flight.tries);
-        let open = self.worth_a_spread(cx, view, members, &due);
+        let open = self.worth_a_spread(cx, view, members, notes, &due);
         let start = open.chunks(1).position(|it| due.iter().any(|due| due.begins_in(it, view)));
         let next = &open[start.unwrap_or(open.len())..];
         let alike = next.iter().take_while(|it| it.audience.number == next[0].audience.number);
@@ -295,6 +307,7 @@ impl Courier {
         cx: &Scope,
         view: &View,
         members: &Members,
+        notes: &[NoteId],
         due: &[Due],
     ) -> Vec<Spread> {
         let mut readers = BTreeMap::<NoteId, Vec<&Due>>::new();
@@ -307,7 +320,7 @@ impl Courier {
             readers.iter().filter(|it| it.is_of(&audience, view)).nth(FEW)?;
             Some(Spread { note: held.note.clone(), audience })
         };
-        cx.board.notes(cx.origin).filter_map(spread).collect()
+        cx.board.pick(notes).filter_map(spread).collect()
     }
 
     /// The last view all of whose members may read a note. With none, or while `view` seats somebody
@@ -392,9 +405,9 @@ impl Courier {
     }
 
     /// Tells each author which of its notes stand here, and our person's answers, until it knows.
-    fn report(&mut self, cx: &mut Scope, members: &Members) {
+    fn report(&mut self, cx: &mut Scope, members: &Members, open: &[NoteId]) {
         let (mut reports, mut told) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for held in cx.board.notes(cx.origin).filter(|held| held.stands()) {
+        for held in cx.board.pick(open).filter(|held| held.stands()) {
             let Some(&(seat, present)) = members.get(&held.note.author) else { continue };
             let (id, answered) = (held.note.id(), held.is_answered());
             match (self.contact(seat).noted.get(&id), present) {
@@ -433,34 +446,6 @@ impl Courier {
                 let words = reports.into_iter().map(|(id, answered)| Word::Stands(id, answered));
                 self.send(cx, &[members[&author].0], delivery, &Vec::from_iter(words));
             }
-        }
-    }
-
-    /// Tells the readers of our notes who still lacks them, which spares them the ring.
-    fn tally(&mut self, cx: &mut Scope, view: &View, members: &Members) {
-        let is_present = |device: &DeviceId| members.get(device).is_some_and(|it| it.1.is_some());
-        let (mut words, mut readers) = (Vec::new(), BTreeSet::new());
-        self.untallied.retain(|id, _| cx.board.get(*id).is_some());
-        let is_complete =
-            |id: &NoteId| cx.board.get(*id).is_none_or(|it| !it.owed().iter().any(is_present));
-        let is_apart = |seat: &&Seat| !cx.net.way(cx.now, &seat.incarnation).in_earshot;
-        let packets = in_touch(members).filter(is_apart).count();
-        let worth = self.untallied.iter().filter(|(_, it)| it.0 * RING_PACKETS > packets);
-        let Some(due_at) = worth.clone().map(|(_, (_, since))| *since + TALLY_WAIT).min() else {
-            return;
-        };
-        if cx.now < due_at && !worth.map(|(id, _)| id).all(is_complete) {
-            return self.wake_by(due_at);
-        }
-        for held in std::mem::take(&mut self.untallied).keys().filter_map(|id| cx.board.get(*id)) {
-            if held.note.readers().nth(1).is_some() {
-                words.push(Word::Lacking(held.note.id(), Packed::new(view, held.owed())));
-                readers.extend(held.note.readers().copied());
-            }
-        }
-        let to = Vec::from_iter(in_touch(members).filter(|seat| readers.contains(&seat.device)));
-        for words in words.chunks(32) {
-            self.send(cx, &to, Delivery::Aloud, words);
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Passing on another's note: each holder answers for the next member in touch who may lack it.
+//! Passing on another's note. Each holder answers for every member in touch who may lack it, since nobody
+//! else may reach that one. The nearest before it in a ring sets out first, and mostly spares the rest.
 
 use std::time::Duration;
 
@@ -6,24 +7,37 @@ use muster_base::{DeviceId, Time, ms};
 use muster_consensus::View;
 use muster_net::Delivery;
 
-use super::giving::{Members, lane_of};
-use super::{Courier, Scope};
-use crate::Held;
+use super::giving::{Flight, Members, lane_of};
+use super::{Contact, Courier, Scope};
 use crate::board::tenure;
 use crate::envelope::Word;
+use crate::{Held, NoteId};
 
 /// How long a reader leaves a note to an author who is in touch, and to one who is not.
 const AUTHORS_TURN: [Duration; 2] = [ms(6_000), ms(1_000)];
+/// The same for an alert or a cancel. The shorter also holds once the author has said who lacks it.
+const URGENT_TURN: [Duration; 2] = [ms(3_000), ms(1_000)];
 /// Each reader in the ring waits this much longer than the one before.
 const STAGGER: Duration = ms(10);
-/// And this much longer for each reader that it looks past, up to a limit.
+/// And this much longer for each reader that it looks past, and who may have lost the note, up to a limit.
 const PASSING: [Duration; 2] = [ms(200), ms(2_000)];
+/// And for each that holds it. So that many never repeat it to one who takes nothing, a repeat waits as long.
+const DEFERRING: Duration = ms(2_000);
+/// An alert or a cancel cannot wait for that. Twice as many holders set out after each such time.
+const DOUBLING: Duration = ms(250);
 /// Whoever has not taken a note after so many tries cannot be relied on to pass it on.
 pub(super) const STUCK: u32 = 3;
 /// Whoever has been in touch with a majority for so long would know if it had been dropped.
 const SETTLED: Duration = ms(3_000);
 /// A member has the call's notices within this time of its seat.
 const INFORMED: Duration = ms(1_500);
+
+/// The members in touch who sit between us and a reader.
+#[derive(Clone, Copy, Default)]
+struct Passed {
+    holders: u32,
+    others: u32,
+}
 
 impl Courier {
     /// Those for whom we answer, if they may lack another's note and its author has had its turn.
@@ -44,33 +58,64 @@ impl Courier {
         }
         self.look_later(cx.now);
         let is_gone = members.get(&author).is_none_or(|(_, present)| present.is_none());
-        // The whole ring must not set out at once.
-        let place = members.range(..self.me.0).count() as u32;
-        let is_due = |passed: u32, since: Time| {
-            let passing = (PASSING[0] * passed).min(PASSING[1]);
-            let wait = AUTHORS_TURN[usize::from(is_gone)] + STAGGER * place + passing;
-            held.is_second_hand && passed == 0 && (is_gone || !is_alert)
-                || cx.now >= held.came_at.max(since) + wait
-        };
         let is_for_all = is_alert && cx.repeats && (cx.may_hear)(&author);
         let witness = is_for_all.then(|| self.witness(members, held)).flatten();
         let is_for_all = is_for_all && witness.is_none();
-        let mut next = Vec::from_iter(witness.filter(|it| is_due(0, it.1)).map(|it| it.0));
-        next.extend(self.gives_back(members, held).then_some(author));
+        let mut next = Vec::from_iter(self.gives_back(members, held).then_some(author));
+        let mut turns = Vec::from_iter(witness.map(|it| (it, Passed::default())));
         let reads = |(device, _): &(DeviceId, _)| {
             *device != author
                 && (is_for_all && !held.marks.more.struck.contains(device) || held.is_for(device))
         };
-        for (passed, (device, since)) in (0..).zip(self.ring(members).filter(reads)) {
-            // One who has had it, and has been away since, may have lost it.
-            let may_lack = since > held.came_at || !held.is_for(&device);
-            if held.owed().contains(&device) || is_for_all && may_lack {
-                next.extend(is_due(passed, since).then_some(device));
-                if !self.is_dead_end(&device, held) {
+        let mut passed = Passed::default();
+        for (device, since) in self.ring(members).filter(reads) {
+            let lacks = match is_for_all {
+                true => !self.is_holder(members[&device].0, held),
+                false => held.owed().contains(&device),
+            };
+            // Its disk is full, and the nearest holder asks it again.
+            let is_unsaved = self.contacts.get(&device).is_some_and(|it| it.cannot_save(held));
+            if lacks && !(is_unsaved && passed.holders > 0) {
+                turns.push(((device, since), passed));
+                if !is_unsaved && !self.is_dead_end(&device, held) {
                     break;
                 }
-            } else if !may_lack {
-                break;
+            }
+            // One who has had it, and has been away since, may have lost it.
+            match is_unsaved || !lacks && since <= held.came_at {
+                true => passed.holders += 1,
+                false => passed.others += 1,
+            }
+        }
+        // The whole ring must not set out at once.
+        let stagger = STAGGER * members.range(..self.me.0).count() as u32;
+        for ((device, since), passed) in turns {
+            let (contact, seat) = (self.contacts.get(&device), members[&device].0);
+            let mut since = held.came_at.max(since);
+            let wait = if held.note.body.is_urgent() {
+                let trip = cx.net.health(&seat.incarnation).map(|it| it.round_trip);
+                let trips = 2 * (trip.unwrap_or_default() + cx.net.pressure(cx.now).wait.likely);
+                let turn = match held.is_tallied {
+                    _ if held.is_second_hand && is_gone => Duration::ZERO,
+                    true => URGENT_TURN[1] + trips,
+                    false => URGENT_TURN[usize::from(is_gone)] + stagger,
+                };
+                turn + DOUBLING.max(trips) * (passed.holders + passed.others + 1).ilog2()
+            } else if held.is_second_hand && passed.holders + passed.others == 0 {
+                Duration::ZERO
+            } else {
+                // A nearer holder may be working through a backlog.
+                since = contact
+                    .filter(|_| passed.holders > 0)
+                    .map_or(since, |it| it.served_at.max(since));
+                let passing = (PASSING[0] * passed.others).min(PASSING[1]);
+                AUTHORS_TURN[usize::from(is_gone)] + stagger + passing + DEFERRING * passed.holders
+            };
+            let tried = contact.and_then(|it| it.flight_of(held)).filter(|_| passed.holders > 1);
+            let repeats_at = tried.map(|it| it.due_at + DEFERRING * passed.holders.min(it.tries));
+            match repeats_at.unwrap_or_default().max(since + wait) {
+                due_at if cx.now < due_at => self.wake_by(due_at),
+                _ => next.push(device),
             }
         }
         next
@@ -110,16 +155,16 @@ impl Courier {
 
     /// A revocation may come with no view. What we have held since before it is older, if we have kept our
     /// seat. One that is new proves nothing yet, since the notices follow it.
-    pub(super) fn vouch(&mut self, cx: &mut Scope, view: &View) {
+    pub(super) fn vouch(&mut self, cx: &mut Scope, view: &View, open: &[NoteId]) {
         let seat = tenure(view, &self.me.0);
         let first = self.audiences.iter().find(|it| tenure(&it.view, &self.me.0) == seat);
         let is_informed = first.is_some_and(|it| cx.now - it.since >= INFORMED);
         let is_open = |it: &&Held| {
             it.note.author != self.me.0
-                && it.owed().iter().any(|it| view.seat(it).is_some() || view.dropped(it))
+                && it.owed().iter().any(|it| self.listed.contains(it))
                 && !it.predates_bar(view, &self.me.0)
         };
-        for id in Vec::from_iter(cx.board.notes(cx.origin).filter(is_open).map(|it| it.note.id())) {
+        for id in Vec::from_iter(cx.board.pick(open).filter(is_open).map(|it| it.note.id())) {
             self.look_later(cx.now);
             let Some(held) = cx.board.get_mut(id) else { continue };
             if (cx.may_hear)(&held.note.author) {
@@ -186,11 +231,20 @@ impl Courier {
     }
 
     fn is_dead_end(&self, device: &DeviceId, held: &Held) -> bool {
-        self.contacts.get(device).is_some_and(|contact| {
-            let flight = contact.flights.get(&(lane_of(&held.note), held.note.author));
-            let has_it = contact.holds.contains(&held.note.id());
-            contact.is_silent && held.stands()
-                || !has_it && flight.is_some_and(|it| it.tries >= STUCK)
-        })
+        let contact = self.contacts.get(device).filter(|it| !it.holds.contains(&held.note.id()));
+        let flight =
+            contact.and_then(|it| it.flights.get(&(lane_of(&held.note), held.note.author)));
+        flight.is_some_and(|it| it.tries >= STUCK)
+    }
+}
+
+impl Contact {
+    fn cannot_save(&self, held: &Held) -> bool {
+        self.unsaved.0.contains(&held.note.id())
+    }
+
+    fn flight_of(&self, held: &Held) -> Option<&Flight> {
+        let flight = self.flights.get(&(lane_of(&held.note), held.note.author));
+        flight.filter(|it| it.bears(held.note.id()))
     }
 }

@@ -127,6 +127,7 @@ impl Courier {
                 let sets = [seated, left, doubtful].map(|it| it.unpack(letter.view));
                 return self.take_date(cx, (id, age), sets);
             }
+            Word::Tally(id, tally) => return self.take_tally(cx, letter.view, id, &tally),
             Word::Declines(id) => return self.take_decline(cx, id, letter.view, from.device),
             Word::Has { id, .. }
             | Word::Stands(id, _)
@@ -135,20 +136,17 @@ impl Courier {
             | Word::Over(id)
             | Word::Wants(id)
             | Word::Gone(id)
-            | Word::Offers(id)
-            | Word::Lacking(id, _) => id,
+            | Word::Offers(id) => id,
         };
         let held = cx.board.get(id).filter(|held| held.note.origin == origin);
         let author = held.map(|held| held.note.author);
         let (is_ours, stands) = (author == Some(self.me.0), held.is_some_and(Held::stands));
         match word {
-            Word::Has { saved, answered, shows, is_silent, .. } if held.is_some() => {
+            Word::Has { saved, answered, shows, .. } if held.is_some() => {
                 let contact = self.contact(from);
                 contact.wants.remove(&id);
-                contact
-                    .holds
-                    .extend((stands && saved || author == Some(from.device)).then_some(id));
-                contact.is_silent = is_silent;
+                let is_held = stands && saved || author == Some(from.device);
+                let is_new_holder = is_held && contact.holds.insert(id);
                 held.into_iter().for_each(|held| contact.note_has(&held.note, shows));
                 let (unsaved, asks_at) = &mut contact.unsaved;
                 if !saved {
@@ -157,10 +155,16 @@ impl Courier {
                 } else if unsaved.remove(&id) {
                     *asks_at = now;
                 }
-                let is_reader = is_ours && held.is_some_and(|it| it.note.is_for(&from.device));
-                if saved && cx.board.credit(now, id, from.device) && is_reader {
-                    self.untallied.entry(id).or_insert((0, now)).0 += 1;
+                let is_news = match held.filter(|it| it.is_standing_alert()) {
+                    Some(_) => is_new_holder,
+                    None => held.is_some_and(|it| {
+                        saved && it.note.is_for(&from.device) && it.owed().contains(&from.device)
+                    }),
+                };
+                if is_news {
+                    self.untallied.entry(id).or_insert(now);
                 }
+                saved.then(|| cx.board.credit(now, id, from.device));
                 if answered && is_ours {
                     take_answer(cx, id, from);
                 }
@@ -233,10 +237,6 @@ impl Courier {
                     .insert(id, held.is_some_and(Held::is_saved) && author == Some(from.device))
             }
             Word::Gone(_) if !cx.board.has_had(id) => self.waived.add(id),
-            Word::Lacking(_, lacking) if author == Some(from.device) => {
-                let lacking = lacking.unpack(letter.view);
-                cx.board.mark(now, id, |marks| marks.owed.retain(|it| lacking.contains(it)));
-            }
             _ => {}
         }
     }
@@ -328,9 +328,7 @@ impl Courier {
             Some(held) if is_first_hand && held.note.body.can_stand() => {
                 letter.replies.extend(contact.over(cx, id));
             }
-            Some(_) if !is_first_hand && author != me => {
-                _ = cx.board.credit(cx.now, id, from.device)
-            }
+            Some(_) if !is_first_hand && author != me => cx.board.credit(cx.now, id, from.device),
             _ => {}
         }
     }
@@ -346,7 +344,7 @@ impl Courier {
                 self.wake_by(turn);
                 continue;
             }
-            let (mut words, mut is_news) = (Vec::new(), false);
+            let (mut words, mut passed, mut is_news) = (Vec::new(), Vec::new(), false);
             contact.receipts.retain(|&id, is_excused| {
                 let held = cx.board.get(id);
                 let (saved, answered) =
@@ -354,9 +352,9 @@ impl Courier {
                 let is_late = |held: &Held| held.is_refused || cx.now >= held.came_at + SLOW_DISK;
                 if saved || (!*is_excused && held.is_some_and(is_late)) {
                     let answered = answered && held.is_some_and(|it| it.note.body.can_stand());
-                    let (shows, is_silent) =
-                        (held.is_some_and(Held::stands), !(cx.repeats && cx.gives));
-                    words.push(Word::Has { id, saved, answered, shows, is_silent });
+                    let shows = held.is_some_and(Held::stands);
+                    words.push(Word::Has { id, saved, answered, shows });
+                    passed.extend(held.filter(|it| it.note.author != seat.device).map(|_| id));
                     is_news |= std::mem::replace(is_excused, true);
                 }
                 let is_shown = |it: &&Held| !saved && it.is_told && it.note.body.length() > 0;
@@ -374,6 +372,7 @@ impl Courier {
                 // Whoever gets no receipt gives the note again, unless it has been told to wait.
                 let is_bare = (contact.turn.take().is_some() || cx.is_air_dear()) && !is_news;
                 let delivery = if is_bare { Delivery::Once } else { Delivery::Reliable };
+                words.extend(passed.into_iter().filter_map(|id| self.tally(cx, view, id)));
                 self.send(cx, &[seat], delivery, &words);
             }
         }

@@ -1,0 +1,35 @@
+//! Notes among members who each reach only a few others.
+
+use muster_lab::sim::Incident;
+
+use super::{alerts, texts};
+
+const SILENT: &str = "media = { talk = 'turns', talkers = 0, arrivals = 'listen' }";
+
+/// Eight people, each in range of two neighbours only, in an order that the `seed` decides. As many others
+/// have vanished, so nobody can be dropped. Gives the one at an end.
+fn line_of_eight(seed: usize) -> (Incident, String) {
+    let mut call = Incident::with_settings(16, &format!("seed = {seed}\n{SILENT}"));
+    let place = move |peer: usize| (3 * peer + seed) % 8;
+    call.advance(2_000).make("8-15", "kill");
+    call.drop_datagrams(move |from, to, _| place(from).abs_diff(place(to)) > 1).advance(10_000);
+    (call, (0..8).find(|it| place(*it) == 0).unwrap().to_string())
+}
+
+#[test]
+fn an_alert_and_its_cancel_cross_a_line_in_a_second_a_hop() {
+    for seed in 0..6 {
+        let (mut call, end) = line_of_eight(seed);
+        call.make(&end, "alert").within(7_000, |call| (0..8).all(|it| alerts(call, it) == 1));
+        call.advance(3_000).make(&end, "cancel");
+        call.within(7_000, |call| (0..8).all(|it| alerts(call, it) == 0));
+    }
+}
+
+#[test]
+fn a_text_crosses_a_line() {
+    for seed in 0..6 {
+        let (mut call, end) = line_of_eight(seed);
+        call.make(&end, "text").within(40_000, |call| (0..8).all(|it| texts(call, it).len() == 1));
+    }
+}
