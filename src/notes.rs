@@ -41,6 +41,9 @@ pub enum NoteCommand {
         /// End your own
         #[arg(long, conflicts_with = "answer")]
         end: bool,
+        /// Stop showing as lost those who are now, once you know what has become of them
+        #[arg(long, conflicts_with_all = ["answer", "end"])]
+        clear: bool,
         #[command(flatten)]
         named: CallArgs,
     },
@@ -103,6 +106,9 @@ impl NoteCommand {
                 (named.into(), NoteRequest::AnswerRollCall(None))
             }
             Self::RollCall { end: true, named, .. } => (named.into(), NoteRequest::EndRollCall),
+            Self::RollCall { clear: true, named, .. } => {
+                (named.into(), NoteRequest::ClearLost(Vec::new()))
+            }
             Self::RollCall { named, .. } => (named.into(), NoteRequest::RollCall),
             Self::Replay { list: true, target, .. } => (target, NoteRequest::Transmissions),
             Self::Replay { say_again: true, number, target, .. } => {

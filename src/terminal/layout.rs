@@ -173,8 +173,9 @@ impl Rows {
             let key = if at < 9 { (at + 1).to_string() } else { " ".into() };
             let muted = if tile.level.muted { " (muted)" } else { "" };
             let also = if tile.also { "+" } else { "" };
+            let trouble = tile.trouble.as_ref().map(|it| format!(". {it}")).unwrap_or_default();
             let text = fit(
-                &format!("{key} {also}{}{muted}: {}", tile.name, tile.state),
+                &format!("{key} {also}{}{muted}: {}{trouble}", tile.name, tile.state),
                 cell.saturating_sub(1),
             );
             format!("{} ", if tile.chosen { text.bold().reverse() } else { text.stylize() })

@@ -10,10 +10,13 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::apart::{apart, blip};
+use crate::apart::{apart, blip, system};
 use crate::page::{Page, scene};
 use crate::sound::{peer, save_tune};
 use crate::support::{Device, Process, enrolled, eventually};
+
+/// The first byte of a datagram that carries sound, or word of it.
+const SOUND: u8 = muster_node::WIRE_VERSION << 4;
 
 fn person(device: &Device, args: &[&str]) -> Process {
     let mut command = peer(device, args);
@@ -176,4 +179,48 @@ fn a_listener_who_tells_of_an_old_loss_still_counts() {
             sleep(Duration::from_millis(50));
         }
     });
+}
+
+#[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
+fn a_member_whom_only_others_reach_is_named_though_it_cannot_complain() {
+    apart(|| {
+        let [ann, bob, cy] = ["Ann", "Bob", "Cy"].map(Device::new);
+        let mut anns = Process::spawn(peer(&ann, &["call"]));
+        let ticket = anns.ticket();
+        let _others = [&bob, &cy].map(|it| {
+            let mut process = Process::spawn(peer(it, &["join", &ticket, "--speaker", "out.wav"]));
+            process.next("view");
+            process
+        });
+        until(&ann, |call| call["listeners"].as_array().is_some_and(|it| it.len() == 2));
+        let listen = cy.ask(&["status"])["listen"].as_str().unwrap().to_owned();
+        let port = listen.rsplit(':').next().unwrap();
+        let rules = ["dport", "sport"].map(|it| format!("udp {it} {port} @th,64,8 {SOUND} drop;"));
+        let hook = "type filter hook input priority 0;";
+        system(&format!("nft 'table ip cut {{ chain c {{ {hook} {} }}; }}'", rules.concat()));
+        let tune = ann.home.with_file_name("in.wav");
+        save_tune(&tune);
+        assert_eq!(ann.run(&["say", tune.to_str().unwrap()]).exit(), 0);
+        assert_eq!(cy.ask(&["status"])["calls"][0]["speakers"], json!([]));
+        let missed = anns.next("not_heard")["missed_by"].clone();
+        assert_eq!(Vec::from_iter(missed.as_array().unwrap().iter().map(|it| &it["name"])), ["Cy"]);
+    });
+}
+
+#[test]
+fn status_names_the_lost_by_callsign_until_they_are_cleared() {
+    let [ann, bob, cy] =
+        enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Cy", "C1", "MED")]);
+    let (_anns, address) = ann.up(&[]);
+    let [_bobs, cys] = [&bob, &cy].map(|it| it.up(&["--via", &address]).0);
+    until(&ann, |call| call["verified"].as_array().is_some_and(|it| it.len() == 3));
+    ann.run(&["roll-call", "--clear"]).fails(3, "not_possible");
+    drop(cys);
+    until(&ann, |call| call["hearing"]["lost"][0]["listed"] == false);
+    let status = ann.words(&["status"]);
+    let lines = ["Lost on MED, just now: Cy (C1).", "2 in the call. 1 lost.", " (C1).\n"];
+    assert!(lines.iter().all(|it| status.contains(it)), "{status}");
+    assert_eq!(ann.run(&["roll-call", "--clear"]).exit(), 0);
+    assert!(!ann.words(&["status"]).to_lowercase().contains("lost"));
 }

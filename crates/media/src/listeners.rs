@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use litemap::LiteMap;
 use muster_base::{Incarnation, Time, ms};
+use muster_net::Health;
 
 /// A forwarder's word may take this much longer than a round trip.
 const PASSING: Duration = ms(120);
@@ -47,6 +48,8 @@ pub struct Listener {
     pub stuck_on: Option<u32>,
     /// When it last said that it cannot follow us.
     pub poor_at: Option<Time>,
+    /// When it was last found to owe a receipt, if it has given none since.
+    pub silent_at: Option<Time>,
     /// When it was last handed our keys.
     pub handed_at: Option<Time>,
     /// When it was asked to forward, if it has not said since that it does.
@@ -122,6 +125,11 @@ impl Listener {
 
     pub fn is_poor(&self, now: Time) -> bool {
         self.poor_at.is_some_and(|at| now - at < POOR_FOR)
+    }
+
+    /// Whether it has failed to give a receipt, and its own `link` has not been seen to work lately either.
+    pub fn is_silent(&self, link: &Health) -> bool {
+        self.silent_at.is_some_and(|at| link.in_touch_at.is_none_or(|it| it + ANSWER_HOLDS < at))
     }
 
     pub fn has_answered(&self, now: Time) -> bool {

@@ -1,24 +1,35 @@
-//! Who has lost words in an outage too short to be missed for.
+//! Who has got a talk, and who has lost words of it.
 //!
-//! A listener that has had no frame is as silent as one that hears well. So a speaker says afterwards
-//! which frames it sent, and only those answer who lack a run of them.
+//! While it lasts, a listener that has had no frame is as silent as one that hears well. So a speaker
+//! says afterwards which frames it sent. In a team each listener answers with a receipt, and silence
+//! is never taken for one. In a crowd only those answer who lack a run of the frames.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Time, ms, wire};
 use muster_link::Cargo;
-use muster_membership::ViewNumber;
+use muster_membership::{Seats, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::media::MediaContext;
 use crate::packet::Item;
 
-/// How long after its last frame a stretch is told of. Whoever is still away by then has been missed.
-const TOLD_AFTER: [Duration; 2] = [ms(1_000), ms(1_500)];
+/// With no frame for this long, a stretch is over. One that was cut waits only for its repairs.
+const OVER_AFTER: Duration = ms(1_000);
+const MENDED_AFTER: Duration = ms(500);
+/// How long after that it is told of. A crowd is told only twice.
+const TOLD_AFTER: [Duration; 5] = [ms(0), ms(500), ms(1_000), ms(1_500), ms(2_250)];
+/// Whoever has not answered so many times is taken to be beyond the reach of our voice.
+const PATIENCE: usize = 2;
 const KEPT_FOR: Duration = ms(5_000);
+/// The most listeners who give receipts.
+const TEAM: usize = 64;
 /// The most frames in a stretch. A listener remembers nearly twice as many.
 const LONGEST: u32 = 512;
+/// So few listeners are asked after every so many frames.
+const FEW: (usize, u32) = (8, 50);
 /// So many frames in a row can hold a word.
 const WORD: usize = 15;
 /// Listeners are asked in turns this far apart. One takes so many packets more than a bundle did,
@@ -36,12 +47,36 @@ pub struct Recap {
     pub first: u32,
     /// Bit `i` is set if frame `first + i` was sent.
     sent: Vec<u8>,
+    /// Whether a listener who has lost nothing is to say so.
+    pub wants_receipt: bool,
+}
+
+/// What a listener has played of a [`Stretch`] of talk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The stretch's last frame.
+    pub last: u32,
+    /// The first and the last frame of the words that were lost.
+    pub lost: Option<[u32; 2]>,
+    /// Whether any frame was played.
+    pub has_some: bool,
+}
+
+/// Some seconds of our talk, and what the listeners have said of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    /// The numbers of its frames.
+    pub frames: RangeInclusive<u32>,
+    /// Those who owe a receipt.
+    pub awaited: BTreeSet<DeviceId>,
+    /// Those who have given one.
+    pub receipts: BTreeMap<DeviceId, Receipt>,
 }
 
 /// Our latest talk.
 #[derive(Default)]
 pub struct Recaps {
-    stretches: VecDeque<Stretch>,
+    inquiries: VecDeque<Inquiry>,
     /// Who has said that it has lost which frame, and words with it.
     pub missed: BTreeSet<(DeviceId, u32)>,
     /// Which gateway has said that it has yet to air which.
@@ -50,7 +85,8 @@ pub struct Recaps {
     pub unicasts: usize,
 }
 
-struct Stretch {
+struct Inquiry {
+    stretch: Stretch,
     recap: Recap,
     last_at: Time,
     /// It takes no more frames, so that it is told of though the talk goes on.
@@ -61,8 +97,14 @@ struct Stretch {
 }
 
 impl Recap {
+    pub fn receipt(&self, is_played: impl Fn(u32) -> bool) -> Option<Receipt> {
+        let sent = self.frames();
+        let has_some = sent.iter().any(|it| is_played(*it));
+        Some(Receipt { last: *sent.last()?, lost: self.lost(is_played), has_some })
+    }
+
     /// The first and the last frame of those that have not been played: a word's worth in a row, or all.
-    pub fn lost(&self, is_played: impl Fn(u32) -> bool) -> Option<[u32; 2]> {
+    fn lost(&self, is_played: impl Fn(u32) -> bool) -> Option<[u32; 2]> {
         let sent = self.frames();
         let holes = sent.split(|frame| is_played(*frame));
         let mut lost = holes.filter(|hole| hole.len() >= sent.len().clamp(1, WORD)).flatten();
@@ -86,22 +128,38 @@ impl Recap {
 impl Recaps {
     /// Has the frames so far told of as if the talk had ended.
     pub fn cut(&mut self) {
-        self.stretches.back_mut().into_iter().for_each(|it| it.is_cut = true);
+        self.inquiries.back_mut().into_iter().for_each(|it| it.is_cut = true);
     }
 
-    /// Takes a frame that is for all who are seated in `view`.
-    pub fn note(&mut self, now: Time, view: ViewNumber, sequence: u32) {
-        let last = self.stretches.back().filter(|it| now - it.last_at < TOLD_AFTER[0]);
-        if last.is_none_or(|it| it.is_cut || sequence.wrapping_sub(it.recap.first) >= LONGEST) {
+    /// Takes a frame that is for all the `listeners` of a `view`, who are so many.
+    pub fn note(
+        &mut self,
+        now: Time,
+        (view, count): (ViewNumber, usize),
+        sequence: u32,
+        listeners: impl FnOnce() -> BTreeSet<DeviceId>,
+    ) {
+        let longest = if count <= FEW.0 { FEW.1 + WORD as u32 } else { LONGEST };
+        let mut last = self.inquiries.back_mut().filter(|it| now - it.last_at < OVER_AFTER);
+        last.iter_mut()
+            .for_each(|it| it.is_cut |= sequence.wrapping_sub(it.recap.first) >= longest);
+        if last.as_ref().is_none_or(|it| it.is_cut) {
             // A lost word may lie across the two.
             let mut end =
                 last.filter(|it| it.recap.view == view).map_or(Vec::new(), |it| it.recap.frames());
             end.retain(|it| (sequence.wrapping_sub(*it) as usize) < WORD);
             let first = end.first().copied().unwrap_or(sequence);
-            let mut recap = Recap { view, first, sent: Vec::new() };
+            let wants_receipt = count <= TEAM;
+            let mut recap = Recap { view, first, sent: Vec::new(), wants_receipt };
             end.into_iter().for_each(|it| recap.add(it));
-            self.stretches.retain(|it| now - it.last_at < KEPT_FOR);
-            self.stretches.push_back(Stretch {
+            self.inquiries.retain(|it| now - it.last_at < KEPT_FOR);
+            let awaited = if wants_receipt { listeners() } else { BTreeSet::new() };
+            self.inquiries.push_back(Inquiry {
+                stretch: Stretch {
+                    frames: sequence..=sequence,
+                    awaited,
+                    receipts: BTreeMap::new(),
+                },
                 recap,
                 last_at: now,
                 is_cut: false,
@@ -109,45 +167,56 @@ impl Recaps {
                 unasked: Default::default(),
             });
         }
-        let Some(Stretch { recap, last_at, .. }) = self.stretches.back_mut() else { return };
-        recap.add(sequence);
-        *last_at = now;
-    }
-
-    /// Sends those that are due.
-    pub fn tell(&mut self, cx: &mut MediaContext) {
-        let Some(view) = cx.keys.seated_in().filter(|_| !cx.is_overloaded()).cloned() else {
+        let Some(Inquiry { stretch, recap, last_at, .. }) = self.inquiries.back_mut() else {
             return;
         };
-        let now = cx.now;
+        recap.add(sequence);
+        (stretch.frames, *last_at) = (*stretch.frames.start()..=sequence, now);
+    }
+
+    /// Sends those that are due, to all but those who hear us `elsewhere`. Gives who has failed to answer.
+    pub fn tell(&mut self, cx: &mut MediaContext, elsewhere: &[DeviceId]) -> Vec<Incarnation> {
+        let (now, mut silent) = (cx.now, Vec::new());
         // A listener forgets what it has played.
-        for stretch in self.stretches.iter_mut().filter(|it| now - it.last_at < KEPT_FOR) {
-            let due = TOLD_AFTER.iter().filter(|it| cx.now - stretch.last_at >= **it).count();
-            let packet = || wire::encode(&Item::Recap(stretch.recap.clone()));
-            let (unasked, turn_at) = &mut stretch.unasked;
-            if std::mem::replace(&mut stretch.times_told, due) != due {
-                let peers = cx.keys.audience(&view).of(&view).map(|(_, seat)| seat.incarnation);
-                let (near, far): (Vec<_>, Vec<_>) = peers
-                    .filter(|it| {
-                        cx.links.health(it).is_some_and(|link| link.present_since.is_some())
-                    })
-                    .partition(|it| cx.links.in_earshot(cx.now, it));
-                if !near.is_empty() {
-                    cx.links.multicast(cx.now, Cargo::Media, &packet());
-                }
-                if unasked.is_empty() {
-                    *unasked = far;
-                }
+        self.inquiries.retain(|it| now - it.last_at < KEPT_FOR);
+        let Some(view) = cx.keys.seated_in().cloned() else { return silent };
+        let audience = cx.keys.audience(&view);
+        for inquiry in &mut self.inquiries {
+            inquiry.stretch.awaited.retain(|device| {
+                let seat = view.index(device);
+                let stays = seat.map_or(view.dropped(device), |it| audience.contains(it));
+                stays && !elsewhere.contains(device)
+            });
+            if cx.is_overloaded() {
+                continue;
             }
-            if !unasked.is_empty() && cx.now >= *turn_at {
+            silent.extend(inquiry.begin_round(cx, &view, audience));
+            let (unasked, turn_at) = &mut inquiry.unasked;
+            if !unasked.is_empty() && now >= *turn_at {
                 let count = (self.unicasts + MORE_PACKETS).max(view.seats.len() / MAX_TURNS);
-                let packet = packet();
+                let packet = wire::encode(&Item::Recap(inquiry.recap.clone()));
                 for peer in unasked.drain(..count.min(unasked.len())) {
-                    cx.links.pass_media(cx.now, &peer, &packet);
+                    cx.links.pass_media(now, &peer, &packet);
                 }
-                *turn_at = cx.now + TURN;
+                *turn_at = now + TURN;
             }
         }
+        silent
+    }
+
+    /// Those of the last few seconds, and the one that goes on.
+    pub fn stretches(&self) -> impl Iterator<Item = &Stretch> {
+        self.inquiries.iter().map(|it| &it.stretch)
+    }
+
+    pub fn handle_receipt(&mut self, listener: DeviceId, receipt: Receipt) {
+        let mut stretches = self.inquiries.iter_mut().map(|it| &mut it.stretch);
+        if let Some(stretch) = stretches.find(|it| *it.frames.end() == receipt.last) {
+            stretch.awaited.remove(&listener);
+            stretch.receipts.entry(listener).or_insert(receipt);
+        }
+        // The speaker may have said either again.
+        receipt.lost.into_iter().flatten().for_each(|it| self.handle_answer(listener, it, true));
     }
 
     pub fn handle_answer(&mut self, listener: DeviceId, frame: u32, is_lost: bool) {
@@ -158,14 +227,56 @@ impl Recaps {
     }
 }
 
+impl Inquiry {
+    /// Asks again, if that is due. Gives who has by now been asked too often.
+    fn begin_round(
+        &mut self,
+        cx: &mut MediaContext,
+        view: &View,
+        audience: Seats,
+    ) -> Vec<Incarnation> {
+        let over_at = self.last_at + if self.is_cut { MENDED_AFTER } else { OVER_AFTER };
+        let rounds = if self.recap.wants_receipt { &TOLD_AFTER[..] } else { &TOLD_AFTER[..2] };
+        if !self.unasked.0.is_empty()
+            || rounds.get(self.times_told).is_none_or(|after| cx.now < over_at + *after)
+        {
+            return Vec::new();
+        }
+        let is_for_all = self.times_told == 0 || !self.recap.wants_receipt;
+        let mut peers = Vec::new();
+        for (_, seat) in audience.of(view) {
+            let Some(link) = cx.links.health(&seat.incarnation) else { continue };
+            // Whoever has nothing to play it on gives no receipt, and is known to lack it.
+            if link.voice.deaf && link.present_since.is_some() {
+                self.stretch.awaited.remove(&seat.device);
+            }
+            let is_asked = is_for_all || self.stretch.awaited.contains(&seat.device);
+            peers.extend(link.present_since.filter(|_| is_asked).map(|_| seat.incarnation));
+        }
+        let silent = if self.times_told >= PATIENCE { peers.clone() } else { Vec::new() };
+        let (near, far): (Vec<_>, _) =
+            peers.into_iter().partition(|it| is_for_all && cx.links.in_earshot(cx.now, it));
+        if !near.is_empty() {
+            let packet = wire::encode(&Item::Recap(self.recap.clone()));
+            cx.links.multicast(cx.now, Cargo::Media, &packet);
+        }
+        (self.unasked.0, self.times_told) = (far, self.times_told + 1);
+        silent
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn note(recaps: &mut Recaps, frame: u32) {
+        recaps.note(Time::default(), (ViewNumber(1), TEAM), frame, BTreeSet::new);
+    }
+
     fn recap(frames: impl Iterator<Item = u32>) -> Recap {
         let mut recaps = Recaps::default();
-        frames.for_each(|it| recaps.note(Time::default(), ViewNumber(1), it));
-        recaps.stretches.remove(0).unwrap().recap
+        frames.for_each(|it| note(&mut recaps, it));
+        recaps.inquiries.remove(0).unwrap().recap
     }
 
     #[test]
@@ -184,10 +295,10 @@ mod tests {
     fn a_word_that_is_lost_across_a_cut_is_missed() {
         let mut recaps = Recaps::default();
         for frame in 0..100 {
-            recaps.note(Time::default(), ViewNumber(1), frame);
+            note(&mut recaps, frame);
             (frame == 49).then(|| recaps.cut());
         }
-        let lost = recaps.stretches.iter().map(|it| it.recap.lost(|it| !(42..57).contains(&it)));
+        let lost = recaps.inquiries.iter().map(|it| it.recap.lost(|it| !(42..57).contains(&it)));
         assert_eq!(Vec::from_iter(lost), [None, Some([42, 56])]);
     }
 }

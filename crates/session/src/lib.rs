@@ -5,6 +5,7 @@
 pub mod check;
 pub mod control;
 pub mod failure;
+pub mod hearing;
 pub mod host;
 pub mod log;
 pub mod names;

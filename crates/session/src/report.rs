@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::notes::*;
 use crate::check::Check;
 use crate::failure::Failure;
+use crate::hearing::{Hearing, LostCarrier};
 use crate::network::{MemberPath, NetworkState, OtherVersion};
 use crate::org::{Cardholder, Disowned, OrgReport, Vetting};
 use crate::ring_news::{MissedRing, RingNews};
@@ -230,6 +231,8 @@ pub enum Report {
         revoked: bool,
         #[serde(default)]
         other_versions: Vec<OtherVersion>,
+        #[serde(default)]
+        lost_carriers: Vec<LostCarrier>,
         calls: Vec<CallState>,
         sound: Vec<SoundState>,
         channels: Vec<ChannelState>,
@@ -292,9 +295,10 @@ pub struct ViewReport {
     pub call_name: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PhaseReport {
+    #[default]
     Joining,
     Returning,
     Live,
@@ -382,7 +386,7 @@ pub struct SpeakerReport {
     pub gap_ms: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CallState {
     /// The same through every move.
     #[serde(default)]
@@ -396,6 +400,12 @@ pub struct CallState {
     pub in_touch: Vec<String>,
     /// Those lately dropped, who may return.
     pub dropped: Vec<String>,
+    /// The verified callsigns of those, by the same names.
+    #[serde(default)]
+    pub callsigns: std::collections::BTreeMap<String, String>,
+    /// Who hears this device. `heard_by`, `listeners`, `unlisted` and `not_following` are taken from it.
+    #[serde(default)]
+    pub hearing: Hearing,
     pub speakers: Vec<SpeakerReport>,
     #[serde(default)]
     pub last_spoke: Option<LastSpoke>,
@@ -471,13 +481,6 @@ pub enum ChannelPlace {
     /// The peer looks for its call, or asks to be let in.
     Waiting,
     In,
-}
-
-/// How many listeners play this peer's sound, out of how many other members.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Heard {
-    pub by: usize,
-    pub of: usize,
 }
 
 /// Digits that are the same for everybody who has this view of this call.
@@ -594,29 +597,8 @@ impl CallState {
             .chain(apart)
     }
 
-    /// Whether a member is in touch, or at least hears or is heard, as for a while after it has moved on.
-    pub fn reaches(&self, name: &String, device: &String) -> bool {
-        self.in_touch.contains(name)
-            || self.listeners.contains(device)
-            || self.playing.contains(device)
-    }
-
-    /// How many members it [reaches](Self::reaches), itself included.
-    pub fn reached(&self) -> usize {
-        let members = self.view.members.iter().zip(&self.view.devices);
-        members.filter(|(name, device)| self.reaches(name, device)).count()
-    }
-
-    /// Whether a majority has said yes to expelling this device. A frozen call cannot carry that out.
-    pub fn is_voted_out(&self) -> bool {
-        let mut own =
-            self.polls.iter().filter(|it| it.about_me && it.motion == MotionReport::Expel);
-        own.any(|it| it.yes >= it.needed)
-    }
-
-    /// None unless frames are going out.
-    pub fn heard(&self) -> Option<Heard> {
-        let of = self.view.members.len().saturating_sub(1) + self.unlisted.len();
-        self.heard_by.map(|by| Heard { by, of })
+    /// One of `dropped`, with its callsign if that is known.
+    pub fn title_of_dropped(&self, name: &str) -> String {
+        self.callsigns.get(name).map_or(name.to_owned(), |callsign| format!("{name} ({callsign})"))
     }
 }

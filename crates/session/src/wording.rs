@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use muster_node::Kind;
 
 use crate::failure::Reason;
+use crate::hearing::{Loss, LostCarrier, Standing, Why, losses};
 use crate::names::tag;
 use crate::network::{self, OtherVersion};
 use crate::report::{
-    CallState, ChannelPlace, ChannelState, Heard, HowEnded, MessageState, PhaseReport, PollReport,
+    CallState, ChannelPlace, ChannelState, HowEnded, MessageState, PhaseReport, PollReport,
     RadioState, Report, SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
+use crate::screen::scene::Banner;
 
 /// A longer list of names is cut short.
 const MAX_NAMES: usize = 8;
@@ -72,6 +74,7 @@ impl Narrator {
                 card,
                 revoked,
                 other_versions,
+                lost_carriers,
                 calls,
                 sound,
                 channels,
@@ -80,6 +83,7 @@ impl Narrator {
                 ended_calls,
                 ..
             } => {
+                let lost = lost(calls, lost_carriers);
                 let calls: String = calls
                     .iter()
                     .map(|call| format!("\n\n{}", state(call)))
@@ -93,7 +97,9 @@ impl Narrator {
                     .map(|line| format!("\n{line}"))
                     .collect();
                 let desk = desk(channels, ring.as_deref(), missed);
-                return Some(introduce(name, device, listen) + &card + &sound + &desk + &calls);
+                return Some(
+                    introduce(name, device, listen) + &card + &sound + &desk + &lost + &calls,
+                );
             }
             Report::Polls { polls } if polls.is_empty() => return Some("No vote is open.".into()),
             Report::Polls { polls } => {
@@ -308,6 +314,49 @@ fn desk(channels: &[ChannelState], ring: Option<&RingNews>, missed: &[MissedRing
         .collect()
 }
 
+/// The lines of `status` on who and what is lost.
+fn lost(calls: &[CallState], carriers: &[LostCarrier]) -> String {
+    let lines = all_lost(calls.iter(), carriers).into_iter();
+    let lines = String::from_iter(lines.map(|it| format!("\n{}: {}", it.headline, it.detail)));
+    let advice = if lines.is_empty() { "" } else { " `muster roll-call --clear` clears that." };
+    lines + advice
+}
+
+/// One thing that is lost, with the devices or the addresses by which it is cleared.
+pub struct LostLine {
+    pub headline: String,
+    pub detail: String,
+    pub ids: Vec<String>,
+}
+
+/// A line for the carriers, one for each site, and one for everybody else.
+pub fn all_lost<'a>(
+    calls: impl Iterator<Item = &'a CallState>,
+    carriers: &[LostCarrier],
+) -> Vec<LostLine> {
+    let when = |seconds: u64| match seconds / 60 {
+        0 => "just now".into(),
+        minutes @ ..120 => format!("{minutes} min ago"),
+        minutes => format!("{} h ago", minutes / 60),
+    };
+    let carriers = carriers.iter().map(|it| it.seconds).min().map(|seconds| {
+        let ids = Vec::from_iter(carriers.iter().map(|it| it.address.to_string()));
+        let detail = format!("No answer from {}. Other sites may be out of reach.", list(&ids));
+        LostLine { headline: format!("A carrier is lost, {}", when(seconds)), detail, ids }
+    });
+    let line = |Loss { site, people, calls, seconds }| {
+        let what = if site.is_some() { "A site is lost" } else { "Lost" };
+        let calls = list(&Vec::from_iter(calls.iter().map(|it| it.to_string())));
+        LostLine {
+            headline: format!("{what} on {calls}, {}", when(seconds)),
+            detail: list(&Vec::from_iter(people.iter().map(|it| it.subject.clone()))) + ".",
+            ids: people.iter().map(|it| it.device.clone()).collect(),
+        }
+    };
+    let calls = calls.map(|call| (call.view.call_name.as_str(), &call.hearing.lost[..]));
+    carriers.into_iter().chain(losses(calls).into_iter().map(line)).collect()
+}
+
 fn radio(state: RadioState) -> &'static str {
     match state {
         RadioState::Idle => "The radio is quiet.",
@@ -329,10 +378,10 @@ fn standing(phase: PhaseReport) -> &'static str {
     match phase {
         PhaseReport::Joining => "Asking to join.",
         PhaseReport::Returning => "Going back into the call.",
-        PhaseReport::Live => "On the air.",
+        PhaseReport::Live => "In the call.",
         PhaseReport::CutOff => {
-            "Cut off from the majority. Only those in reach hear you, and nobody can join or be removed. If the others \
-             are gone for good, `muster regroup` starts afresh."
+            "The call has no majority, so nobody can join or be removed. If the others are gone for \
+             good, `muster regroup` starts afresh."
         }
         PhaseReport::Leaving => "Hanging up.",
     }
@@ -394,29 +443,28 @@ pub fn without_commands(text: &str) -> String {
     String::from_iter(kept.map(|(_, sentence)| sentence)).trim_end().to_owned()
 }
 
-fn state(call: &CallState) -> String {
+pub(crate) fn state(call: &CallState) -> String {
     let view = &call.view;
-    let standing = match (call.phase, view.members.len(), call.reached()) {
-        _ if call.is_voted_out() => VOTED_OUT,
-        (PhaseReport::Live, 1, _) => "Alone in the call.",
-        (PhaseReport::Live, _, 0 | 1) => "Out of touch.",
-        (phase, ..) => standing(phase),
-    };
+    let Banner { headline, detail, .. } = call.hearing.banner("");
     let mut lines = vec![match &call.refusal {
         Some(why) if why.reason == Reason::NoCall => format!("{}: No call yet.", view.call_name),
-        _ => format!("{}: {standing}", tag(&view.call_name, &view.call)),
+        _ => format!("{}: {headline}. {detail}", tag(&view.call_name, &view.call)),
     }];
-    if view.number > 0 {
-        let (reached, count) = (call.reached(), view.members.len());
-        lines.push(format!("View {}. In touch with {reached} of {count}.", view.number));
+    if call.hearing.standing == Standing::Frozen {
+        lines.push("If the others are gone for good, `muster regroup` starts afresh.".into());
     }
-    lines.extend(call.heard().map(|Heard { by, of }| format!("Heard by {by} of {of}.")));
+    if view.number > 0 {
+        let (present, seats) = (call.hearing.present(), call.hearing.seats());
+        lines.push(format!("View {}. In touch with {present} of {seats}.", view.number));
+    }
+    lines.extend(call.hearing.heard_by().map(|(by, of)| format!("Heard by {by} of {of}.")));
     lines.extend(call.safety_codes.first().map(|code| format!("Safety code: {}", code.code)));
     let heard = heard(&call.speakers);
     let title = |(name, device): (&String, &String)| call.vetting.title(name, device);
     let titles = view.members.iter().zip(&view.devices).map(title);
     let width = titles.map(|title| title.chars().count()).max().unwrap_or(0);
     for ((name, device), kind) in view.members.iter().zip(&view.devices).zip(&view.kinds) {
+        let why = call.hearing.why_not(device);
         let notes = [
             (*kind == Kind::Recorder, "  recorder"),
             (*kind == Kind::Gateway, "  gateway"),
@@ -424,20 +472,24 @@ fn state(call: &CallState) -> String {
             (*name == view.leader, "  leader"),
             (heard.contains(name), "  heard"),
             (call.urgent.contains(device), "  URGENT"),
-            (!call.reaches(name, device), "  out of touch"),
-            (call.not_following.contains(device), "  cannot hear"),
+            (why.is_none() && call.not_following.contains(device), "  cannot hear"),
         ];
         let notes: String = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
         let mark = call.vetting.mark(device).map(|mark| format!("{mark:10}")).unwrap_or_default();
         let holder = view.holders.get(device).map(|it| format!("  handset, keys with {it}"));
-        let notes = notes + &holder.unwrap_or_default();
+        let why = why.map(|why| match why {
+            Why::OutOfTouch | Why::OutOfRange => format!("  {}", why.mark()),
+            _ => format!("  {}: {}", why.mark(), why.words()),
+        });
+        let notes = notes + &why.unwrap_or_default() + &holder.unwrap_or_default();
         lines.push(format!("  {mark}{:width$}  {device:.8}{notes}", title((name, device))));
     }
     let gone = |name| format!("URGENT press by {name}, who has no seat.");
     lines.extend(call.urgent_unseated.iter().map(gone));
     lines.extend(notes::state(&call.notes));
     lines.extend(call.warnings());
-    lines.extend((!call.dropped.is_empty()).then(|| format!("Dropped: {}.", list(&call.dropped))));
+    let dropped = Vec::from_iter(call.dropped.iter().map(|it| call.title_of_dropped(it)));
+    lines.extend((!dropped.is_empty()).then(|| format!("Dropped: {}.", list(&dropped))));
     lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));
     lines.extend(call.polls.iter().map(question));
     let offer = |to: &String| if *to == call.view.call { UNPROVEN_OFFER } else { OFFER };

@@ -55,17 +55,23 @@ impl Listening {
         }
     }
 
-    /// Answers a speaker who says what it has sent, if we have lost words of that.
-    pub fn handle_recap(&self, cx: &mut MediaContext, speaker: Incarnation, recap: &Recap) {
+    /// Answers a speaker who says what it has sent. One that `is_deaf` vouches for nothing.
+    pub fn handle_recap(
+        &self,
+        cx: &mut MediaContext,
+        speaker: Incarnation,
+        recap: &Recap,
+        is_deaf: bool,
+    ) {
         let stream = self.streams.get(&speaker).or(self.ended.get(&speaker));
         let is_played = |sequence| stream.is_some_and(|it| it.has_played(sequence));
         let was_for_us = cx.keys.is_member(&speaker) && cx.keys.seated_since() <= recap.view;
         if was_for_us
             && !self.on_hook
-            && let Some(frames) = recap.lost(is_played)
+            && let Some(receipt) = recap.receipt(is_played)
+            && (receipt.lost.is_some() || recap.wants_receipt && !is_deaf)
         {
-            // The speaker may have said either again.
-            frames.into_iter().for_each(|frame| cx.send(&speaker, &Item::Missed(frame)));
+            cx.send(&speaker, &Item::Receipt(receipt));
         }
     }
 

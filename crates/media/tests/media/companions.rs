@@ -141,7 +141,7 @@ fn a_speaker_that_is_back_does_not_count_the_dropped_as_hearing_it() {
     call.run(1_000);
     let back = &call.peers[4];
     let hearing = back.media.hearing(call.now, &back.links);
-    assert_eq!(hearing.heard_by.unwrap() + hearing.not_following.len(), 4);
+    assert_eq!(hearing.heard_by.unwrap() + hearing.not_following().count(), 4);
 }
 
 #[test]

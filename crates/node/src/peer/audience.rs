@@ -6,12 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Incarnation, Time};
-use muster_media::{Earshot, RUNGS};
+use muster_media::{Earshot, RUNGS, Stretch, Unable};
 use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
+use muster_net::Site;
 
 use super::{Branch, Peer};
+
+/// Word that a link works comes with every beat, and is by then up to a beat old.
+const LINKED_FOR: Duration = Duration::from_millis(1_500);
 
 /// A frame that not everybody was sent, because the call has gained a listener since its sound began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -84,10 +89,10 @@ impl Peer {
         voices.max_by_key(|(depth, _)| *depth).map(|(_, voice)| voice)
     }
 
-    /// Who has come back from a restart since that time, to a branch of `call` that has not seated it anew.
+    /// Who has come back from a restart since that time, to a branch that carries `call` and has not seated it anew.
     pub fn restarted_since(&self, call: CallId, since: Time) -> Vec<DeviceId> {
-        let relatives = self.calls.branches().filter(|held| held.id().origin() == call.origin());
-        relatives.flat_map(|held| held.membership.restarted_since(since)).collect()
+        let speaking = self.calls.branches().filter(|held| held.heard_as() == Some(call));
+        speaking.flat_map(|held| held.membership.restarted_since(since)).collect()
     }
 
     /// How many [listeners](Self::listeners) get the frames that are going out, if any are.
@@ -107,15 +112,50 @@ impl Peer {
     pub fn not_following(&self, now: Time, call: CallId) -> Vec<DeviceId> {
         let listeners = self.listeners(now, call);
         let Some(call) = self.calls.branch(call) else { return Vec::new() };
-        let mut deaf = call.media.hearing(now, &call.links).not_following;
+        let mut deaf = Vec::from_iter(call.media.hearing(now, &call.links).not_following());
         deaf.retain(|device| !listeners.contains_key(device));
         deaf.extend((!call.listening).then(|| self.who.identity.device()));
         deaf
     }
 
-    /// Whether one of those listens, and only gets too few of the frames.
-    pub fn is_half_heard(&self, now: Time, call: CallId) -> bool {
-        self.earshots(now, call).any(|(_, earshot)| earshot.is_half_heard)
+    /// Everybody whom what is spoken in `call` is sent to, and why it would be in vain if it would.
+    pub fn audience(&self, now: Time, call: CallId) -> BTreeMap<DeviceId, Option<Unable>> {
+        let mut all = BTreeMap::new();
+        for (_, Earshot { following, unable, .. }) in self.earshots(now, call) {
+            unable.into_iter().for_each(|(device, why)| _ = all.entry(device).or_insert(Some(why)));
+            all.extend(following.into_iter().map(|device| (device, None)));
+        }
+        all
+    }
+
+    /// Whether this device's own link to `device` has just worked both ways, in a branch that carries `call`.
+    pub fn is_linked(&self, now: Time, call: CallId, device: &DeviceId) -> bool {
+        let speaking = self.calls.branches().filter(|held| held.heard_as() == Some(call));
+        let mut touched = speaking.filter_map(|held| {
+            held.links.health(&held.membership.view()?.seat(device)?.incarnation)?.in_touch_at
+        });
+        touched.any(|at| now - at < LINKED_FOR)
+    }
+
+    /// What [`Self::set_listening`] last said.
+    pub fn is_listening(&self, call: CallId) -> bool {
+        self.calls.branch(call).is_none_or(|held| held.listening)
+    }
+
+    /// The members of `call` who are known to be at another site than this device.
+    pub fn sites(&self, call: CallId) -> BTreeMap<DeviceId, Site> {
+        let Some(Branch { membership, links, .. }) = self.calls.branch(call) else {
+            return BTreeMap::new();
+        };
+        let seats = membership.view().into_iter().flat_map(|view| &view.seats);
+        let sites = seats.filter_map(|seat| Some((seat.device, links.site_of(&seat.incarnation)?)));
+        sites.filter(|(_, site)| Some(*site) != links.site()).collect()
+    }
+
+    /// What was spoken in `call` in the last few seconds, and who has given a receipt for it.
+    pub fn stretches(&self, call: CallId) -> impl Iterator<Item = (CallId, &Stretch)> {
+        let speaking = self.calls.branches().filter(move |held| held.heard_as() == Some(call));
+        speaking.flat_map(|held| held.media.stretches().map(|it| (held.id(), it)))
     }
 
     /// Who has newly said that it lost words of `call` though it counted as a listener, each with one

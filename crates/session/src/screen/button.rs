@@ -2,7 +2,8 @@
 
 use super::call_scene::title;
 use super::scene::{Banner, Mood};
-use crate::report::{CallState, Heard};
+use crate::hearing::{Voice, words};
+use crate::report::CallState;
 use muster_voice::Microphone;
 use serde::Serialize;
 
@@ -35,11 +36,10 @@ pub enum Switch {
 }
 
 impl Button {
-    /// It names `call` only if there are `several`.
-    pub fn new(
+    /// It talks on these `calls`, the chosen one first. It names that only if there are `several`.
+    pub fn new<'a>(
         microphone: Microphone,
-        heard: Option<Heard>,
-        call: &CallState,
+        calls: &[Option<&'a CallState>],
         urgent: bool,
         several: bool,
     ) -> Self {
@@ -49,35 +49,33 @@ impl Button {
             Microphone::Open => Switch::Open,
             Microphone::Unattended => Switch::Unattended,
         };
-        let (urgent, held) =
-            (urgent && state != Switch::Muted, call.held && state != Switch::Muted);
-        let verb = match (held, urgent) {
-            (true, _) => "Busy",
-            (false, true) => "Urgent",
-            (false, false) => Self::verb(microphone),
+        let is_live = state != Switch::Muted;
+        let named = |it: &Option<&'a CallState>| {
+            (it.map_or("a channel with no call".into(), title), it.map(|it| &it.hearing))
         };
-        let (mood, detail) = match (state, heard) {
-            _ if held && urgent => (Mood::Bad, "Not heard. Earlier urgent presses go first".into()),
-            _ if held => (Mood::Bad, "Not heard. Wait for room".into()),
-            _ if microphone == Microphone::Stuck => (Mood::Doubtful, "Muted".into()),
-            (Switch::Muted, None) => (Mood::Calm, "Muted".into()),
-            (Switch::Muted, Some(Heard { by: 0, .. })) => {
-                (Mood::Doubtful, "Muted. Nobody heard that".into())
+        let (mood, detail) = words::button(is_live, &Vec::from_iter(calls.iter().map(named)));
+        let is_held = matches!(calls, [Some(call)] if call.hearing.voice == Voice::Held);
+        let (verb, mood, detail) = match (is_live && is_held, is_live && urgent) {
+            (true, true) => ("Busy", mood, "Not heard. Earlier urgent presses go first".into()),
+            (true, false) => ("Busy", mood, detail),
+            (false, true) => ("Urgent", mood, detail),
+            _ if microphone == Microphone::Stuck => {
+                (Self::verb(microphone), Mood::Doubtful, detail)
             }
-            (Switch::Muted, Some(Heard { by, of })) => {
-                (Mood::Calm, format!("Muted. Last heard by {by} of {of}"))
-            }
-            (_, None) => (Mood::Doubtful, "Waiting for listeners".into()),
-            (_, Some(Heard { by: 0, .. })) => (Mood::Bad, "Nobody hears you".into()),
-            (_, Some(Heard { by, of })) => (Mood::Good, format!("Heard by {by} of {of}")),
+            _ => (Self::verb(microphone), mood, detail),
         };
-        let headline = several.then_some(call).map_or(verb.into(), |call| {
-            format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
-        });
-        Self { state, urgent, call: None, banner: Banner::new(mood, headline, detail) }
+        let headline = match calls {
+            [Some(call)] if several => {
+                format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
+            }
+            [_] => verb.into(),
+            _ => format!("{verb} on {} channels", calls.len()),
+        };
+        let banner = Banner::new(mood, headline, detail);
+        Self { state, urgent: urgent && is_live, call: None, banner }
     }
 
-    pub(super) fn verb(microphone: Microphone) -> &'static str {
+    fn verb(microphone: Microphone) -> &'static str {
         match microphone {
             Microphone::Muted => "Hold to talk",
             Microphone::Stuck => "Let go, then hold to talk",

@@ -1,8 +1,9 @@
 //! One call as a screen shows it: how it stands, who is in it, and what it asks.
 
-use super::button::{Button, Switch};
-use super::scene::{Banner, Mood};
+use super::button::Button;
+use super::scene::Banner;
 use crate::failure::Reason;
+use crate::hearing::{Standing, Why};
 use crate::names::{self, sort};
 use crate::report::{CallState, MotionReport, PhaseReport, PollReport, SafetyCode};
 use crate::session::Glance;
@@ -74,15 +75,6 @@ pub struct Ask {
     pub answerable: bool,
 }
 
-/// What is known against this device being heard in one call, whoever is there.
-#[derive(Clone, Copy, PartialEq)]
-enum Audibility {
-    Unquestioned,
-    Unheard,
-    Held,
-    Missing,
-}
-
 impl CallScene {
     pub fn new(
         glance: &Glance,
@@ -93,12 +85,6 @@ impl CallScene {
         speaking: Option<&[String]>,
     ) -> Self {
         let talking = Some(id) == chosen && button.is_live();
-        let voice = match button.state {
-            Switch::Missing => Audibility::Missing,
-            _ if talking && state.held => Audibility::Held,
-            _ if talking && button.banner.mood == Mood::Bad => Audibility::Unheard,
-            _ => Audibility::Unquestioned,
-        };
         let mut channels = glance.channels.iter().flatten();
         let channel = channels.any(|channel| channel.call.as_ref() == Some(&state.view.call));
         let regroup = regroup(state, channel).filter(|_| !state.rung);
@@ -113,7 +99,7 @@ impl CallScene {
             id: state.view.call.clone(),
             name: title(state),
             chosen: Some(id) == chosen,
-            banner: standing(state, voice),
+            banner: state.hearing.banner(&context(state)),
             people: people(state, &glance.device, speaking, talking),
             questions: state.polls.iter().map(|poll| ask(poll, &title(state))).collect(),
             regroup,
@@ -135,68 +121,21 @@ pub fn title(call: &CallState) -> String {
     Some(&call.view.call_name).filter(|name| !name.is_empty()).map_or("New call", |n| n).to_owned()
 }
 
-/// It is good news only if somebody is there, and could hear.
-fn standing(call: &CallState, voice: Audibility) -> Banner {
-    const FROZEN: &str = "Nobody can join or be removed.";
-    let (reached, count) = (call.reached(), call.view.members.len());
-    let alone = match &call.unlisted[..] {
-        [] => "Nobody can hear you.",
-        _ => "Nobody on the list can hear you.",
-    };
-    let why =
-        call.refusal.as_ref().map(|why| without_commands(&format!("Waiting: {}.", why.message)));
-    let (mood, headline, detail) = match call.phase {
-        PhaseReport::Joining | PhaseReport::Returning if call.voted_on => {
-            let detail = "The members are voting on it. Nobody hears you yet.";
-            (Mood::Doubtful, "Asking to join".into(), detail.into())
-        }
-        PhaseReport::Joining => {
-            (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
-        }
-        PhaseReport::Leaving => (Mood::Calm, "Hanging up".into(), String::new()),
-        _ if call.is_voted_out() => (Mood::Bad, "Voted out".into(), wording::VOTED_OUT.into()),
-        _ if call.phase == PhaseReport::Returning || count == 0 => {
-            (Mood::Bad, "Off the air".into(), why.unwrap_or("Going back into the call.".into()))
-        }
-        PhaseReport::CutOff if reached > 1 && voice == Audibility::Unquestioned => {
-            let headline = format!("Cut off: {reached} of {count}");
-            (Mood::Doubtful, headline, format!("You can talk. {FROZEN}"))
-        }
-        PhaseReport::CutOff => {
-            (Mood::Bad, format!("Cut off: {reached} of {count}"), format!("{alone} {FROZEN}"))
-        }
-        _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), alone.into()),
-        _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), alone.into()),
-        _ if voice == Audibility::Missing => {
-            (Mood::Doubtful, "Listening only".into(), company(call))
-        }
-        _ if voice == Audibility::Held => {
-            (Mood::Bad, "Network full".into(), "Too many are talking.".into())
-        }
-        _ if voice == Audibility::Unheard => {
-            (Mood::Bad, "Not heard".into(), "No listener reports your sound.".into())
-        }
-        _ => (Mood::Good, "On the air".into(), company(call)),
-    };
-    Banner { mood, headline, detail }
-}
-
-/// Recorders and gateways are counted here too, because a long list can hide their marks.
-fn company(call: &CallState) -> String {
-    let mut text = match (call.reached(), call.view.members.len()) {
-        (reached, count) if reached == count => format!("{count} in the call."),
-        (reached, count) => format!("{reached} of {count} in touch."),
-    };
-    for (kind, word) in
-        [(Kind::Recorder, "recorder"), (Kind::Gateway, "gateway"), (Kind::Radio, "radio")]
-    {
-        match call.view.kinds.iter().filter(|other| **other == kind).count() {
-            0 => {}
-            1 => text += &format!(" 1 {word}."),
-            count => text += &format!(" {count} {word}s."),
-        }
+/// Why this device waits for a seat, or who besides people has one: a long list can hide their marks.
+fn context(call: &CallState) -> String {
+    if matches!(call.hearing.standing, Standing::Joining | Standing::Returning) {
+        let why =
+            call.refusal.as_ref().map(|it| without_commands(&format!("Waiting: {}.", it.message)));
+        let voted_on = call.voted_on.then(|| "The members are voting on it.".to_owned());
+        return voted_on.or(why).unwrap_or_default();
     }
-    text
+    let kinds = [(Kind::Recorder, "recorder"), (Kind::Gateway, "gateway"), (Kind::Radio, "radio")];
+    let sentence = |(kind, word)| match call.view.kinds.iter().filter(|it| **it == kind).count() {
+        0 => None,
+        1 => Some(format!("1 {word}.")),
+        count => Some(format!("{count} {word}s.")),
+    };
+    Vec::from_iter(kinds.into_iter().filter_map(sentence)).join(" ")
 }
 
 fn people(
@@ -210,7 +149,8 @@ fn people(
     let speaks =
         |id: &String| call.playing.contains(id) && speaking.is_none_or(|all| all.contains(id));
     let member = |((name, id), kind): ((&String, &String), &Kind)| {
-        let (me, away) = (id == me, !call.reaches(name, id));
+        let (me, why) = (id == me, call.hearing.why_not(id));
+        let away = why == Some(Why::OutOfTouch);
         let speaking = if me { talking && !call.held } else { speaks(id) };
         let urgent = call.urgent.contains(id);
         let marks = [
@@ -220,12 +160,11 @@ fn people(
             (*kind == Kind::Radio, "radio"),
             (view.holders.contains_key(id), "handset"),
             (speaking, "speaking"),
-            (away, "out of touch"),
-            (!away && call.not_following.contains(id), "cannot hear"),
+            (me && call.not_following.contains(id), "cannot hear"),
         ];
         let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1);
         let first = urgent.then_some("urgent").into_iter().chain(call.vetting.mark(id));
-        let marks = first.chain(marks).collect();
+        let marks = first.chain(marks).chain(why.map(Why::mark)).collect();
         let verified = call.vetting.verified.iter().find(|one| one.device == *id && !me);
         let callsign = verified.map(|one| one.callsign.clone());
         MemberRow {
@@ -250,8 +189,8 @@ fn people(
         let marks = [(urgent, "urgent"), (speaking, "speaking"), (true, "dropped")];
         MemberRow {
             id: tag.clone(),
-            name: tag.clone(),
-            cited: tag.clone(),
+            name: call.title_of_dropped(tag),
+            cited: call.title_of_dropped(tag),
             spelling: Name::plain(tag),
             callsign: None,
             holder: None,
@@ -271,6 +210,9 @@ fn people(
 fn ask(poll: &PollReport, call: &str) -> Ask {
     let subject = &poll.subject;
     let question = match poll.motion {
+        MotionReport::Expel if poll.about_me && poll.yes >= poll.needed => {
+            format!("The others have voted to expel you from {call}")
+        }
         _ if poll.about_me => format!("The others are voting on expelling you from {call}"),
         MotionReport::Admit => format!("Let {subject} into {call}?"),
         MotionReport::Expel => format!("Expel {subject} from {call}?"),
@@ -290,7 +232,7 @@ fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {
     let is_stalled = call.refusal.as_ref().is_some_and(|why| why.reason == Reason::Stalled);
     match (&call.regroup_offer, call.phase) {
         // Any call that the others found bars this device.
-        _ if call.is_voted_out() => None,
+        _ if call.hearing.standing == Standing::VotedOut => None,
         (Some(to), _) if *to == call.view.call => Some(wording::UNPROVEN_OFFER),
         (Some(_), _) => Some(follow),
         (None, PhaseReport::CutOff | PhaseReport::Returning) if is_left_out => Some(left_out),
@@ -301,100 +243,5 @@ fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {
         (None, PhaseReport::CutOff) => Some(afresh),
         (None, PhaseReport::Returning) => call.refusal.as_ref().map(|_| afresh),
         (None, _) => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use muster_voice::Microphone;
-
-    use super::*;
-    use crate::report::{Heard, ViewReport};
-
-    fn call(phase: PhaseReport, reached: usize, count: usize) -> CallState {
-        let names = |count| (0..count).map(|at: usize| at.to_string()).collect();
-        CallState {
-            origin: String::new(),
-            view: ViewReport {
-                members: names(count),
-                devices: names(count),
-                ..ViewReport::default()
-            },
-            phase,
-            vetting: Default::default(),
-            in_touch: names(reached),
-            dropped: Vec::new(),
-            speakers: Vec::new(),
-            last_spoke: None,
-            playing: Vec::new(),
-            heard_by: None,
-            listeners: Vec::new(),
-            unlisted: Vec::new(),
-            held: false,
-            apart: false,
-            urgent: Vec::new(),
-            urgent_unseated: Vec::new(),
-            not_following: Vec::new(),
-            safety_codes: Vec::new(),
-            polls: Vec::new(),
-            regroup_offer: None,
-            refusal: None,
-            voted_on: false,
-            writable: true,
-            rung: false,
-            notes: Default::default(),
-            ticket_round: 0,
-        }
-    }
-
-    fn words(
-        phase: PhaseReport,
-        reached: usize,
-        count: usize,
-        voice: Audibility,
-    ) -> (Mood, String) {
-        let Banner { mood, headline, detail } = standing(&call(phase, reached, count), voice);
-        (mood, format!("{headline}. {detail}"))
-    }
-
-    #[test]
-    fn a_held_speakers_button_says_so_whatever_was_last_heard() {
-        let (held, heard) =
-            (CallState { held: true, ..call(PhaseReport::Live, 4, 4) }, Heard { by: 3, of: 3 });
-        let button = |microphone, urgent| {
-            let banner = Button::new(microphone, Some(heard), &held, urgent, false).banner;
-            (banner.mood, format!("{}. {}", banner.headline, banner.detail))
-        };
-        assert_eq!(
-            button(Microphone::Open, false),
-            (Mood::Bad, "Busy. Not heard. Wait for room".into())
-        );
-        assert!(button(Microphone::Open, true).1.ends_with("Earlier urgent presses go first"));
-        assert!(button(Microphone::Muted, false).1.starts_with("Hold to talk"));
-    }
-
-    #[test]
-    fn nothing_reassures_somebody_whom_nobody_can_hear() {
-        use Audibility::*;
-        use PhaseReport::*;
-        let hopeless = [
-            (0, 0, Unquestioned),
-            (1, 1, Unquestioned),
-            (1, 4, Unquestioned),
-            (4, 4, Unheard),
-            (4, 4, Held),
-            (4, 4, Missing),
-        ];
-        for phase in [Joining, Returning, Live, CutOff, Leaving] {
-            for (reached, count, voice) in hopeless {
-                let (mood, text) = words(phase, reached, count, voice);
-                assert_ne!(mood, Mood::Good, "{text}");
-                assert!(!text.contains("On the air") && !text.contains("can talk"), "{text}");
-            }
-        }
-        assert_eq!(
-            words(Live, 3, 4, Unquestioned),
-            (Mood::Good, "On the air. 3 of 4 in touch.".into())
-        );
     }
 }

@@ -1,6 +1,6 @@
 //! The part of a scene that is not a call: the person's channels, and ringing.
 
-use muster_node::{Direction, RingId};
+use muster_node::{CallId, Direction, RingId};
 use serde::Serialize;
 
 use super::call_scene::{CallScene, MemberRow};
@@ -33,8 +33,11 @@ pub struct Tile {
     pub speaking: bool,
     /// Whether the button talks on it besides the chosen one.
     pub also: bool,
-    /// Who spoke last, or who hears a press on several channels.
+    /// Who hears a press on several channels, or else the trouble, or else who spoke last.
     pub note: String,
+    /// What is amiss besides its state.
+    #[serde(skip)]
+    pub trouble: Option<String>,
     #[serde(flatten)]
     pub level: Level,
     /// That in words, if it is not as usual.
@@ -59,11 +62,22 @@ pub struct RingScene {
 }
 
 impl Desk {
-    pub fn new(glance: &Glance, calls: &[CallScene]) -> Option<Self> {
+    /// The button talks on the `group` of calls.
+    pub fn new(
+        glance: &Glance,
+        calls: &[CallScene],
+        group: &[CallId],
+        is_live: bool,
+    ) -> Option<Self> {
         let tile = |channel: &ChannelState| {
-            let call = calls.iter().find(|call| Some(&call.id) == channel.call.as_ref());
-            let (place, mood, state) = match (call, channel.place) {
-                (Some(call), _) => (ChannelPlace::In, call.banner.mood, activity(call)),
+            let mut both = calls.iter().zip(&glance.calls);
+            let found = both.find(|(call, _)| Some(&call.id) == channel.call.as_ref());
+            let (call, facts) = found.map(|(call, (_, facts))| (call, facts)).unzip();
+            let speaker = call.and_then(speaker).map(|it| it.cited.as_str());
+            let (state, trouble) = facts.map(|it| it.hearing.tile(speaker)).unzip();
+            let trouble = trouble.flatten();
+            let (place, mood, state) = match (call.zip(state), channel.place) {
+                (Some((call, state)), _) => (ChannelPlace::In, call.banner.mood, state),
                 (None, ChannelPlace::Out) => (ChannelPlace::Out, Mood::Calm, "Not joined".into()),
                 (None, ChannelPlace::Refused) => {
                     let why = glance.put_out.iter().find(|(name, _)| *name == channel.channel);
@@ -77,6 +91,11 @@ impl Desk {
                 (None, _) => (ChannelPlace::Waiting, Mood::Calm, "No call yet".into()),
             };
             let chosen = call.is_some_and(|call| call.chosen);
+            let is_among =
+                group.len() > 1 && group.iter().any(|it| Some(it.to_string()) == channel.call);
+            let reach = facts.filter(|_| is_among).and_then(|it| it.hearing.reach(is_live));
+            let usual = trouble.clone().or_else(|| facts.and_then(last_speaker));
+            let (mood, note) = reach.unwrap_or((mood, usual.unwrap_or_default()));
             Tile {
                 name: channel.channel.clone(),
                 mood,
@@ -84,12 +103,10 @@ impl Desk {
                 place,
                 call: channel.call.clone(),
                 chosen,
-                speaking: call.and_then(speaker).is_some(),
-                also: false,
-                note: (glance.calls.iter())
-                    .find(|(_, state)| Some(&state.view.call) == channel.call.as_ref())
-                    .and_then(|(_, state)| last_speaker(state))
-                    .unwrap_or_default(),
+                speaking: speaker.is_some(),
+                also: is_among && !chosen,
+                note,
+                trouble,
                 level: channel.level,
                 heard: channel.level.words(),
             }
@@ -158,7 +175,7 @@ pub fn standby(desk: Option<&Desk>, glance: &Glance) -> Banner {
             "You can be rung. When a channel has a call, you join it muted. To open one, choose it."
         }
         Some(_) => "You can be rung.",
-        None => "This device has no card, so it cannot be rung. It can be in calls by ticket.",
+        None => "You are in no call.",
     };
     Banner::new(Mood::Calm, "Standing by", detail)
 }
@@ -180,12 +197,4 @@ fn last_speaker(call: &CallState) -> Option<String> {
         seconds => format!("{} h ago", seconds / 3_600),
     };
     Some(format!("{when}: {who}"))
-}
-
-fn activity(call: &CallScene) -> String {
-    match speaker(call) {
-        _ if call.banner.mood != Mood::Good => call.banner.headline.clone(),
-        Some(person) => format!("{} is speaking", person.cited),
-        None => format!("{} on the air", call.people.iter().filter(|person| !person.away).count()),
-    }
 }

@@ -5,9 +5,7 @@ mod backlog;
 pub mod button;
 pub mod call_scene;
 pub mod desk;
-mod feedback;
 mod gesture;
-mod group;
 pub mod notes;
 mod page;
 mod repeat;
@@ -22,18 +20,18 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use muster_node::{Handle, Opening, Time};
-use muster_voice::{Microphone, Talk, Tone};
+use muster_voice::{Microphone, Talk};
 use serde::Serialize;
 
 pub use self::backlog::Backlog;
 use self::button::Button;
 pub use self::gesture::Gesture;
-use self::group::Group;
 use self::page::Page;
 pub use self::page::{CERTIFICATE, HandsetDoor, Settings, is_paired};
 use self::repeat::Repeats;
 use self::scene::Scene;
 use crate::failure::{Failure, Reason};
+use crate::hearing::Voice;
 use crate::report::Report;
 use crate::session::{CallRequest, ControlRequest, Dial, NoteRequest, Session, Subscriber};
 use crate::sound::{Sound, lock};
@@ -49,7 +47,6 @@ pub struct Screens {
     home: PathBuf,
     page: Mutex<Option<Arc<Page>>>,
     settings: OnceLock<Arc<dyn Settings>>,
-    feedback: Mutex<Group>,
     repeats: Repeats,
     /// What the screens are left showing once the session is over.
     ending: OnceLock<Scene>,
@@ -72,7 +69,6 @@ impl Screens {
             home: home.to_owned(),
             page: Mutex::default(),
             settings: OnceLock::new(),
-            feedback: Mutex::default(),
             repeats: Repeats::default(),
             ending: OnceLock::new(),
         })
@@ -127,20 +123,16 @@ impl Screens {
         }
         let glance = self.session.call(Session::glance).ok()?;
         let Some(sound) = &self.sound else {
-            return Some(Scene::new(&glance, Button::without_sound(), None, None, Vec::new()));
+            return Some(Scene::new(&glance, Button::without_sound(), &[], None, Vec::new()));
         };
-        let (microphone, chosen, target, group) = {
+        let (microphone, chosen, group) = {
             let talk = sound.talk();
             let group = Vec::from_iter(talk.selected().iter().chain(talk.also()).copied());
-            (talk.microphone(), talk.selected(), talk.target(), group)
+            (talk.microphone(), talk.selected(), group)
         };
-        let call = glance.calls.iter().find(|(id, _)| Some(*id) == chosen).map(|call| &call.1);
-        let (reaches, alarm) =
-            lock(&self.feedback).update(muster_node::now(), &glance, &group, target.is_some());
-        let heard = reaches.first().and_then(|reach| reach.heard);
-        if alarm {
-            sound.sound(Tone::Unheard);
-        }
+        let state = |id: &_| glance.calls.iter().find(|it| it.0 == *id).map(|it| &it.1);
+        let calls = Vec::from_iter(group.iter().map(state));
+        let call = calls.first().copied().flatten();
         let urgent = call.is_some_and(|call| call.urgent.contains(&glance.device));
         let button = match call {
             None if chosen.is_some() && glance.ring.is_none() => {
@@ -149,8 +141,10 @@ impl Screens {
                 Button::on_a_silent_channel(channel.map(|it| it.channel.as_str()))
             }
             None => Button::without_call(),
-            Some(_) if !sound.has_microphone() => Button::without_microphone(microphone, urgent),
-            Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
+            Some(call) if call.hearing.voice == Voice::NoMicrophone => {
+                Button::without_microphone(microphone, urgent)
+            }
+            Some(_) => Button::new(microphone, &calls, urgent, glance.calls.len() > 1),
         };
         let button = Button { call: chosen.map(|id| id.origin().to_string()), ..button };
         let speaking =
@@ -161,11 +155,7 @@ impl Screens {
         let has_page = lock(&self.page).as_ref().is_some_and(|page| page.is_watched());
         let faults = faults.filter(|fault| !(has_page && sound.may_lend(fault.part)));
         let faults = faults.map(|fault| fault.message).chain(self.repeats.notice()).collect();
-        let mut scene = Scene::new(&glance, button, chosen, speaking.as_deref(), faults);
-        if reaches.len() > 1 {
-            let microphone = call.filter(|_| sound.has_microphone()).map(|_| microphone);
-            group::tell_of_group(&mut scene, &glance, microphone, &reaches);
-        }
+        let scene = Scene::new(&glance, button, &group, speaking.as_deref(), faults);
         Some(Scene { sound: sound.is_needed(), ..scene })
     }
 

@@ -6,13 +6,13 @@ use serde::Serialize;
 use super::button::Button;
 use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
-use super::notes::NotesScene;
+use super::notes::{Card, Choice, NotesScene};
 use crate::failure::Failure;
 use crate::names::sort;
 use crate::network::OtherVersion;
 use crate::report::{CallState, MotionReport, Report};
-use crate::session::Glance;
-use crate::wording::{self, sentence, without_commands};
+use crate::session::{Glance, NoteRequest};
+use crate::wording::{self, LostLine, sentence, without_commands};
 
 /// `web/scene.d.ts` gives the same types to the page.
 #[derive(Clone, PartialEq, Serialize)]
@@ -54,19 +54,20 @@ pub enum Mood {
 
 impl Scene {
     /// `speaking` holds the ids of those who make a sound; with no decoder, every frame counts.
-    /// `faults` are the first notices.
+    /// The button talks on the `group` of calls, the chosen one first. `faults` are the first notices.
     pub fn new(
         glance: &Glance,
         button: Button,
-        chosen: Option<CallId>,
+        group: &[CallId],
         speaking: Option<&[String]>,
         mut faults: Vec<String>,
     ) -> Self {
+        let chosen = group.first().copied();
         let call = |(id, state): &(CallId, CallState)| {
             CallScene::new(glance, *id, state, &button, chosen, speaking)
         };
         let calls: Vec<_> = glance.calls.iter().map(call).collect();
-        let desk = Desk::new(glance, &calls);
+        let desk = Desk::new(glance, &calls, group, button.is_live());
         let unwritable = glance.calls.iter().any(|(_, call)| !call.writable);
         faults.extend(unwritable.then(|| wording::UNWRITABLE.to_owned()));
         let mut tiles = desk.iter().flat_map(|desk| &desk.channels);
@@ -76,10 +77,12 @@ impl Scene {
         faults.extend(warnings(glance, chosen));
         faults.extend(OtherVersion::warning(&glance.other_versions));
         faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
+        let mut notes = NotesScene::new(glance);
+        notes.cards.extend(lost(glance));
         Self {
             me: glance.name.clone(),
             alarm: alarm(&calls, glance),
-            notes: NotesScene::new(glance),
+            notes,
             ring: glance.ring.as_ref().map(|ring| RingScene::new(ring, button.urgent)),
             button,
             standby: calls.is_empty().then(|| desk::standby(desk.as_ref(), glance)),
@@ -139,6 +142,19 @@ fn warnings(glance: &Glance, chosen: Option<CallId>) -> impl Iterator<Item = Str
             format!("{first} and {} other calls: {warning}", rest.len())
         }
         _ => format!("{}: {warning}", titles.join(", ")),
+    })
+}
+
+fn lost(glance: &Glance) -> impl Iterator<Item = Card> {
+    let lines = wording::all_lost(glance.calls.iter().map(|it| &it.1), &glance.lost_carriers);
+    lines.into_iter().map(|LostLine { headline, detail, ids }| Card {
+        // A tap that was meant for fewer clears nobody.
+        id: String::from_iter(ids.iter().map(|it| format!("{it:.12}"))),
+        call: String::new(),
+        mood: Mood::Doubtful,
+        headline,
+        detail,
+        choices: vec![Choice { verb: "Clear", request: NoteRequest::ClearLost(ids) }],
     })
 }
 

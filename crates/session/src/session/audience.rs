@@ -139,6 +139,12 @@ impl Readers {
         self.followers.retain_mut(|sink| sink.send(report.clone()));
     }
 
+    /// The person tries another way into a call, so word of a join that failed would be taken for this one's.
+    pub fn forget_failed_joins(&mut self) {
+        let is_one = |it: &Report| matches!(it, Report::Ended { how: HowEnded::Refused, call_name, .. } if call_name.is_empty());
+        self.news.retain(|(_, old)| !is_one(old));
+    }
+
     /// The latest reports of things that a call's state does not show.
     pub fn news(&self) -> Vec<Arc<Report>> {
         let fresh = self.news.iter().filter(|(at, _)| muster_node::now() < *at + NEWS_LIFE);

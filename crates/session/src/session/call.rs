@@ -8,9 +8,9 @@ use muster_node::{
     CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Refusal, Time, View,
 };
 
-use super::hearing::SpeakerCounts;
 use super::questions::Questions;
 use super::safety::Milestones;
+use super::speakers::SpeakerCounts;
 use crate::names::{self, label};
 use crate::org::Vetting;
 use crate::report::{CallState, HowEnded, ViewReport};
@@ -215,12 +215,6 @@ impl ShownCall {
         let dropped = |view: &View| {
             names(view, &mut view.absent.iter().filter(|one| one.dropped).map(|one| &one.device))
         };
-        let listeners = cx.peer.listeners(cx.now, status.call);
-        let unlisted =
-            listeners.iter().filter(|it| view.is_none_or(|view| view.seat(it.0).is_none()));
-        let tag = |(device, name): (&DeviceId, &Option<Name>)| {
-            names::tag(name.as_ref().map_or("", Name::as_str), device)
-        };
         // Nobody answers in this call, but those who do are in a relative.
         let refusal = match status.refusal {
             Some(Refusal::Unreachable) => self.needs_ticket.or(status.refusal),
@@ -228,8 +222,6 @@ impl ShownCall {
         };
         CallState {
             origin: status.call.origin().to_string(),
-            listeners: listeners.keys().map(DeviceId::to_string).collect(),
-            unlisted: unlisted.map(tag).collect(),
             view: view.map_or_else(unseated, names::members),
             phase: status.phase.into(),
             vetting: Vetting {
@@ -241,7 +233,6 @@ impl ShownCall {
             speakers: self.hearing.speakers(),
             last_spoke: self.hearing.last_spoke(cx.now),
             playing: self.hearing.playing(cx.now),
-            heard_by: status.heard_by,
             held: self.held,
             apart: self.is_apart,
             urgent: Vec::from_iter(
@@ -255,9 +246,6 @@ impl ShownCall {
                 .filter(|(device, _)| view.is_none_or(|view| view.seat(device).is_none()))
                 .map(|(_, cited)| cited.to_owned())
                 .collect(),
-            not_following: Vec::from_iter(
-                cx.peer.not_following(cx.now, status.call).iter().map(DeviceId::to_string),
-            ),
             safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
             polls: questions.list(cx, status),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
@@ -265,8 +253,8 @@ impl ShownCall {
             voted_on: status.voted_on,
             writable: status.writable && cx.peer.board().is_writable(),
             rung: self.rung,
-            notes: Default::default(),
             ticket_round: self.ticket_round,
+            ..CallState::default()
         }
     }
 }

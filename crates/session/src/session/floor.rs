@@ -17,9 +17,6 @@ impl Session {
     pub(super) fn handle_held(&mut self, id: CallId, held: bool) {
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_shown()) else { return };
         call.held = held;
-        for sound in self.sound.iter().filter(|sound| sound.talk().reaches(id)) {
-            sound.sound(if held { Tone::Busy } else { Tone::OnAir });
-        }
         self.audience.tell(id, Report::Held { held, call: id.to_string() });
     }
 

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use muster_node::{CallId, CallStatus, Context, Refusal};
+use muster_node::{CallId, CallStatus, Context, DeviceId, Name, Refusal};
 
 use super::Session;
 use super::call::ShownCall;
 use crate::failure::Failure;
+use crate::hearing::{LostCarrier, Why};
+use crate::names::{label, tag};
 use crate::network::OtherVersion;
 use crate::org::Cardholder;
 use crate::report::{CallNotes, CallState, ChannelState, Report, SharingReport, Unsent};
@@ -27,6 +29,7 @@ pub struct Glance {
     /// Whether the card is known, or said, to be revoked.
     pub revoked: bool,
     pub other_versions: Vec<OtherVersion>,
+    pub lost_carriers: Vec<LostCarrier>,
     /// The names of the calls that have put this device out, and why.
     pub put_out: Vec<(String, Failure)>,
     pub ring: Option<RingNews>,
@@ -77,6 +80,7 @@ impl Session {
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
             other_versions: self.whereabouts.other_versions.clone(),
+            lost_carriers: self.lost_carriers(cx),
             put_out: Vec::from_iter(self.put_out.clone()),
             ring: cx.peer.current_ring().map(RingNews::new),
             missed: self.standby.desk.missed(cx.now),
@@ -107,6 +111,7 @@ impl Session {
             card: cx.peer.card().map(Cardholder::of),
             revoked: self.is_revoked(cx),
             other_versions: self.whereabouts.other_versions.clone(),
+            lost_carriers: self.lost_carriers(cx),
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
             channels: self.channels(cx).unwrap_or_default(),
             ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
@@ -127,14 +132,36 @@ impl Session {
     fn state(&self, cx: &Context, call: &ShownCall, status: &CallStatus) -> CallState {
         let notes = self.notes_state(cx, status.call);
         let mut state = CallState { notes, ..call.state(cx, status, &self.questions) };
-        let losers = self.transmissions.losers(cx.now, status.call, self.device);
-        let losers = losers.map(ToString::to_string).filter(|it| state.listeners.contains(it));
-        if let Some(count) = &mut state.heard_by {
-            let losers = Vec::from_iter(losers);
-            *count = count.saturating_sub(losers.len());
-            state.not_following.extend(losers);
+        let people = self.notes.people.get(&status.call.origin());
+        let view = status.view.as_deref();
+        // The list has labelled the seated already, which is slow to do one by one.
+        let seated = |device: &DeviceId| {
+            let label = state.view.members[usize::from(view?.index(device)?)].clone();
+            Some(people?.somebody(device, label))
+        };
+        let hearing = self.hearing(cx, status).named(|device| {
+            seated(device).unwrap_or_else(|| self.somebody(status.call.origin(), device, None))
+        });
+        let dropped = view.into_iter().flat_map(|it| &it.absent).filter(|it| it.dropped);
+        let callsign = |it: &DeviceId| Some((label(view?, it), people?.callsign(it)?.to_string()));
+        state.callsigns = dropped.filter_map(|it| callsign(&it.device)).collect();
+        let ids = |test: fn(Option<Why>) -> bool| {
+            let others = hearing.others.iter().filter(move |it| test(it.why_not));
+            others.map(|it| it.who.device.clone())
+        };
+        let me = (!cx.peer.is_listening(status.call)).then(|| self.device.to_string());
+        state.listeners = ids(|why| why.is_none()).collect();
+        state.not_following =
+            ids(|why| why.is_some_and(|it| it != Why::OutOfTouch)).chain(me).collect();
+        state.heard_by = status.heard_by.map(|_| hearing.listeners());
+        if hearing.others.iter().any(|it| !it.listed) {
+            let listeners = cx.peer.listeners(cx.now, status.call);
+            let unlisted =
+                listeners.iter().filter(|it| view.is_none_or(|view| view.seat(it.0).is_none()));
+            let tagged = unlisted.map(|(id, name)| tag(name.as_ref().map_or("", Name::as_str), id));
+            state.unlisted = tagged.collect();
         }
-        state
+        CallState { hearing, ..state }
     }
 
     pub(super) fn open_calls(&self, cx: &mut Context) -> Vec<CallStatus> {

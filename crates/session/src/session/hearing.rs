@@ -1,162 +1,197 @@
-//! Who is being heard: counted from the frames that are really played.
+//! Working out each call's [`Hearing`] from the peer, the microphone and the receipts.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{DeviceId, Time, View};
+use muster_node::{CallId, CallStatus, Context, DeviceId, Motion, Phase, Time, Unable, View};
+use muster_voice::Microphone;
 
-use super::floor::URGENT_LIMIT;
-use crate::names::{label, tag};
-use crate::report::{LastSpoke, SpeakerReport};
+use super::Session;
+use super::transmissions::LOOK;
+use crate::failure::{Failure, Reason};
+use crate::hearing::{
+    Hearing, Input, LostCarrier, Missing, Other, Standing, Voice, Watch, Whereabouts, Why,
+};
 
-/// How long after a frame its speaker counts as being played.
-const LATELY: Duration = Duration::from_millis(500);
-
-/// The speakers of one call.
+/// What is kept of one call, from join to hang-up.
 #[derive(Default)]
-pub struct SpeakerCounts {
-    counts: BTreeMap<DeviceId, FrameCount>,
-    urgent: BTreeMap<DeviceId, UrgentPress>,
-    /// The latest speaker of those who have been forgotten.
-    gone: Option<(DeviceId, FrameCount)>,
+pub struct Heed {
+    pub watch: Watch,
+    missing: Missing,
 }
 
-/// A speaker's last one.
-struct UrgentPress {
-    announced_at: Time,
-    first_frame: u32,
-    /// The highest number that has been played since.
-    last_frame: Option<u32>,
-    /// Whether it has just been announced again. That is another call's word of the same press if the
-    /// numbers go on, and a new press if they start over, as they do after a restart.
-    is_repeated: bool,
-    is_cancelled: bool,
-    /// Kept here, because whoever is in danger may well lose their seat next.
-    cited: String,
-}
-
-struct FrameCount {
-    /// Kept here, because a speaker may be out of the view by the time that it is reported.
-    name: String,
-    frames: u64,
-    last_frame: Time,
-    this_second: Second,
-    last_second: Second,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Second {
-    frames: u32,
-    gap: Duration,
-}
-
-impl SpeakerCounts {
-    /// Returns whether the frame shows an urgent press to be new that looked like the last one.
-    pub fn play(
-        &mut self,
-        now: Time,
-        speaker: DeviceId,
-        sequence: u32,
-        view: Option<&View>,
-    ) -> bool {
-        let count = self.counts.entry(speaker).or_insert_with(|| FrameCount {
-            name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),
-            frames: 0,
-            last_frame: now,
-            this_second: Second::default(),
-            last_second: Second::default(),
-        });
-        count.frames += 1;
-        count.this_second.frames += 1;
-        count.this_second.gap = count.this_second.gap.max(now - count.last_frame);
-        count.last_frame = now;
-        let Some(press) = self.urgent.get_mut(&speaker) else { return false };
-        let is_new = std::mem::take(&mut press.is_repeated) && Some(sequence) <= press.last_frame;
-        if is_new {
-            (press.announced_at, press.last_frame) = (now, None);
-        }
-        press.last_frame = press.last_frame.max(Some(sequence));
-        is_new
-    }
-
-    /// Takes word of an urgent press that began at frame `first`. Returns whether it is news.
-    pub fn mark_urgent(&mut self, now: Time, speaker: DeviceId, first: u32, cited: String) -> bool {
-        self.urgent.retain(|_, press| now < press.announced_at + 2 * URGENT_LIMIT);
-        if let Some(known) = self.urgent.get_mut(&speaker).filter(|it| it.first_frame == first) {
-            known.is_repeated = true;
-            return false;
-        }
-        let press = UrgentPress {
-            announced_at: now,
-            first_frame: first,
-            last_frame: None,
-            is_repeated: false,
-            is_cancelled: false,
-            cited,
-        };
-        self.urgent.insert(speaker, press);
-        true
-    }
-
-    /// The speaker has cancelled their alert. The mark goes with it, unless they still talk.
-    pub fn unmark_urgent(&mut self, now: Time, speaker: &DeviceId) {
-        if self.counts.get(speaker).is_none_or(|count| now >= count.last_frame + LATELY) {
-            self.urgent.entry(*speaker).and_modify(|press| press.is_cancelled = true);
+impl Session {
+    /// It changes nothing, so it does not matter who looks or how often.
+    pub(super) fn hearing(&self, cx: &Context, status: &CallStatus) -> Hearing<DeviceId> {
+        let (id, view, unknown) = (status.call, status.view.as_deref(), Heed::default());
+        let Heed { watch, missing } = self.heeds.get(&id.origin()).unwrap_or(&unknown);
+        let input = self.input(status);
+        let press = watch.last_press(cx.now).filter(|_| !input.is_pressed);
+        Hearing {
+            standing: standing(status, self.device),
+            voice: watch.voice(cx.now, input),
+            others: self.others(cx, status),
+            lost: missing.lost(cx.now, |it| view.is_some_and(|view| view.seat(it).is_some())),
+            lacks_carrier: status.channel.is_some()
+                && !self.lost_carriers(cx).is_empty()
+                && cx.peer.carriers().is_empty(),
+            press: press.map(|during| self.transmissions.press(id.origin(), during)),
         }
     }
 
-    /// Those who have lately made an urgent press. A short one must not be gone when people look.
-    pub fn urgent(&self, now: Time) -> impl Iterator<Item = (DeviceId, &str)> {
-        let recent = self
-            .urgent
-            .iter()
-            .filter(move |it| !it.1.is_cancelled && now < it.1.announced_at + URGENT_LIMIT);
-        recent.map(|(device, press)| (*device, press.cited.as_str()))
-    }
-
-    /// Starts the next second, and forgets those who are both gone and silent.
-    pub fn turn(&mut self, view: &View) {
-        let forgotten = self.counts.extract_if(.., |device, count| {
-            count.last_second = std::mem::take(&mut count.this_second);
-            let seated = view.seat(device).is_some();
-            if seated {
-                count.name = label(view, device);
+    /// Follows the microphone and the members, and sounds what has changed. Gives when it is next due.
+    pub(super) fn review_hearing(&mut self, cx: &Context, statuses: &[CallStatus]) -> Option<Time> {
+        let is_shown = |it: &&CallStatus| self.calls.get(&it.call).is_some_and(|it| it.is_shown());
+        let shown = Vec::from_iter(statuses.iter().filter(is_shown));
+        self.heeds.retain(|origin, _| shown.iter().any(|it| it.call.origin() == *origin));
+        let (mut tones, mut is_pressed) = (Vec::new(), false);
+        for status in shown {
+            // For a moment, the person can be in two branches of one call.
+            if self.shown_call(status.call.origin()) != Some(status.call) {
+                continue;
             }
-            !seated && count.last_second.frames == 0
+            let input = self.input(status);
+            self.heed(status.call).watch.follow(cx.now, input);
+            let hearing = self.hearing(cx, status);
+            let look = self.whereabouts(cx, status, &hearing);
+            let Heed { watch, missing } = self.heed(status.call);
+            look.inspect(|look| missing.follow(cx.now, look));
+            tones.extend(watch.tone(cx.now, &hearing, input).filter(|it| !tones.contains(it)));
+            is_pressed |= input.is_pressed;
+        }
+        self.sound.iter().for_each(|sound| tones.iter().for_each(|tone| sound.sound(*tone)));
+        is_pressed.then_some(cx.now + LOOK)
+    }
+
+    /// Those that no person has cleared since they fell silent.
+    pub(super) fn lost_carriers(&self, cx: &Context) -> Vec<LostCarrier> {
+        let lost = cx
+            .peer
+            .carriers_lost(cx.now)
+            .into_iter()
+            .filter(|it| !self.cleared_carriers.contains(it));
+        lost.map(|(address, since)| LostCarrier { address, seconds: (cx.now - since).as_secs() })
+            .collect()
+    }
+
+    /// Stops showing as lost the devices and carriers that are `meant`. With none, that is everybody in
+    /// the call of this name, or all there are.
+    pub(super) fn clear_lost(
+        &mut self,
+        cx: &mut Context,
+        name: Option<String>,
+        meant: &[String],
+    ) -> Result<(), Failure> {
+        let name = name.filter(|_| meant.is_empty());
+        let is_meant = |it: String| meant.is_empty() || meant.contains(&it);
+        let mut carriers = cx.peer.carriers_lost(cx.now);
+        self.cleared_carriers.retain(|it| carriers.contains(it));
+        carriers.retain(|it| {
+            name.is_none() && is_meant(it.0.to_string()) && !self.cleared_carriers.contains(it)
         });
-        self.gone = forgotten.chain(self.gone.take()).max_by_key(|(_, count)| count.last_frame);
+        self.cleared_carriers.extend(&carriers);
+        let origin = name
+            .map(|name| self.pick(cx, Some(name), None))
+            .transpose()?
+            .map(|it| it.call.origin());
+        let calls = self.heeds.iter_mut().filter(|(of, _)| origin.is_none_or(|it| it == **of));
+        let people = calls.map(|(_, it)| it.missing.clear(cx.now, |it| is_meant(it.to_string())));
+        match people.sum::<usize>() + carriers.len() {
+            0 if meant.is_empty() => Err(Reason::NotPossible.because("nobody is lost")),
+            _ => Ok(()),
+        }
     }
 
-    pub fn last_speaker(&self) -> Option<&DeviceId> {
-        self.latest().map(|(device, _)| device)
+    pub(super) fn heed(&mut self, call: CallId) -> &mut Heed {
+        self.heeds.entry(call.origin()).or_default()
     }
 
-    fn latest(&self) -> Option<(&DeviceId, &FrameCount)> {
-        let all = self.counts.iter().chain(self.gone.iter().map(|(device, count)| (device, count)));
-        all.max_by_key(|(_, count)| count.last_frame)
-    }
-
-    pub fn last_spoke(&self, now: Time) -> Option<LastSpoke> {
-        let (device, count) = self.latest()?;
-        let (name, seconds_ago) = (count.name.clone(), (now - count.last_frame).as_secs());
-        Some(LastSpoke { callsign: None, name, device: device.to_string(), seconds_ago })
-    }
-
-    pub fn playing(&self, now: Time) -> Vec<String> {
-        let playing = self.counts.iter().filter(|(_, count)| now < count.last_frame + LATELY);
-        playing.map(|(device, _)| device.to_string()).collect()
-    }
-
-    pub fn speakers(&self) -> Vec<SpeakerReport> {
-        let speaker = |(device, count): (&DeviceId, &FrameCount)| SpeakerReport {
-            name: count.name.clone(),
-            device: device.to_string(),
-            frames: count.frames,
-            recent: count.last_second.frames,
-            gap_ms: count.last_second.gap.as_millis() as u64,
+    fn input(&self, status: &CallStatus) -> Input {
+        let is_pressed = self.sound.as_ref().is_some_and(|sound| {
+            let talk = sound.talk();
+            talk.reaches(status.call) && talk.microphone() != Microphone::Unattended
+        });
+        let lacks = match &self.sound {
+            Some(sound) => (!sound.has_microphone()).then_some(Voice::NoMicrophone),
+            None => self.metronome.is_none().then_some(Voice::NoSound),
         };
-        let mut speakers: Vec<_> = self.counts.iter().map(speaker).collect();
-        speakers.sort_by(|a, b| a.name.cmp(&b.name));
-        speakers
+        let is_held = self.calls.get(&status.call).is_some_and(|call| call.held);
+        Input { lacks, is_pressed, is_sending: status.heard_by.is_some(), is_held }
+    }
+
+    fn others(&self, cx: &Context, status: &CallStatus) -> Vec<Other<DeviceId>> {
+        let (id, view) = (status.call, status.view.as_deref());
+        let audience = cx.peer.audience(cx.now, id);
+        let losers = BTreeSet::from_iter(self.transmissions.losers(cx.now, id, self.device));
+        let in_touch = BTreeSet::from_iter(&status.in_touch);
+        let barred = cx.peer.barred_listeners(id).into_iter().map(|seat| seat.device);
+        let revoked = cx.peer.revoked_listeners(id).into_iter().map(|notice| notice.device);
+        let shut_out = BTreeSet::from_iter(barred.chain(revoked));
+        let speakers = self.calls.get(&id).map(|call| &call.hearing);
+        let is_reached = |device: &DeviceId| {
+            in_touch.contains(device)
+                || view.is_none_or(|view| view.seat(device).is_none())
+                || cx.peer.is_linked(cx.now, id, device)
+        };
+        let why_not = |device: &DeviceId| match audience.get(device) {
+            // Sound is still sent for a while to a member who is not in touch, just in case.
+            Some(None) if !is_reached(device) => Some(Why::OutOfRange),
+            Some(None) => losers.contains(device).then_some(Why::Losing),
+            Some(Some(Unable::Deaf)) => Some(Why::NotListening),
+            Some(Some(Unable::Losing)) => Some(Why::Losing),
+            Some(Some(Unable::Silent)) => Some(Why::OutOfRange),
+            None if in_touch.contains(device) && shut_out.contains(device) => Some(Why::ShutOut),
+            None if in_touch.contains(device) => Some(Why::NoKey),
+            None if speakers.is_some_and(|it| it.plays(cx.now, device)) => Some(Why::OutOfRange),
+            None => Some(Why::OutOfTouch),
+        };
+        let other = |who: &DeviceId, listed| Other { who: *who, listed, why_not: why_not(who) };
+        let seats = view.into_iter().flat_map(|view| &view.seats).map(|seat| &seat.device);
+        let listed = seats.filter(|it| **it != self.device).map(|it| other(it, true));
+        let unlisted = audience.keys().filter(|it| view.is_none_or(|view| view.seat(it).is_none()));
+        listed
+            .chain(unlisted.map(|it| other(it, false)).filter(|it| it.why_not.is_none()))
+            .collect()
+    }
+
+    /// None without a seat, when nothing is known of the others.
+    fn whereabouts(
+        &self,
+        cx: &Context,
+        status: &CallStatus,
+        hearing: &Hearing<DeviceId>,
+    ) -> Option<BTreeMap<DeviceId, Whereabouts>> {
+        let view = status.view.as_deref()?;
+        let absent = |is_dropped| if is_dropped { Whereabouts::Silent } else { Whereabouts::Gone };
+        let mut look =
+            BTreeMap::from_iter(view.absent.iter().map(|it| (it.device, absent(it.dropped))));
+        let sites = cx.peer.sites(status.call);
+        look.extend(hearing.others.iter().map(|Other { who, why_not, .. }| match why_not {
+            Some(Why::OutOfTouch) => (*who, Whereabouts::Silent),
+            _ => (*who, Whereabouts::Present(sites.get(who).copied())),
+        }));
+        let known =
+            self.heeds.get(&status.call.origin()).into_iter().flat_map(|it| it.missing.known());
+        let put_out = known.chain(look.keys()).filter(|it| is_put_out(cx, view, it));
+        let put_out = Vec::from_iter(put_out.map(|it| (*it, Whereabouts::Gone)));
+        look.extend(put_out);
+        Some(look)
+    }
+}
+
+fn is_put_out(cx: &Context, view: &View, device: &DeviceId) -> bool {
+    view.barred.contains(device) || cx.peer.notices().revokes(device)
+}
+
+fn standing(status: &CallStatus, me: DeviceId) -> Standing {
+    // A frozen call cannot carry that out.
+    let mut own = status.polls.iter().filter(|it| it.subject == me && it.motion == Motion::Expel);
+    match status.phase {
+        Phase::Joining => Standing::Joining,
+        Phase::Returning if status.voted_on => Standing::Joining,
+        Phase::Leaving => Standing::Leaving,
+        _ if own.any(|it| it.yes >= it.needed) => Standing::VotedOut,
+        Phase::Live if status.view.is_some() => Standing::Seated,
+        Phase::CutOff if status.view.is_some() => Standing::Frozen,
+        _ => Standing::Returning,
     }
 }

@@ -7,7 +7,7 @@ mod delivery;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use muster_node::{CallId, Context, DeviceId, Time, View};
+use muster_node::{CallId, Context, DeviceId, Time, Unable, View};
 use muster_voice::Spoken;
 
 use self::delivery::Delivery;
@@ -24,9 +24,6 @@ use crate::sound::{Message, Turn};
 const MAX_QUEUED: usize = 16;
 /// The frames that may have gone to nobody by the time that the last listener is missed.
 const HINDSIGHT: usize = 75;
-/// So few listeners are asked after so many frames what they have lost. A restart would make them forget.
-const FEW: usize = 8;
-const ASKED_AFTER: usize = 50;
 const UNHEARD: &str =
     "the message has gone out, but everybody who listened may have lost some of it";
 const UNVERIFIED: &str =
@@ -152,16 +149,17 @@ impl Session {
         let Some(frames) = frames.filter(|frames| frames.iter().all(|it| it.call == call)) else {
             return self.set_state(0, MessageState::Waiting);
         };
+        // Whoever has come back meanwhile cannot vouch for earlier talk, so that is asked about apart.
+        if self.messages.queue[0].state != MessageState::Playing {
+            cx.peer.ask_soon(call);
+        }
         frames.iter().for_each(|it| self.speak(cx, call, &it.frame, it.began));
         self.set_state(0, if has_words { MessageState::Playing } else { MessageState::Waiting });
         if has_words {
             let queued = &mut self.messages.queue[0];
             queued.said += 1;
             frames.iter().for_each(|it| queued.delivery.handle_sent(cx.now, it.frame.sequence));
-            if queued.message.frame(queued.said).is_none()
-                || queued.said.is_multiple_of(ASKED_AFTER)
-                    && cx.peer.listeners(cx.now, call).len() <= FEW
-            {
+            if queued.message.frame(queued.said).is_none() {
                 cx.peer.ask_soon(call);
             }
         }
@@ -228,8 +226,12 @@ impl Session {
         }
         // Listeners who lose frames do not count as following. Pausing for them would only chop it up.
         let queued = &mut self.messages.queue[at];
-        let goes_on = queued.state == MessageState::Playing && cx.peer.is_half_heard(cx.now, id);
-        let is_heard = goes_on || !cx.peer.listeners(cx.now, id).is_empty();
+        let is_heard = cx.peer.audience(cx.now, id).values().any(|unable| match unable {
+            // Only talk can show that one who has given no receipt is back.
+            None | Some(Unable::Silent) => true,
+            Some(Unable::Losing) => queued.state == MessageState::Playing,
+            Some(Unable::Deaf) => false,
+        });
         queued.follow_listeners(view, is_heard);
         is_heard.then_some(id)
     }
@@ -270,7 +272,8 @@ impl Queued {
             self.said = to;
         }
         if let Some(Stretch { from, .. }) = self.stretch.take_if(|it| it.has_lost_listeners) {
-            let back = self.said.saturating_sub(HINDSIGHT).max(from);
+            let back =
+                self.said.saturating_sub(self.delivery.unconfirmed().max(HINDSIGHT)).max(from);
             if self.went_back_to.replace(back) != Some(back) {
                 let again = std::mem::replace(&mut self.said, back).saturating_sub(back);
                 self.delivery.take_back(again as u32);

@@ -26,6 +26,7 @@ mod review;
 mod rings;
 mod safety;
 mod serving;
+mod speakers;
 mod standby;
 mod starting;
 mod talking;
@@ -75,6 +76,9 @@ pub struct Session {
     sound: Option<Arc<Sound>>,
     /// When the `talk` that was last typed for each call ends by itself.
     talk_limits: BTreeMap<muster_node::Origin, Time>,
+    heeds: BTreeMap<muster_node::Origin, hearing::Heed>,
+    /// The lost carriers that the person knows of, each with when it fell silent.
+    cleared_carriers: Vec<(std::net::SocketAddr, Time)>,
     messages: messages::Messages,
     notes: notes::Notes,
     transmissions: transmissions::Transmissions,
@@ -147,6 +151,8 @@ impl Session {
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
             talk_limits: BTreeMap::new(),
+            heeds: BTreeMap::new(),
+            cleared_carriers: Vec::new(),
             messages: Default::default(),
             notes: Default::default(),
             transmissions: Default::default(),

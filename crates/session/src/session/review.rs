@@ -34,7 +34,7 @@ impl Session {
         self.update_sound(&statuses);
         self.review_desk(cx);
         self.review_talk(cx);
-        let notes_due = self.review_notes(cx, &statuses);
+        let dues = [self.review_notes(cx, &statuses), self.review_hearing(cx, &statuses)];
         self.questions.review(cx.now, &statuses);
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
@@ -84,7 +84,7 @@ impl Session {
             || self.audience.is_waiting()
             || cx.peer.current_ring().is_some();
         let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
-        self.next_review = Some(next.min(self.next_second).min(notes_due.unwrap_or(next)));
+        self.next_review = dues.into_iter().flatten().chain([next, self.next_second]).min();
     }
 
     fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {

@@ -221,6 +221,7 @@ impl Session {
     /// Among channels that it joined by itself, the call that a person asks for is the one to talk on.
     /// Only `talk` takes a gateway's sound from the call that has it.
     fn attend(&mut self, cx: &mut Context, call: CallId) {
+        self.audience.forget_failed_joins();
         let target =
             self.sound.as_ref().filter(|_| self.is_gateway()).and_then(|it| it.talk().target());
         let is_there = |it: &ShownCall| it.view.is_some() || it.channel.is_some();

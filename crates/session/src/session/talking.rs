@@ -55,7 +55,7 @@ impl Session {
             talk.also().to_vec().into_iter().for_each(|other| talk.set_also(other, false));
             talk.open(cx.now);
         }
-        cx.peer.press(cx.now, id, cx.now);
+        self.begin_press(cx, id, cx.now);
         Ok(())
     }
 
@@ -121,8 +121,16 @@ impl Session {
     /// A screen's button has gone down, at `since`.
     pub fn press(&mut self, cx: &mut Context, id: CallId, since: Time) {
         let also = self.sound.as_ref().map(|sound| sound.talk().also().to_vec());
-        also.into_iter().flatten().chain([id]).for_each(|id| cx.peer.press(cx.now, id, since));
+        also.into_iter().flatten().chain([id]).for_each(|id| self.begin_press(cx, id, since));
         self.update_sound(&cx.peer.status(cx.now));
+    }
+
+    fn begin_press(&mut self, cx: &mut Context, id: CallId, since: Time) {
+        cx.peer.press(cx.now, id, since);
+        self.next_review = self.next_review.map(|_| cx.now);
+        if !self.is_gateway() {
+            self.heed(id).watch.handle_press(since);
+        }
     }
 
     /// Lets go of each `talk` whose microphone has been closed, for whatever reason.
@@ -153,7 +161,7 @@ impl Session {
         self.sound.iter().for_each(|sound| sound.step(frame.sequence, cx.peer.rung(cx.now, id)));
         let spoken = cx.peer.speak(cx.now, id, frame, began);
         let is_on_air = self.calls.get(&id).is_some_and(|call| call.view.is_some() && !call.held);
-        self.keep_own_frame(cx, id, frame, is_on_air);
+        self.keep_own_frame(cx, id, (frame, began), is_on_air);
         if let Err(SpeakError::Stale(stale)) = spoken {
             self.sound.iter().for_each(|sound| sound.cut(stale.first));
         } else if spoken.is_ok() && is_on_air {

@@ -3,6 +3,8 @@
 //! It is in memory only, and nothing of it ever leaves the device unless its speaker says it again.
 
 mod missed;
+mod reach;
+mod receipts;
 mod unplayed;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +16,7 @@ use muster_node::{CallId, Context, DeviceId, FRAME_PERIOD, Frame, Name, Origin, 
 use muster_voice::Clip;
 
 use self::missed::Debts;
-pub(super) use self::missed::{LOOK, Reach};
+pub(super) use self::reach::{LOOK, Lapse, Reach};
 use super::{Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::report::{ReplayState, Report, Somebody, TransmissionReport};
@@ -57,6 +59,8 @@ struct Transmission {
     clip: Arc<Clip>,
     /// Only of our own.
     reach: Option<Reach>,
+    /// The person has said it again, or will not.
+    is_let_be: bool,
 }
 
 impl Transmissions {
@@ -124,6 +128,7 @@ impl Transmissions {
             is_urgent: false,
             clip: Arc::default(),
             reach: None,
+            is_let_be: false,
         });
         transmission.last = now;
         self.frames += usize::from(Arc::make_mut(&mut transmission.clip).add(frame));
@@ -150,6 +155,10 @@ impl Transmission {
         now - self.last > PAUSE || now - self.began > LONGEST
     }
 
+    fn missed_by(&self) -> impl Iterator<Item = &DeviceId> {
+        self.reach.iter().filter(|_| !self.is_let_be).flat_map(Reach::missed_by)
+    }
+
     fn length(&self) -> Duration {
         self.last - self.began + FRAME_PERIOD
     }
@@ -161,8 +170,7 @@ impl Transmission {
         me: DeviceId,
         name: &dyn Fn(&DeviceId, Option<&Name>) -> Somebody,
     ) -> TransmissionReport {
-        let mut missed_by =
-            Vec::from_iter(self.reach.iter().flat_map(Reach::missed_by).map(|it| name(it, None)));
+        let mut missed_by = Vec::from_iter(self.missed_by().map(|it| name(it, None)));
         crate::names::sort(&mut missed_by, |it| &it.name);
         TransmissionReport {
             number,

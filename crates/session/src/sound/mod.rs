@@ -37,7 +37,7 @@ pub use self::recorder::{Label, Recorder, Take};
 use self::recording::Recording;
 use crate::failure::{Failure, Reason};
 use crate::host::Host;
-use crate::report::{Condition, PhaseReport, Report, SoundPart, SoundState};
+use crate::report::{Condition, Report, SoundPart, SoundState};
 use crate::session::Session;
 
 /// What may wait for the ears: a second of a full call in which everybody talks.
@@ -271,10 +271,6 @@ impl Sound {
     /// Sounds the tone that goes with `report`, if there is one.
     pub fn handle_report(&self, report: &Report) {
         self.sound(match report {
-            Report::Phase { phase: PhaseReport::Live, .. } => Tone::OnAir,
-            Report::Phase { phase: PhaseReport::CutOff | PhaseReport::Returning, .. } => {
-                Tone::OffAir
-            }
             Report::RegroupOffered { .. } => Tone::Question,
             Report::Refused { why, .. } if why.reason == crate::failure::Reason::CutOff => {
                 Tone::Question

@@ -189,7 +189,7 @@ pub fn missed(talk: &MissedTalk) -> String {
     let times = if talk.times == 1 { "once".into() } else { format!("{} times", talk.times) };
     let (who, length) = (&talk.who.subject, span(talk.seconds.into()));
     format!(
-        "{who} spoke {times} while you were out of touch, for {length}. Ask them to say it again."
+        "{who} spoke {times}, for {length}. You were out of touch for some or all of it. Ask them to say it again."
     )
 }
 

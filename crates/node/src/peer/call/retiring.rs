@@ -112,7 +112,7 @@ impl Call {
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
         // Whoever still takes part in the old branch is listening there, whatever the new one records.
         // So is a scout, who has a seat in the new one and plays nothing of it.
-        let scouts = next.media.hearing(now, &next.links).not_following;
+        let scouts = Vec::from_iter(next.media.hearing(now, &next.links).not_following());
         let come = there.in_touch.iter().copied().filter(|it| !scouts.contains(it));
         let moved = Vec::from_iter(come.chain(left).filter(|it| !here.contains(it)));
         old.media.exclude(&moved);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use muster_node::{CallId, Context, DeviceId, Time};
 
 use crate::session::notes::people::People;
-use crate::session::transmissions::Reach;
+use crate::session::transmissions::{Lapse, Reach};
 
 #[derive(Default)]
 pub struct Delivery {
@@ -27,6 +27,8 @@ struct Run {
     reach: Reach,
     /// The first at which each listener may have lost words.
     lost: BTreeMap<DeviceId, u32>,
+    /// The same where it only seemed to be away, which its receipts may overrule.
+    doubted: BTreeMap<DeviceId, u32>,
     /// Those who counted as listeners while it went out.
     listeners: BTreeSet<DeviceId>,
     /// Those who were seated only after it.
@@ -34,17 +36,24 @@ struct Run {
     is_over: bool,
     /// Its end has gone out again, so whoever is missed from then on has lost none of it.
     is_repeated: bool,
-    is_settled: bool,
 }
 
 impl Run {
     /// A newcomer is owed none of it, but somebody must have got it. One who hangs up is missed at its end.
     fn is_whole_for(&self, listener: &DeviceId) -> bool {
         if !self.newcomers.contains(listener) {
-            return !self.lost.contains_key(listener);
+            return self.first_lost(listener).is_none();
         }
-        let has_got = |it| self.lost.get(it).is_none_or(|first| first + 1 >= self.frames.end);
+        let has_got = |it| self.first_lost(it).is_none_or(|first| first + 1 >= self.frames.end);
         self.listeners.is_empty() || self.listeners.iter().any(has_got)
+    }
+
+    /// The first frame that `listener` is not known to have got.
+    fn first_lost(&self, listener: &DeviceId) -> Option<u32> {
+        let receipts = &self.reach.receipts;
+        let doubted = self.doubted.get(listener).filter(|_| !receipts.are_whole(listener));
+        let told = self.lost.get(listener).into_iter().chain(doubted).copied();
+        told.chain(receipts.awaited_from(listener)).min()
     }
 }
 
@@ -59,14 +68,30 @@ impl Delivery {
         self.runs.last_mut().into_iter().for_each(|it| it.is_over = true);
     }
 
+    /// How many of the last frames none of the latest listeners has given a receipt for. One that
+    /// is known to have lost words is not gone back for.
+    pub fn unconfirmed(&self) -> usize {
+        let since_first = |listener| {
+            let mut runs = self.runs.iter();
+            let first = runs.find_map(|it| {
+                Some((it.reach.receipts.awaited_from(listener)?..it.frames.end).len())
+            });
+            first.map_or(0, |first| first + runs.map(|it| it.frames.len()).sum::<usize>())
+        };
+        let is_whole = |it: &&DeviceId| self.runs.iter().all(|run| !run.lost.contains_key(it));
+        self.latest.iter().filter(is_whole).map(since_first).min().unwrap_or(0)
+    }
+
     /// So many of the last frames are to go out `again`.
     pub fn take_back(&mut self, mut again: u32) {
         self.pause();
-        for Run { frames, lost, is_repeated, .. } in self.runs.iter_mut().rev() {
+        for Run { frames, reach, lost, doubted, is_repeated, .. } in self.runs.iter_mut().rev() {
             let count = again.min(frames.len() as u32);
             (frames.end, again) = (frames.end - count, again - count);
             *is_repeated = true;
             lost.retain(|_, first| frames.contains(first));
+            doubted.retain(|_, first| frames.contains(first));
+            reach.receipts.follow(frames.clone(), std::iter::empty());
             if again == 0 {
                 return;
             }
@@ -92,11 +117,12 @@ impl Delivery {
         let is_new = |it: &DeviceId| new.contains(it);
         self.pause();
         self.listeners.retain(|it| !is_new(it));
-        for Run { reach, lost, listeners, newcomers, .. } in &mut self.runs {
+        for Run { reach, lost, doubted, listeners, newcomers, .. } in &mut self.runs {
             listeners.retain(|it| !is_new(it));
             newcomers.extend(&new);
             reach.excuse(is_new);
             lost.retain(|it, _| !is_new(it));
+            doubted.retain(|it, _| !is_new(it));
         }
     }
 
@@ -118,9 +144,9 @@ impl Delivery {
     }
 
     pub fn follow(&mut self, cx: &Context, call: CallId, people: &People) {
-        for Run { frames, last_at, reach, lost, is_repeated, is_settled, .. } in &mut self.runs {
-            *is_settled = reach.follow(cx, call, people, *last_at);
-            for (device, was_away) in reach.take_missed() {
+        for Run { frames, last_at, reach, lost, doubted, is_repeated, .. } in &mut self.runs {
+            let lapses = reach.follow(cx, (call, people), frames.clone(), *last_at);
+            for Lapse { device, was_away, is_certain } in lapses {
                 // A gateway takes with it all that it has yet to air.
                 let at = if reach.waits_at(&device) {
                     frames.clone().min()
@@ -128,14 +154,16 @@ impl Delivery {
                     frames.clone().max().filter(|_| !*is_repeated)
                 };
                 if let Some(at) = at.filter(|_| was_away || self.listeners.contains(&device)) {
-                    lost.entry(device).or_insert(at);
+                    if is_certain { &mut *lost } else { &mut *doubted }.entry(device).or_insert(at);
                 }
             }
             // One who hangs up stops listening a moment before it is known to have left.
             let has_left = |it: &_| {
                 people.view().is_some_and(|view| view.seat(it).is_none() && !view.dropped(it))
             };
-            lost.retain(|it, first| !has_left(it) || *first + 1 < frames.end);
+            for marks in [lost, doubted] {
+                marks.retain(|it, first| !has_left(it) || *first + 1 < frames.end);
+            }
         }
         if !self.runs.is_empty() {
             let listeners = BTreeSet::from_iter(cx.peer.listeners(cx.now, call).into_keys());
@@ -159,7 +187,7 @@ impl Delivery {
     /// Whether it is known by now that one of these has got it all, or that none has.
     pub fn is_settled(&self, listeners: &[DeviceId]) -> bool {
         let fates = Vec::from_iter(listeners.iter().map(|it| self.has_reached(it)));
-        self.runs.iter().all(|it| it.is_settled)
+        self.runs.iter().all(|it| it.reach.is_settled())
             && (fates.contains(&Some(true)) || !fates.contains(&None))
     }
 }

@@ -22,6 +22,8 @@ pub enum NoteRequest {
     Acknowledge(Option<String>),
     /// Puts away word of missed talk or of a text that some lack, or an answered alert or roll call whose sender has gone.
     Clear(Option<String>),
+    /// Stops showing these devices and carriers as lost, or with none all of them.
+    ClearLost(Vec<String>),
     Text(String),
     TextAgain(Option<String>),
     /// The person has seen this text, which says nothing of any other.
@@ -67,6 +69,7 @@ impl Session {
             NoteRequest::Text(text) => self.write(cx, name, Body::Text(text), &sink)?,
             NoteRequest::TextAgain(id) => self.text_again(cx, name, id, sink)?,
             NoteRequest::Clear(id) => self.clear(cx, name, id, &sink)?,
+            NoteRequest::ClearLost(meant) => self.clear_lost(cx, name, &meant)?,
             NoteRequest::Read(id) => self.read(cx, name, &id)?,
             NoteRequest::Transmissions => self.list_transmissions(cx, name, sink)?,
             NoteRequest::Replay(number) => self.replay(cx, name, number, sink)?,

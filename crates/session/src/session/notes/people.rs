@@ -126,14 +126,25 @@ impl People {
         let seats = self.view.iter().flat_map(|view| &view.seats);
         let others = seats.filter(|seat| seat.device != *device).map(|seat| &seat.name);
         let name = own.map_or(tag("", device), |own| label_among(others.chain([own]), own, device));
-        let subject = match (self.callsign(device), own) {
-            (Some(callsign), _) => format!("{name} ({callsign})"),
+        match self.known.contains_key(device) || self.revoked.contains(device) || !self.is_enrolled
+        {
+            true => self.somebody(device, name),
+            // It has had no chance to show its card.
+            false => {
+                let subject = tag(own.map_or("", Name::as_str), device);
+                Somebody { name, device: device.to_string(), subject }
+            }
+        }
+    }
+
+    /// A device that goes by this `name`, with its callsign or its mark.
+    pub fn somebody(&self, device: &DeviceId, name: String) -> Somebody {
+        let subject = match self.callsign(device) {
+            Some(callsign) => format!("{name} ({callsign})"),
             _ if self.revoked.contains(device) => format!("revoked {name}"),
             _ if !self.is_enrolled => name.clone(),
             _ if self.known.get(device).is_some_and(|it| it.is_guest) => format!("guest {name}"),
-            _ if self.known.contains_key(device) => format!("unchecked {name}"),
-            // It has had no chance to show its card.
-            (_, own) => tag(own.map_or("", Name::as_str), device),
+            _ => format!("unchecked {name}"),
         };
         Somebody { name, device: device.to_string(), subject }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use muster_node::{CallId, Context, DeviceId, FRAME_PERIOD, Time};
 
 use super::Transmission;
-use super::missed::{ASKED_FOR, LOOK, SETTLED};
+use super::missed::ASKED_FOR;
+use super::reach::{LOOK, SETTLED};
 use crate::session::Session;
 
 /// How often a speaker who is passed over is told so.
