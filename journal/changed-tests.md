@@ -1084,3 +1084,14 @@ Not yet judged by anybody else.
 - `a_file_that_is_lost_from_an_earlier_release_s_log_is_noticed` let the oldest file go from a log of three. Now that must fail with 50, and only a full log may lack it. That is stricter.
 - `one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert` and `one_of_many_who_hangs_up_straight_after_a_jump_has_every_step` have lost their marks, and demand what they did. The second's case on a shared radio is new, and marked.
 - `a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed` still cuts at every byte after the header, which is now longer.
+
+## One answer to who hears
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `handset.test.js`, words that a phone loses | Demands *Only part of that was heard* in place of *Nobody heard that* | **As strict.** The phone plays half of that press, so the old sentence was false |
+| `handset`, `kept`, `tones` and `truth.test.js` | Five waits for *On the air* wait for the count of the call | **As strict.** They wait for a seat. The other members there have no loudspeaker, so *On the air* was false. `hearing.test.js` demands it where it is true, and forbids it where not |
+| `notes.test.js` | Follows the new words for missed talk | **As strict** |
+| `a_short_loss_is_found_though_the_listener_restarts_before_it_is_asked` | Loses its mark. It may exit with 0 if the listener's second life plays every frame of the message | **As strict.** What it guards against is a 0 with words lost. The message now goes back to the last receipt, so none are |
+| `mixer.test.js`, one press on several channels | The first press must read as partly lost, and a second as heard on each | **Stricter.** Sam has no loudspeaker when the first begins, so the old words were false, and stood for 2 s |
+| The unit tests of `feedback.rs` and `call_scene.rs` | Replaced by `hearing/tests.rs` | **Stricter.** Every call of up to four members is listed, in place of 30 cases |

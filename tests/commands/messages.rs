@@ -253,11 +253,8 @@ fn a_listener_may_hang_up_as_soon_as_it_has_heard_a_message() {
     assert_eq!(message.exit(), 0);
 }
 
-/// Ann says `times` the tune to Bob alone, whose link is out for 0.8 s of the first. Then `more` happens.
-fn a_short_loss_fails_the_message(
-    times: usize,
-    more: impl FnOnce(&Device, &Device, Process) -> Process,
-) {
+/// Ann says `times` the tune to Bob alone, whose link is out for 0.8 s of the first.
+fn a_short_loss(times: usize) -> (Process, [Device; 2], [Process; 2]) {
     let [ann, bob] = ["Ann", "Bob"].map(Device::new);
     let mut anns = Process::spawn(peer(&ann, &["call"]));
     let bobs = bob.join(&anns.ticket());
@@ -265,6 +262,15 @@ fn a_short_loss_fails_the_message(
     message.child.stdin.take().unwrap().write_all(&pcm(tune(16_000)).repeat(times)).unwrap();
     eventually(|| (frames_heard(&bob) > 10).then_some(()));
     blip();
+    (message, [ann, bob], [anns, bobs])
+}
+
+/// After that, `more` happens.
+fn a_short_loss_fails_the_message(
+    times: usize,
+    more: impl FnOnce(&Device, &Device, Process) -> Process,
+) {
+    let (mut message, [ann, bob], [_anns, bobs]) = a_short_loss(times);
     let _kept = more(&ann, &bob, bobs);
     message.fails(12, "unreachable");
 }
@@ -318,18 +324,20 @@ fn a_message_fails_if_words_went_to_nobody_before_a_newcomer_heard_the_rest() {
 #[cfg_attr(not(feature = "thorough"), ignore = "needs namespaces")]
 fn a_short_loss_is_found_though_the_listener_restarts_before_it_is_asked() {
     apart(|| {
-        muster_known::issue("A short outage goes untold", "left: 0", || {
-            // Load can delay the restart until the listener has been asked.
-            for _ in 0..4 {
-                a_short_loss_fails_the_message(3, |ann, bob, bobs| {
-                    std::thread::sleep(std::time::Duration::from_millis(1_100));
-                    drop(bobs);
-                    eventually(|| (listener_count(ann) == 0).then_some(()));
-                    bob.start(&["join"])
-                });
-                system("nft delete table ip cut");
+        // Load can delay the restart until the listener has been asked.
+        for _ in 0..4 {
+            let (mut message, [ann, bob], [_anns, bobs]) = a_short_loss(3);
+            std::thread::sleep(std::time::Duration::from_millis(1_100));
+            drop(bobs);
+            eventually(|| (listener_count(&ann) == 0).then_some(()));
+            let _bobs = bob.start(&["join"]);
+            match message.exit() {
+                // It has gone back to its start, for want of a receipt.
+                0 => assert_eq!(frames_heard(&bob), 200 + FRAMES),
+                status => assert_eq!(status, 12),
             }
-        });
+            system("nft delete table ip cut");
+        }
     });
 }
 

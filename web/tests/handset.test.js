@@ -73,7 +73,7 @@ function spareTheMicrophone() {
 }
 
 /** @param {Page} phone @param {Peer} member */
-async function joinWith(phone, member, shown = "On the air") {
+async function joinWith(phone, member, shown = " in the call.") {
   await button(phone, "Join with a ticket").press("Enter");
   await phone.getByLabel("Paste the ticket").fill(member.ask("invite").ticket);
   await phone.keyboard.press("Enter");
@@ -474,7 +474,7 @@ test("an older window that loses its line does not take the handset back", async
   await older.mouse.up();
   const newer = await older.context().newPage();
   await newer.goto(older.url());
-  await sees(newer, "On the air");
+  await sees(newer, "2 in the call.");
   await older.evaluate("giveUp()");
   await sleep(3000);
   await button(newer, /^Alert$/).tap();
@@ -501,7 +501,7 @@ test("words that a phone loses out of range are told to their speaker, and to th
     lan.lose(0);
     await sleep(1500);
     await speaker.mouse.up();
-    await sees(speaker, "Nobody heard that");
+    await sees(speaker, "Only part of that was heard");
     await sees(speaker, "may have missed what you said");
   }
   await sees(phone, "You missed talk");

@@ -248,7 +248,7 @@ test("a text that the line has lost is told of, though its call has ended", asyn
   const page = await ben.page();
   spawn(MUSTER, ["ring", "B-2", `--home=${ana.home}`]);
   await button(page, "Answer").tap();
-  await sees(page, "On the air");
+  await sees(page, "2 in the call.");
   await button(page, "Texts").tap();
   await page.evaluate(loseActs);
   await page.getByLabel("Your text").fill("bring a stretcher");

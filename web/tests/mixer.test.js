@@ -179,6 +179,11 @@ test("one press talks on several channels, and says who heard it on each", async
   await sees(page, "Heard on each, by 2 of 2");
   for (const theirs of [mias, sams]) await sees(theirs, "Speaking: Dot (DISP-1)");
   await page.mouse.up();
+  await sees(page, "Muted. Some of that may be lost on SAR-1");
+  await sleep(1000);
+  await hold(page);
+  await sees(page, "Heard on each, by 2 of 2");
+  await page.mouse.up();
   await sees(page, "Muted. Last heard on each, by 2 of 2");
   await button(mias, /^MED-1 .* 10 s ago: DISP-1/).waitFor();
 

@@ -117,7 +117,7 @@ test("a transmission is played again, and said again to whoever missed it", asyn
 
   cy.child?.kill("SIGCONT");
   const returner = await cy.page();
-  await sees(returner, "Ana spoke once while you were out of touch");
+  await sees(returner, /Ana spoke once, .* You were out of touch/);
   await shoot(returner, "missed-talk");
   await button(speaker, "Say it again").tap();
   await sees(returner, "Speaking: Ana");

@@ -15,7 +15,7 @@ test("tones tell of being cut off, back, unheard, asked, and of an urgent press"
   const ben = await ana.invite("Ben");
   await hearsTone(page, "question");
   ana.ask("vote", "yes");
-  await sees(page, "On the air");
+  await sees(page, "2 in the call.");
 
   await forget(page);
   ben.child?.kill("SIGSTOP");

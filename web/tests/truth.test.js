@@ -38,7 +38,7 @@ async function callOfFive(t) {
 test("a page that was left open learns that its device was expelled meanwhile", async (t) => {
   const { ana, ben, cy, eve } = await callOfFive(t);
   const page = await eve.page();
-  await sees(page, "On the air");
+  await sees(page, "5 in the call.");
   await eve.stop("SIGKILL");
   ana.ask("expel", "Eve");
   for (const member of [ben, cy]) {
@@ -116,6 +116,7 @@ test("whoever is voted out of a frozen call reads so", async (t) => {
   await sleep(2000);
   await sees(page, "The members have voted to expel this device");
   assert.doesNotMatch(await page.innerText("main"), /You can talk|Regroup/);
+  assert.doesNotMatch(await page.innerText("body"), /are voting/);
 });
 
 test("a person's yes is still theirs after a restart", async (t) => {
