@@ -32,6 +32,7 @@ SHARING: list[Story] = [
     ways.way_out_ipv4,
     ways.way_out_ipv6,
     ways.dead_flow,
+    ways.dead_uplink,
     ways.carrier_at_the_base,
     ways.route_taken,
     radio.groups,

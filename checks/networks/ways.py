@@ -1,11 +1,13 @@
 """Stories in which a device's way out fails, or moves, while its old address stays."""
 
+import re
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from crossing import Internet
 from finding import enrol
+from hazards import remarks
 from network import ip
 from peer import Peer
 from probes import paths
@@ -13,6 +15,8 @@ from scene import PROGRESS_S, Scene, wait
 from world import World, inside
 
 HAIL = b"muster?"
+POINTER = rb"\x00\x0c\x00\x01(\x00\x00..)\x00"
+"""A record of multicast DNS that names a peer, with the seconds for which it may be kept."""
 UPLINKS = (2, 3)
 """The NATs that Ben has a cable to."""
 FAULTS = {
@@ -139,6 +143,8 @@ def way_out(scene: Scene, version: int) -> None:
         world.route(2, 50)
     with comes_back(scene, f"IPv{version}: the uplink that has the route fails", ben, team):
         world.fault(2, "mute")
+    told = remarks(ben, "way")
+    scene.claim("doctor", "it names the interface", any("by eth1" in it for it in told), told)
     with comes_back(scene, f"IPv{version}: the first returns, and the second dies", ben, team):
         world.fault(2, "none")
         world.fault(3, "dead")
@@ -159,6 +165,26 @@ def dead_flow(scene: Scene) -> None:
     for text in ("a new port gets through", "and another after that one"):
         with comes_back(scene, text, world.ben, world.team):
             world.restart_router(2)
+    told = remarks(world.ben, "way")
+    scene.claim("doctor", "it names the port", any("by port" in it for it in told), told)
+
+
+def dead_uplink(scene: Scene) -> None:
+    """The site of the majority loses its uplink. Its call goes on, and `doctor` must not pass that."""
+    world = Outpost(scene, 4)
+    ana, cy, ben = world.team
+    doctor = lambda peer: peer.command("doctor", "--no-sound", "--no-discovery")
+    reply = doctor(ana)
+    scene.claim("doctor", "it passes a sound uplink", reply.status == 0, reply)
+    may_part(scene, ben)
+    world.fault(1, "dead")
+    scene.whole("ways", "the site goes on alone", [ana, cy])
+    cy.kill()
+    for peer in (ana, cy):
+        reply = doctor(peer)
+        failed = [it["check"] for it in reply.events if it.get("grade") == "failed"]
+        is_told = reply.status == 12 and failed[:1] == ["carriers"]
+        scene.claim("doctor", "it fails a dead uplink, with or without a peer", is_told, reply)
 
 
 def route_taken(scene: Scene) -> None:
@@ -217,6 +243,12 @@ def thrift(scene: Scene) -> None:
     hub, ben = world.public("hub", 1), world.hidden("ben", 1)
     team = scene.form([hub, *(world.public(f"host{n}", n) for n in range(2, 5)), ben])
     world.keeps_datagrams = True
+    lives = {
+        int.from_bytes(life)
+        for packet in world.multicast
+        for life in re.findall(POINTER, packet.frame, re.DOTALL)
+    }
+    scene.claim("discovery", "nobody is kept for over two minutes", 0 < max(lives) <= 120, lives)
 
     def count(seconds: float, test: Callable[[bytes], bool]) -> float:
         since = time.monotonic()

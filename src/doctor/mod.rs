@@ -2,6 +2,7 @@
 
 mod paths;
 mod sound;
+mod way_out;
 
 use std::net::SocketAddr;
 

@@ -4,14 +4,14 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use muster_node::{
-    DEFAULT_PORT, Interface, Sounding, Ticket, addresses, interfaces, look_around, remembered,
-    sound_out, try_port,
+    DEFAULT_PORT, Interface, Sounding, Ticket, addresses, interfaces, introducers, look_around,
+    remembered, sound_out, try_port,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::network::{NetworkState, OtherVersion, Refusals, SAME_VERSION, list};
 use muster_session::report::Report;
 
-use super::Check;
+use super::{Check, way_out};
 
 const SILENT: &str = "Check the address and port with `muster doctor` on that device, that Muster \
     runs there, and that no firewall drops UDP. If it is behind a NAT, have it run `muster via` \
@@ -43,7 +43,10 @@ impl Examination<'_> {
         let named: Vec<_> = self.ticket.iter().flat_map(Ticket::addresses).collect();
         let typed = self.peer.map(|peer| peer.typed.clone()).unwrap_or_default();
         let met: Vec<_> = remembered(self.home).into_iter().map(|(_, address)| address).collect();
-        let mut all = [&named[..], &self.given.concat(), &typed, &nearby, &met].concat();
+        let mut relied_on = introducers(self.home);
+        relied_on.extend(self.peer.iter().flat_map(|peer| way_out::relied_on(peer)));
+        let mut all =
+            [&named[..], &self.given.concat(), &typed, &nearby, &met, &relied_on].concat();
         all.sort();
         all.dedup();
         let call = self.ticket.as_ref().map(Ticket::call);
@@ -80,20 +83,30 @@ impl Examination<'_> {
         }
         size(&found).into_iter().for_each(&mut check);
 
-        self.peer.and_then(carriers).into_iter().for_each(&mut check);
+        self.peer.and_then(|peer| way_out::detours(peer, &own)).into_iter().for_each(&mut check);
+        way_out::carriers(self.peer, &of(&relied_on)).into_iter().for_each(&mut check);
 
         let paths = self.peer.map_or(&[][..], |peer| &peer.paths);
         if !paths.is_empty() {
             let reached = paths.iter().filter(|path| path.in_touch).count();
             let members =
                 Check::ok("members", format!("In touch with {reached} of {}.", paths.len()));
-            let advice = "Those out of touch have stopped, or no member reaches both them and \
-                you. `muster via` takes the address of one who has moved.";
+            let advice = match reached {
+                0 => {
+                    "This device's own network may be down. If not, the others have stopped or \
+                    moved: `muster via` takes an address."
+                }
+                _ => {
+                    "Those out of touch have stopped, or no member reaches both them and \
+                    you. `muster via` takes the address of one who has moved."
+                }
+            };
             let whole = reached == paths.len();
             check(if whole { members } else { members.fail(Reason::Unreachable, advice) });
         } else if self.peer.is_some_and(|peer| !peer.returning.is_empty()) {
             let members = Check::ok("members", "The running peer has not got back into its call.");
-            let advice = "Its members have stopped, or a firewall keeps them from its port.";
+            let advice = "This device's own network may be down. If not, the members have stopped, \
+                or a firewall keeps them from its port.";
             check(members.fail(Reason::Unreachable, advice));
         }
         paths.iter().for_each(|path| tell(Report::Path(path.clone())));
@@ -141,21 +154,6 @@ impl Examination<'_> {
         };
         (check, nearby)
     }
-}
-
-fn carriers(peer: &NetworkState) -> Option<Check> {
-    if peer.apart.is_empty() {
-        let carried = format!("Carriers: {}.", list(&peer.carriers));
-        return (!peer.carriers.is_empty()).then(|| Check::ok("carriers", carried));
-    }
-    let advice = match peer.carriers.is_empty() {
-        true => {
-            "Start a card holder whom all can reach with --carry, and give everybody its address with --via."
-        }
-        false => "They may not know this device's carriers: give them the same --via.",
-    };
-    let apart = format!("Others are on {} elsewhere, out of reach.", list(&peer.apart));
-    Some(Check::ok("carriers", apart).fail(Reason::Unreachable, advice))
 }
 
 fn own_addresses(bound: IpAddr, own: &[Interface]) -> Check {
@@ -207,8 +205,8 @@ fn neighbours(nearby: &[Sounding], met: &[Sounding]) -> Option<Check> {
     let counts =
         list(counts.map(|(all, sort)| format!("{} of {} {sort}", answering(all), all.len())));
     let check = Check::ok("neighbours", format!("Peers that answer: {counts}."));
-    let isolated = "Multicast gets through and other packets do not. Look for a firewall, or for \
-        client isolation on the access point.";
+    let isolated = "Multicast gets through and other packets do not. Look for a firewall, for \
+        client isolation on the access point, or for a VPN or cable that has the route to this subnet.";
     let fine = nearby.is_empty() || answering(nearby) > 0;
     (!counts.is_empty()).then(|| if fine { check } else { check.note(isolated) })
 }

@@ -58,6 +58,11 @@ pub struct NetworkState {
     pub typed: Vec<SocketAddr>,
     /// The introducers who carry for it.
     pub carriers: Vec<SocketAddr>,
+    /// Those that have long been silent, each with for how many seconds.
+    #[serde(default)]
+    pub carriers_lost: Vec<(SocketAddr, u64)>,
+    #[serde(default)]
+    pub detours: Vec<muster_node::Detour>,
     /// The channels that have people out of its reach.
     pub apart: Vec<String>,
     /// The saved calls that it has not got back into.

@@ -28,9 +28,9 @@ pub fn remembered(home: impl Into<Location>) -> Vec<(DeviceId, SocketAddr)> {
 }
 
 /// The introducers that `home` remembers, newest first.
-pub(super) fn introducers(home: &Location) -> Vec<SocketAddr> {
+pub fn introducers(home: impl Into<Location>) -> Vec<SocketAddr> {
     let entry = |line: &str| line.strip_prefix(VIA)?.parse().ok();
-    read(home).lines().filter_map(entry).take(Neighbours::MAX_INTRODUCERS).collect()
+    read(&home.into()).lines().filter_map(entry).take(Neighbours::MAX_INTRODUCERS).collect()
 }
 
 fn read(home: &Location) -> String {

@@ -8,6 +8,7 @@ mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::task::Waker;
 
@@ -20,12 +21,23 @@ use crate::{Inlet, Interface, Peer, Socket, Time, Transmit, Urgencies};
 /// How many datagrams may wait between the spare ports and the driver.
 const MAX_WAITING: usize = 1_024;
 
+/// An address that the peer's own port does not reach, and a spare one does.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Detour {
+    /// The other end.
+    pub to: SocketAddr,
+    /// The spare port. Its address is unspecified if the system chooses the route.
+    pub from: SocketAddr,
+}
+
 /// Stands between a peer and its socket.
 pub(super) struct Ways {
     trials: Trials,
     spares: BTreeMap<SpareId, Spare>,
     arrivals: (SyncSender<Arrival>, Receiver<Arrival>),
     bell: Waker,
+    /// As of the last round, if there are any.
+    detours: Option<Arc<[Detour]>>,
     /// Whom the LAN shows, and those of their other addresses that have had to stand in.
     nearby: Vec<Neighbour>,
     stand_ins: BTreeSet<SocketAddr>,
@@ -34,9 +46,17 @@ pub(super) struct Ways {
 impl Ways {
     /// For a socket that is `bound` there, and a driver that this `bell` wakes.
     pub fn new(bound: IpAddr, bell: Waker) -> Self {
-        let (spares, nearby, stand_ins) = Default::default();
+        let (spares, detours, nearby, stand_ins) = Default::default();
         let trials = Trials::new(bound.to_canonical(), fresh_random());
-        Self { trials, spares, arrivals: mpsc::sync_channel(MAX_WAITING), bell, nearby, stand_ins }
+        Self {
+            trials,
+            spares,
+            arrivals: mpsc::sync_channel(MAX_WAITING),
+            bell,
+            detours,
+            nearby,
+            stand_ins,
+        }
     }
 
     pub fn set_interfaces(&mut self, now: Time, interfaces: &[Interface]) {
@@ -47,6 +67,10 @@ impl Ways {
         self.stand_ins.retain(|at| nearby.iter().any(|it| it.others.contains(at)));
         self.nearby = nearby;
         self.share_nearby(peer);
+    }
+
+    pub fn detours(&self) -> Option<Arc<[Detour]>> {
+        self.detours.clone()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -81,6 +105,10 @@ impl Ways {
             self.trials.handle_round(now, &peer.unanswered(now), |at| {
                 self.nearby.iter().find(|it| it.best.contains(&at)).map_or(&[], |it| &it.others)
             });
+            let detour =
+                |(to, id)| Some(Detour { to, from: self.spares.get(&id)?.address().ok()? });
+            let all = || self.trials.detours().filter_map(detour).collect();
+            self.detours = self.trials.has_detours().then(all);
         }
         while let Some(step) = self.trials.poll_step() {
             match step {

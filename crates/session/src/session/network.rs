@@ -65,6 +65,10 @@ impl Session {
             discovery: self.whereabouts.discovery,
             typed: cx.peer.neighbours().typed().to_vec(),
             carriers: cx.peer.carriers(),
+            carriers_lost: (cx.peer.carriers_lost(cx.now).into_iter())
+                .map(|(address, since)| (address, (cx.now - since).as_secs()))
+                .collect(),
+            detours: cx.detours().to_vec(),
             apart: self
                 .calls
                 .values()

@@ -64,6 +64,10 @@ impl Spare {
         Ok(Self { socket, class: 0, closer })
     }
 
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
     /// What the system refuses is lost, as it might be on any link.
     pub fn send(&mut self, one: &Transmit) {
         let class = traffic_class(one);

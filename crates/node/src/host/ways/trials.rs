@@ -180,6 +180,11 @@ impl Trials {
         !self.detours.is_empty()
     }
 
+    /// Who is, and by which.
+    pub fn detours(&self) -> impl Iterator<Item = (SocketAddr, SpareId)> {
+        self.detours.iter().map(|(to, detour)| (*to, detour.spare))
+    }
+
     /// Notes any datagram. Returns whether it is the reply to a hail of ours.
     pub fn handle_datagram(&mut self, now: Time, way: Way, from: SocketAddr, bytes: &[u8]) -> bool {
         let answered = || {

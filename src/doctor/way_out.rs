@@ -1,0 +1,82 @@
+//! The doctor's checks of the way to other sites. What the running peer finds counts for more than what
+//! the doctor's own port does, since a router can pass one port and not another.
+
+use std::net::SocketAddr;
+
+use muster_node::{Detour, Interface, Sounding};
+use muster_session::failure::Reason;
+use muster_session::network::{NetworkState, list};
+
+use super::Check;
+
+const DOWN: &str = "Nobody at another site can be reached that way. This device's way to the internet \
+    is down or drops UDP, or Muster does not run there.";
+const IGNORED: &str = "A peer there answers the doctor, and not the running peer. It may hold no card of \
+    this organisation, or know this one to be revoked.";
+
+/// The introducers that a running peer is known to depend on.
+pub fn relied_on(peer: &NetworkState) -> impl Iterator<Item = SocketAddr> {
+    peer.carriers.iter().copied().chain(peer.carriers_lost.iter().map(|(address, _)| *address))
+}
+
+pub fn detours(peer: &NetworkState, own: &[Interface]) -> Option<Check> {
+    let Detour { from, .. } = peer.detours.first()?;
+    let (way, advice) = match own.iter().find(|it| it.ip == from.ip()) {
+        Some(interface) if peer.listen.ip().is_unspecified() => (
+            interface.name.clone(),
+            "Calls still work. The route that the system prefers leads nowhere: look for a Wi-Fi \
+             with no internet, or a VPN.",
+        ),
+        _ => (
+            format!("port {}", from.port()),
+            "Calls still work. A router or firewall drops what the peer's own port sends, as some \
+             do after a restart.",
+        ),
+    };
+    let reached = list(peer.detours.iter().map(|it| it.to).take(4));
+    Some(
+        Check::ok("way", format!("The running peer reaches {reached} only by {way}.")).note(advice),
+    )
+}
+
+/// `sounded` has the remembered introducers, and those that the peer has [`relied_on`].
+pub fn carriers(peer: Option<&NetworkState>, sounded: &[Sounding]) -> Vec<Check> {
+    let answers = |at: SocketAddr| {
+        sounded.iter().any(|one| one.address == at && one.reply.is_some())
+            || peer.is_some_and(|peer| peer.detours.iter().any(|it| it.to == at))
+    };
+    let (lost, carriers) =
+        peer.map(|it| (&it.carriers_lost[..], &it.carriers[..])).unwrap_or_default();
+    let working = Vec::from_iter(carriers.iter().filter(|at| answers(**at)));
+    let check = |message: String| Check::ok("carriers", message);
+
+    let mut checks = Vec::new();
+    checks.extend((!working.is_empty()).then(|| check(format!("Carriers: {}.", list(&working)))));
+    for (address, seconds) in lost {
+        let silent = check(format!("{address} has not answered the running peer for {seconds} s."));
+        checks.push(match working.is_empty() {
+            true => {
+                silent.fail(Reason::Unreachable, if answers(*address) { IGNORED } else { DOWN })
+            }
+            false => silent.note("Those who know only that carrier are out of reach."),
+        });
+    }
+    if lost.is_empty() && !sounded.is_empty() && !sounded.iter().any(|one| answers(one.address)) {
+        let all = list(sounded.iter().map(|one| one.address));
+        let silent = check(format!("No introducer or carrier of this device answers: {all}."));
+        checks.push(silent.fail(Reason::Unreachable, DOWN));
+    }
+    checks.extend(peer.and_then(apart));
+    checks
+}
+
+fn apart(peer: &NetworkState) -> Option<Check> {
+    let advice = match peer.carriers.is_empty() {
+        true => {
+            "Start a card holder whom all can reach with --carry, and give everybody its address with --via."
+        }
+        false => "They may not know this device's carriers: give them the same --via.",
+    };
+    let apart = format!("Others are on {} elsewhere, out of reach.", list(&peer.apart));
+    (!peer.apart.is_empty()).then(|| Check::ok("carriers", apart).fail(Reason::Unreachable, advice))
+}
