@@ -190,13 +190,15 @@ def dead_uplink(scene: Scene) -> None:
 def route_taken(scene: Scene) -> None:
     """Two share a Wi-Fi, and a VPN takes Ana's route to it. Then a firewall leaves only link-local."""
     world = World(scene, tapped=False)
-    team = ana, _ = [
+    team = ana, ben = [
         world.host(name, "lan", f"192.168.1.{n}/24") for n, name in enumerate(("ana", "ben"), 1)
     ]
     enrol(scene, team, team)
     world.plug("ana", "nowhere", "100.64.0.5/32", card="vpn0")
-    for peer in team:
-        peer.start("join", "MED-1")
+    # She leads, so it is Ben who asks, and she goes on hearing him.
+    ana.start("join", "MED-1", "--open")
+    scene.soon("joins", "she opens the channel", lambda: bool(ana.seated))
+    ben.start("join", "MED-1")
     scene.whole("joins", "two share a call", team)
     with comes_back(scene, "a VPN takes the route to the LAN", ana, team):
         ip("ana", ["route add 192.168.1.0/24 dev vpn0 table 52", "rule add pref 5270 lookup 52"])

@@ -13,10 +13,11 @@ const SILENCE: Duration = ms(300);
 const ALONE: Duration = ms(2_000);
 
 impl Links {
-    /// Where those are who have long owed us a reply. They may still be heard. Those with whom we beat
-    /// come first, since a seat depends on them.
+    /// Where those are who have long not shown that they hear us. They may still be heard. Those with
+    /// whom we beat come first, since a seat depends on them.
     pub fn awaited(&self, now: Time) -> Vec<SocketAddr> {
-        let mut silent = Vec::from_iter(self.table.links().filter(|it| it.owes_for(now, SILENCE)));
+        let mut silent =
+            Vec::from_iter(self.table.links().filter(|it| it.is_unheard(now, SILENCE)));
         silent.sort_by_key(|link| !link.beats());
         silent.iter().filter_map(|link| link.paths.address()).collect()
     }

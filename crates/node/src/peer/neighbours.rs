@@ -36,7 +36,7 @@ pub(super) struct Upkeep {
 /// The addresses that do not answer a peer, the most important first. A host may know another way there.
 #[derive(Debug, Default)]
 pub struct Unanswered {
-    /// Introducers and members who owe a reply.
+    /// Introducers and members who do not seem to hear us.
     pub awaited: Vec<SocketAddr>,
     /// Where a call that has no company has knocked. Whoever is there may just be in another call.
     pub knocked: Vec<SocketAddr>,

@@ -350,6 +350,23 @@ fn nobody_is_unanswered_in_a_sound_call_and_a_way_that_fails_outwards_is() {
     assert_eq!(lan.act(ANA, Peer::unanswered).awaited[0], address(0));
 }
 
+#[test]
+fn so_is_a_member_who_is_still_heard_whichever_of_the_two_leads() {
+    for (mute, other) in [(0, 1), (1, 0)] {
+        let mut lan = Lan::of(&[], 0);
+        let pair = [(); 2].map(|()| enrol(&mut lan, "Ana", &["MED"]));
+        lan.act(0, |peer, _| peer.set_nearby(vec![address(1)]));
+        lan.within(10_000, |lan| together(lan, &pair));
+        for _ in 0..300 {
+            lan.advance(100);
+            assert_eq!(lan.act(mute, Peer::unanswered).awaited, []);
+        }
+        lan.cuts.insert((mute, other));
+        lan.advance(1_200);
+        assert_eq!(lan.act(mute, Peer::unanswered).awaited, [address(other)], "{mute}");
+    }
+}
+
 /// Prints what it costs a carrier that 2,000 clients wait for.
 #[test]
 #[ignore = "a measurement, which takes a minute"]
