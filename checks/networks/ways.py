@@ -173,15 +173,15 @@ def dead_uplink(scene: Scene) -> None:
     """The site of the majority loses its uplink. Its call goes on, and `doctor` must not pass that."""
     world = Outpost(scene, 4)
     ana, cy, ben = world.team
-    doctor = lambda peer: peer.command("doctor", "--no-sound", "--no-discovery")
-    reply = doctor(ana)
+    doctor = ("doctor", "--no-sound", "--no-discovery")
+    reply = ana.command(*doctor)
     scene.claim("doctor", "it passes a sound uplink", reply.status == 0, reply)
     may_part(scene, ben)
     world.fault(1, "dead")
     scene.whole("ways", "the site goes on alone", [ana, cy])
     cy.kill()
     for peer in (ana, cy):
-        reply = doctor(peer)
+        reply = peer.command(*doctor)
         failed = [it["check"] for it in reply.events if it.get("grade") == "failed"]
         is_told = reply.status == 12 and failed[:1] == ["carriers"]
         scene.claim("doctor", "it fails a dead uplink, with or without a peer", is_told, reply)
