@@ -34,4 +34,4 @@ so they stay lost to it, and [`say`](messages-and-live-sound.md) is the way to s
 But that loss was untold. Of 3 s that were written at once, 8 s after a join, the listener heard 0.93 s, and the source got no event: after a pause the pipe's clock is never ahead.
 The intake now counts the audible blocks that it drops, or that are older than the last change of listeners, and a second of them gives a `sound` event. The test is `a_source_is_told_of_sound_that_was_too_old_for_a_listener`.
 
-**Tests.** `a_source_that_falls_behind_and_stays_so_does_not_pass_for_new`, and for the cost `neither_a_slow_clock_nor_pauses_age_a_source_s_sound_without_end`.
+**Tests.** `a_source_that_falls_behind_and_stays_so_does_not_pass_for_new`, which fails without `Lag`, and for the cost `neither_a_slow_clock_nor_pauses_age_a_source_s_sound_without_end`.

@@ -10,4 +10,4 @@ By reading, the same wait cost up to 2 s of any device that came back, in a sile
 **Fix.** A stream that fails after a rest is opened again at once. The first sound or press ends the wait for a missing device, and while sound is being lost it is looked for every 200 ms.
 Only a device that opens and then fails waits 2 s, since each such try is reported.
 
-**Test.** `the_first_sound_after_a_replug_is_played`. The tester's scene now has 3.0 s after a restart of the server, and 2.98 s after a replug. The microphone's part has no test of its own.
+**Test.** `the_first_sound_after_a_replug_is_played`, which fails without the fix. The tester's scene now has 3.0 s after a restart of the server, and 2.98 s after a replug. The microphone's part has no test of its own.

@@ -7,7 +7,7 @@
 | With 8,192 notices held, `notice` said "Nothing new" of a new one, and the revoked device heard on | One answer stood for "held" and "no room". Members and restored offices dropped such a notice too | The limit is gone for a device's own organisation, and with it three ways to fail | `a_notice_is_heeded_however_many_other_offices_have_made`. On 0.7.0 only the tester's script showed it |
 | A clerk gave out a new card and revoked the old one, as `enrol` advised. That ended both | A card with fewer channels has the same key, and was listed among those that have another | Those people have their own list, with no id, and the order that works: revoke, enrol, give | `the_advice_on_a_channel_that_was_taken_away_ends_with_a_card_that_works` |
 | The resigned and suspended got cards | A column Status was ignored | They get none, and are named. So is every status that means nothing to `enrol` | `whoever_has_resigned_gets_no_card_and_their_earlier_one_is_named` |
-| An ICS 205 was refused | Its column is "Channel Name/Trunked Radio System Talkgroup" | That title counts, and outranks a "Name" above it. The boxes below the table are skipped | `a_plan_as_people_save_it_gives_the_same_channels`, not run without the fix |
+| An ICS 205 was refused | Its column is "Channel Name/Trunked Radio System Talkgroup" | That title counts, and outranks a "Name" above it. The boxes below the table are skipped | `a_plan_as_people_save_it_gives_the_same_channels` |
 | A backup with its key pasted in once more was called damaged | Keys were counted against lists | Each backup that has its heading must be whole, and a key alone is no backup | `a_key_that_is_pasted_in_once_more_does_no_harm` |
 | `org backup` converted a home, which the earlier release then refused | It gave the home's own device its notices | `backup` and `enrol` leave that to the first start. `revoke` and `restore` still convert, since their point is that the device heeds them | `an_office_s_paperwork_leaves_its_home_to_the_earlier_release` |
 
