@@ -77,7 +77,7 @@ function drawTile(button, tile, send) {
   const { name, mood, state, place, call, chosen, also, speaking } = tile;
   write(find(button, "bdi"), name);
   write(find(button, ".state"), state);
-  // Where there is no room for both, the time gives way to the callsign.
+  // Where there is no room for both, the callsign has a line of its own.
   const cut = tile.note.indexOf(": ") + 1 || tile.note.length;
   write(find(button, ".note .when"), tile.note.slice(0, cut));
   write(find(button, ".note .who"), tile.note.slice(cut));

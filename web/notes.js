@@ -3,6 +3,7 @@
 import { orphanedAlert, wireAlert } from "./alert.js";
 import { confirm, show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
+import { hint } from "./hint.js";
 import { wireTexts } from "./texts.js";
 
 /** @import { Board, Call, Card, NoteRequest, Notes, Row, Scene, Send, ShownCard } from "./scene.js" */
@@ -123,7 +124,13 @@ export function wireNotes(send) {
       const [play, again] = [findButton(element, ".play"), findButton(element, ".again")];
       play.ariaPressed = String(talk.playing);
       write(find(play, ".verb"), talk.playing ? "Stop" : "Play");
-      play.onclick = () => ask(talk.playing ? "stop_replay" : { replay: talk.number });
+      play.onclick = () => {
+        ask(talk.playing ? "stop_replay" : { replay: talk.number });
+        const isLive = scene?.calls.some(({ people }) =>
+          people.some((it) => it.speaking && !it.me),
+        );
+        if (isLive && !talk.playing) hint("Live speech comes first. Play it when nobody speaks.");
+      };
       again.hidden = !talk.mine;
       again.onclick = () => ask({ say_again: talk.number });
     });

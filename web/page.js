@@ -16,6 +16,7 @@ import { HandsetSound } from "./handset.js";
 import { connect, isReplaced, replaceOtherWindows } from "./line.js";
 import { NO_NOTES, wireNotes } from "./notes.js";
 import { drawPeople } from "./people.js";
+import { makeRoom } from "./room.js";
 import { isHandset, isOutdated, renewedSecret, secret, takeSecret } from "./secret.js";
 import { wireSettings } from "./settings.js";
 import { Sound } from "./sound.js";
@@ -208,6 +209,7 @@ function draw(scene) {
     if (banner) drawBanner(find(document, `#${id}`), banner);
   }
   find(document, "#tickets").hidden = standby === null;
+  find(document, "#welcome").hidden = standby === null || desk !== null;
   drawStatus(own, calls);
   // The header names the channel that the button does.
   if (button.state === "waiting") find(document, "#own").hidden = true;
@@ -233,6 +235,7 @@ function draw(scene) {
   });
   updateDialogs(scene);
   drawRing(ring, send);
+  makeRoom();
 }
 
 /**
@@ -266,6 +269,10 @@ function drawQuestions(calls) {
     find(document, "#questions").scrollTop = 0;
     hideInvitation();
   }
+  const waiting = all.filter((ask) => ask.answerable);
+  const count = waiting.length > 1 ? `${waiting.length} questions wait for you.` : "";
+  write(find(document, "#waiting span"), count);
+  find(document, "#waiting small").hidden = !waiting.some((ask) => ask.question.includes("#"));
   drawList(find(document, "#questions"), "question", all, key, drawQuestion);
 }
 
@@ -275,6 +282,8 @@ function drawCall(section, call, own, several) {
   const later = (/** @type {Scene} */ { calls }) => calls.find(({ id }) => id === call.id);
   section.ariaLabel = call.name;
   section.hidden = call.aside;
+  const { verb, detail } = call.leaving;
+  section.classList.toggle("brief", call.chosen && verb === "Hang up" && call.people.length <= 2);
   find(section, ".title").hidden = !several;
   write(find(section, "h2"), call.name);
   find(section, ".banner").hidden = own;
@@ -294,9 +303,12 @@ function drawCall(section, call, own, several) {
 
   const [invite, safety] = [findButton(section, ".invite"), findButton(section, ".safety")];
   invite.disabled = safety.disabled = !call.seated;
+  const isAlone = call.seated && call.people.length === 1 && verb === "Hang up";
+  find(section, ".lonely").hidden = !isAlone;
+  invite.classList.toggle("primary", isAlone);
   invite.onclick = () => order("invite");
   safety.onclick = () => showSafetyCodes(call);
-  const [leave, { verb, detail }] = [findButton(section, ".leave"), call.leaving];
+  const leave = findButton(section, ".leave");
   write(leave, verb);
   leave.onclick = () =>
     confirm({

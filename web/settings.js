@@ -13,6 +13,8 @@ import { keepLasting, secret } from "./secret.js";
 const MAX_CARD = 200_000;
 /** How long the peer may take to start again as somebody else. */
 const RESTART_MS = 10_000;
+/** How long a pairing code can be used: see the page's keys.rs. */
+const PAIRING_MS = 600_000;
 const NO_CODE = { text: null, several: false };
 const UNDONE = "Muster did not answer, so that may not have been done. Try again.";
 /** A question, what comes of a yes, and its button. @type {[string, string, string]} */
@@ -44,6 +46,7 @@ export function wireSettings(sendGesture, tellProblem) {
   /** Takes what the last picture said. @type {(found: Scanned) => void} */
   let scanned = () => {};
   let unanswered = 0;
+  let expiry = 0;
   /** The act that waits for its reply. @type {SettingsAct | undefined} */
   let last;
   const line = connect("/settings", secret, handle, () => scanned(NO_CODE), handleOpen);
@@ -75,9 +78,20 @@ export function wireSettings(sendGesture, tellProblem) {
       draw(word.state, send);
     } else if ("scanned" in word) scanned(word.scanned);
     else if ("problem" in word) tellProblem(word.problem);
-    else if ("pairing" in word) showPairing(word.pairing);
+    else if ("pairing" in word) offer(word.pairing);
     else if ("loss" in word) askAgain(word.loss);
     else if (word.restarting) [restartedAt, last] = [performance.now(), undefined];
+  }
+
+  /** @param {Pairing} code */
+  function offer(code) {
+    showPairing(code);
+    clearTimeout(expiry);
+    expiry = window.setTimeout(() => {
+      if (!pairing.open) return;
+      turnTo(dialog);
+      tellProblem(`The code for ${code.name} has expired. Pair again gives a new one.`);
+    }, PAIRING_MS);
   }
 
   /** @param {string} loss */

@@ -39,13 +39,15 @@ export function takeBearings() {
     const { left, right, ...own } = button.getBoundingClientRect().toJSON();
     // Each part of the page scrolls by itself, and hides what lies outside it.
     const part = (button.closest("body > *") ?? button).getBoundingClientRect();
-    const [top, bottom] = [Math.max(own.top, part.top), Math.min(own.bottom, part.bottom)];
+    const end = button.closest("#controls") ? Infinity : document.body.offsetHeight;
+    const [top, bottom] = [Math.max(own.top, part.top, 0), Math.min(own.bottom, part.bottom, end)];
     const means = button.dataset.means ?? "";
     if (top < bottom) places.set(button, { left, right, top, bottom, means });
   }
 }
 
-function noteMoves() {
+/** Call it after the page has scrolled by itself. */
+export function noteMoves() {
   const [before, until] = [places, performance.now()];
   takeBearings();
   for (const [button, place] of places) {

@@ -64,7 +64,7 @@ export function wireTexts(send) {
     }
     markSeen();
   };
-  dialog.onscroll = markSeen;
+  for (const frame of [dialog, document.body]) frame.addEventListener("scroll", markSeen);
   new ResizeObserver(follow).observe(list);
   doubtSent();
 
@@ -89,7 +89,7 @@ export function wireTexts(send) {
   function markSeen() {
     const shown = board();
     if (!shown || !dialog.open || document.hidden) return;
-    const frames = [list, dialog].map((it) => it.getBoundingClientRect());
+    const frames = [list, dialog, document.body].map((it) => it.getBoundingClientRect());
     const isInSight = (/** @type {number} */ y) =>
       frames.every(({ top, bottom }) => top <= y && y <= bottom);
     for (const row of list.querySelectorAll(".unread")) {

@@ -321,6 +321,19 @@ test("Pair again asks before it cuts off somebody who has called for help", asyn
   await phone.locator("#ending").waitFor();
 });
 
+test("a pairing code leaves the screen when it expires", async (t) => {
+  const { desk } = await laptopOnLan(t);
+  await desk.evaluate(() => {
+    const wait = window.setTimeout;
+    /** @type {(act: Function, ms: number, ...rest: unknown[]) => number} */
+    const hurried = (act, ms, ...rest) => wait(act, ms >= 600_000 ? 3000 : ms, ...rest);
+    Object.assign(window, { setTimeout: hurried });
+  });
+  await addHandset(desk, "Hal");
+  await sees(desk, "The code for Hal has expired.");
+  assert(await desk.locator("#pairing").isHidden());
+});
+
 test("a handset counts as a listener only while its player runs", async (t) => {
   const { lan, desk } = await laptopOnLan(t);
   const { certificate, page } = await addHandset(desk, "Hal");

@@ -1,7 +1,6 @@
 // What matters stays in sight: among many channels, on a small phone, and with text at 200%.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 import {
   button,
@@ -17,8 +16,9 @@ import {
   shoot,
   TABLET,
 } from "./rig.js";
+import { inSight } from "./sight.js";
 
-/** @import { Locator, Page } from "playwright-core" */
+/** @import { Page } from "playwright-core" */
 
 const SMALL = { width: 360, height: 640 };
 
@@ -28,29 +28,6 @@ async function doubleText(page) {
   await browser.send("Page.setFontSizes", { fontSizes: { standard: 32, fixed: 26 } });
   await page.setViewportSize(LAPTOP);
   await page.waitForFunction(() => getComputedStyle(document.documentElement).fontSize === "32px");
-}
-
-/** With no scrolling, all of each shows, and nothing covers it. @param {string} name @param {Locator[]} targets */
-async function inSight(name, ...targets) {
-  const path = join(process.env.SHOTS ?? "", `${name}.png`);
-  for (const target of targets) {
-    await target.waitFor();
-    if (process.env.SHOTS) await target.page().screenshot({ path });
-    const fault = await target.evaluate((element) => {
-      const { left, right, top, bottom } = element.getBoundingClientRect();
-      if (element.scrollHeight > element.clientHeight + 4 && element.clientHeight) return "clipped";
-      const inset = 4 + Number.parseFloat(getComputedStyle(element).borderRadius);
-      const [xs, ys] = [
-        [left + inset, right - inset],
-        [top + 4, bottom - 4],
-      ];
-      const corners = (xs ?? []).flatMap((x) =>
-        (ys ?? []).map((y) => document.elementFromPoint(x, y)),
-      );
-      return corners.every((it) => element.contains(it)) ? "" : "out of sight";
-    });
-    assert.equal(fault, "", `${name}: ${target}`);
-  }
 }
 
 test("channels whose names differ only at the end can be told apart at every size", async (t) => {

@@ -150,3 +150,17 @@ test("another agency's channel cannot be taken for one's own of that name", asyn
   await button(page, /^COMMAND 2/).tap();
   await sees(page, /^Hold to talk on COMMAND$/);
 });
+
+test("a replay that live speech stops says so", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const [speaker, page] = await Promise.all([ana.page(), (await ana.admit("Ben")).page()]);
+  await button(speaker, "Keep microphone open").tap();
+  await sees(page, "Speaking: Ana");
+  await button(page, "Replay").tap();
+  const play = button(page, /Play Ana/).first();
+  // The speech has pauses.
+  await eventually("the reason", async () => {
+    await play.tap();
+    return page.getByText("Live speech comes first").isVisible();
+  });
+});

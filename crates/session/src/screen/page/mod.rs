@@ -63,6 +63,7 @@ const FILES: &[(&str, &str, &str)] = &[
     web_file!("/notes.js", "notes.js", "text/javascript"),
     web_file!("/page.js", "page.js", "text/javascript"),
     web_file!("/people.js", "people.js", "text/javascript"),
+    web_file!("/room.js", "room.js", "text/javascript"),
     web_file!("/scan.js", "scan.js", "text/javascript"),
     web_file!("/secret.js", "secret.js", "text/javascript"),
     web_file!("/settings.js", "settings.js", "text/javascript"),
