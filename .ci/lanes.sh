@@ -26,7 +26,7 @@ lane() {
 
 # The lines of a lane's output that say what failed, or else its end.
 causes() {
-    grep -E -A 1 -m 20 '\.\.\. FAILED$|^ *✖|BROKEN|^error|failed with status' "$1" || tail "$1"
+    grep -E -A 1 -m 20 '\.\.\. FAILED$|^ +FAIL \[|^ *✖|BROKEN|^error|failed with status' "$1" || tail "$1"
 }
 
 # Ends the run if any lane has failed.
