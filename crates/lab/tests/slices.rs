@@ -1,9 +1,12 @@
 //! Slices of the fault search, one from each range of seeds.
 
-use muster_lab::report::Promise;
+use std::ops::Range;
+
+use muster_lab::report::{Promise, RunReport, Violation};
 use muster_lab::scenario::Scenario;
 use muster_lab::search::{self, Search};
 use muster_lab::sim::{Options, Sim};
+use rayon::prelude::*;
 
 /// The seeds of the slice that may break `time`, by the known issue [`FULL_RADIO`].
 const SLOW_SEEDS: [u64; 2] = [85, 127];
@@ -17,9 +20,8 @@ fn a_slice_of_the_fault_search_finds_nothing() {
         if !SLOW_SEEDS.contains(&seed) {
             return search::play(seed, Options::default());
         }
-        let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
-        assert!(is_scarce(&scenario), "seed {seed} has no radio or cap to excuse it");
-        let report = Sim::new(scenario, Options::default()).run().check();
+        assert!(is_scarce(&invent(seed)), "seed {seed} has no radio or cap to excuse it");
+        let report = play(seed);
         assert!(
             report.violations.iter().all(|it| it.promise == Promise::Time),
             "seed {seed}: {report}"
@@ -34,72 +36,86 @@ fn a_slice_of_the_fault_search_finds_nothing() {
     }
 }
 
-/// Any change of timing picks other seeds to show the known issues of time, so their share is
-/// bounded, and none is named.
-fn assert_safe_and_seldom_late(from: u64) {
+/// Any change of timing picks other seeds to show the known issues, so their share is bounded, and
+/// none is named. No known issue excuses a lost note. Returns the runs that stopped early.
+fn assert_safe_and_seldom_late(seeds: Range<u64>, most_stuck: usize) -> Vec<u64> {
     assert!(muster_known::titles().contains(&FULL_RADIO.into()));
-    let search = Search { seeds: from..from + 250, peers: 0..=12, threads: 4, max_failures: 250 };
-    let findings = search.run(|seed| search::play(seed, Options::default()), |_, _| {});
-    let mut kinds = findings.failures.values().flat_map(|it| &it.kinds);
-    assert!(kinds.all(|it| it == "time" || it == "progress"), "{findings}");
-    assert!(findings.seeds > 150 && findings.failures.len() <= 8, "{findings}");
+    let wanted = seeds.clone().count() * 3 / 5;
+    let small = seeds.into_par_iter().filter(|&seed| invent(seed).peers <= 12);
+    let reports: Vec<_> = small.map(|seed| (seed, play(seed))).collect();
+    assert!(reports.len() > wanted);
+    for (seed, report) in &reports {
+        let is_known = |it: &Violation| {
+            matches!(it.promise, Promise::Time | Promise::Progress) && !names_note(it)
+        };
+        assert!(report.violations.iter().all(is_known), "seed {seed}: {report}");
+    }
+    let those = |test: fn(&RunReport) -> bool| {
+        Vec::from_iter(reports.iter().filter(|(_, it)| test(it)).map(|(seed, _)| *seed))
+    };
+    let failed = those(|it| !it.violations.is_empty() || !it.failures.is_empty());
+    let stuck = those(|it| it.broke(Promise::Progress));
+    println!("failed: {failed:?}, of which stuck: {stuck:?}");
+    assert!(failed.len() <= 8 && stuck.len() <= most_stuck);
+    those(|it| !it.failures.is_empty())
+}
+
+fn assert_all_are_checked_safe_and_seldom_late(from: u64) {
+    assert_eq!(assert_safe_and_seldom_late(from..from + 250, 3), [0; 0]);
 }
 
 #[test]
 fn seeds_with_copied_homes_are_safe_and_seldom_late() {
-    assert_safe_and_seldom_late(400_000_000);
+    assert_all_are_checked_safe_and_seldom_late(400_000_000);
 }
 
 #[test]
 fn seeds_with_sites_are_safe_and_seldom_late() {
-    assert_safe_and_seldom_late(1_000_000_000);
+    assert_all_are_checked_safe_and_seldom_late(1_000_000_000);
 }
 
 #[test]
 fn seeds_with_notes_are_safe_and_seldom_late() {
-    assert_safe_and_seldom_late(10_000_000_000);
+    assert_all_are_checked_safe_and_seldom_late(10_000_000_000);
 }
 
 #[test]
 fn seeds_with_roll_calls_are_safe_and_seldom_late() {
-    assert_safe_and_seldom_late(30_000_000_000_000);
+    assert_all_are_checked_safe_and_seldom_late(30_000_000_000_000);
 }
 
-/// Time and progress on these seeds are the other slices' matter.
+/// A run can end just after a device has died, and so before that can be judged.
 #[test]
 fn seeds_with_guests_and_revocations_bar_nobody_without_a_majority_and_leak_nothing() {
     let from = 100_000_001_000_000;
-    for seed in from..from + 130 {
-        let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
-        if scenario.peers <= 12 {
-            let report = Sim::new(scenario, Options::default()).run().check();
-            let mut broken = report.violations.iter().map(|it| it.promise);
-            assert!(
-                broken.all(|it| matches!(it, Promise::Time | Promise::Progress)),
-                "seed {seed}: {report}"
-            );
-        }
-    }
+    let early = assert_safe_and_seldom_late(from..from + 130, 7);
+    assert!(early.len() <= 2, "{early:?}");
 }
 
 /// Voice on these seeds is the other slice's matter.
 #[test]
 fn a_slice_of_the_search_with_alerts_and_texts_loses_none() {
-    let invent = |seed| Scenario::parse(&search::invent(seed), None).unwrap();
     let (mut notes, mut late) = (0, 0);
     for seed in (10_000_000_000..10_000_000_160).filter(|&seed| invent(seed).peers <= 8) {
         if search::invent(seed).contains("do = 'text'") {
-            let report = Sim::new(invent(seed), Options::default()).run().check();
-            let names_note =
-                |it: &str| ["'s text ", "'s alert ", " note "].iter().any(|word| it.contains(word));
-            assert!(
-                !report.violations.iter().any(|it| names_note(&it.detail)),
-                "seed {seed}: {report}"
-            );
+            let report = play(seed);
+            assert!(!report.violations.iter().any(names_note), "seed {seed}: {report}");
             (notes, late) = (notes + report.checked.notes, late + report.late_alert_ms.count);
         }
     }
     assert!(notes > 300 && late > 50, "only {notes} notes, and {late} alerts to latecomers");
+}
+
+fn invent(seed: u64) -> Scenario {
+    Scenario::parse(&search::invent(seed), None).unwrap()
+}
+
+fn play(seed: u64) -> RunReport {
+    Sim::new(invent(seed), Options::default()).run().check()
+}
+
+fn names_note(violation: &Violation) -> bool {
+    ["'s text ", "'s alert ", " note "].iter().any(|word| violation.detail.contains(word))
 }
 
 /// Whether it has a radio, or a cap near what its speech needs.

@@ -17,6 +17,7 @@ fn keeps_every_promise(name: &str, marks: &[Mark]) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "takes minutes")]
 fn busload() {
     keeps_every_promise(
         "crowd/busload.toml",
@@ -25,16 +26,19 @@ fn busload() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "takes minutes")]
 fn eight_camps() {
     keeps_every_promise("crowd/eight_camps.toml", &[]);
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "takes minutes")]
 fn dishes() {
     keeps_every_promise("field/dishes.toml", &[]);
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "takes minutes")]
 fn backhaul_storm() {
     keeps_every_promise("field/backhaul_storm.toml", &[]);
 }

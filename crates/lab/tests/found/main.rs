@@ -1,5 +1,6 @@
 //! Scenarios that once showed a fault. Each is the file of its test's name, and must keep every
-//! promise and bound on its own seed and on eight others, since a change of timing deals new luck.
+//! promise and bound on its own seed and in a thorough run on eight others, since a change of
+//! timing deals new luck.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -39,7 +40,8 @@ fn holds_on_nine_seeds(name: &str, marks: &[Mark]) {
     for Mark { title, .. } in marks {
         assert!(titles.iter().any(|it| it == title), "the README has no known issue {title:?}");
     }
-    let seeds: BTreeSet<_> = (1..=8).chain([load(name, None).seed]).collect();
+    let others = (1..=8).filter(|_| cfg!(feature = "thorough"));
+    let seeds: BTreeSet<_> = others.chain([load(name, None).seed]).collect();
     let faults: Vec<_> = (seeds.into_par_iter())
         .filter_map(|seed| {
             let report = play(load(name, Some(seed)));
