@@ -171,6 +171,7 @@ fn endless_talk(device: &Device) -> (Process, String) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn the_rig_is_keyed_before_the_first_note_and_let_go_after_the_last_and_the_radio_is_heard() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (mut anns, ticket) = ops(&ann);
@@ -201,6 +202,7 @@ fn the_rig_is_keyed_before_the_first_note_and_let_go_after_the_last_and_the_radi
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn the_key_comes_up_when_the_gateway_is_stopped_frozen_or_killed() {
     let (ann, rig) = (Device::new("Ann"), Rig::start());
     let (_anns, ticket) = endless_talk(&ann);
@@ -221,6 +223,7 @@ fn the_key_comes_up_when_the_gateway_is_stopped_frozen_or_killed() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_lost_rig_is_reported_and_found_again_and_endless_talk_times_out() {
     let ([ann, radio], mut rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     rig.daemon.child.kill().unwrap();
@@ -255,6 +258,7 @@ fn a_rigctld_that_wants_a_vfo_in_each_order_is_keyed_and_let_go() {
 
 /// The dummy's squelch is open at every other look.
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn the_rig_s_own_squelch_counts_whatever_the_sound() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
     let (mut anns, ticket) = ops(&ann);
@@ -294,6 +298,7 @@ fn a_serial_port_s_lines_key_the_radio_and_tell_its_squelch() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn two_gateways_on_one_frequency_do_not_loop_and_a_patch_airs_another_radio() {
     let [ann, north, south, marine] = ["Ann", "North", "South", "Marine"].map(Device::new);
     let ((_anns, ticket), rigs) = (ops(&ann), [(); 3].map(|()| Rig::start()));
@@ -351,6 +356,7 @@ fn two_gateways_on_one_frequency_do_not_loop_and_a_patch_airs_another_radio() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
 fn a_gateway_that_is_moved_to_another_channel_never_airs_the_first() {
     let [ann, bob, radio] = enrolled([
         ("Ann", "MED-9", "MED-1"),

@@ -97,6 +97,7 @@ impl Window {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn pasted_text_is_not_taken_as_keys() {
     for text in ["\x1b[200~o\x1b[201~", "\x1b[200~hy\x1b[201~", "hello", "why"] {
         let mut window = Window::open("");
@@ -110,6 +111,7 @@ fn pasted_text_is_not_taken_as_keys() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn alerts_texts_and_the_roll_call_have_keys_and_a_stale_key_acknowledges_nothing() {
     let mut window = Window::open("");
     window.devices[0].ask(&["text", "north \x1b[2Jbridge"]);
@@ -148,6 +150,7 @@ fn a_text_that_nobody_has_put_away_hides_no_later_one() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn the_board_marks_as_read_only_the_texts_that_it_has_drawn() {
     let mut window = Window::open("");
     (0..30).for_each(|number| _ = window.devices[0].ask(&["text", &format!("order-{number:02}")]));
@@ -167,6 +170,7 @@ fn the_board_marks_as_read_only_the_texts_that_it_has_drawn() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn the_number_that_has_acknowledged_an_alert_does_not_clear_it() {
     let mut window = Window::open("");
     window.devices[0].ask(&["alert"]);
@@ -178,6 +182,7 @@ fn the_number_that_has_acknowledged_an_alert_does_not_clear_it() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_stalled_terminal_holds_up_neither_the_button_nor_any_way_to_hang_up() {
     let ways: [fn(&mut Window); 3] = [
         |window| window.bobs.signal(Signal::SIGTERM),
@@ -210,6 +215,7 @@ fn a_hang_up_that_is_typed_twice_on_a_screen_that_lags_ends_one_call() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_hang_up_that_is_typed_again_on_a_stalled_screen_ends_one_call() {
     let mut window = Window::open("");
     window.devices[1].ask(&["call", "--add", "--call", "Other"]);
@@ -236,6 +242,7 @@ fn a_question_that_a_stalled_screen_has_not_shown_takes_no_answer() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit() {
     let mut window = Window::open("");
     let cat = Device::new("Cat");
@@ -248,6 +255,7 @@ fn the_question_that_a_key_answers_is_shown_though_the_calls_do_not_fit() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_question_that_waits_in_a_terminals_buffer_takes_no_answer() {
     let mut window = Window::open("");
     let cat = Device::new("Cat");
@@ -302,6 +310,7 @@ fn closing_the_window_hangs_up() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_peer_that_is_told_to_outlive_its_window_goes_on_muted_and_at_rest() {
     let mut window = Window::open("trap '' HUP");
     window.open_microphone();
@@ -318,6 +327,7 @@ fn a_peer_that_is_told_to_outlive_its_window_goes_on_muted_and_at_rest() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_window_that_closes_in_half_an_escape_sequence_leaves_the_peer_muted_and_at_rest() {
     let mut window = Window::open("trap '' HUP");
     window.open_microphone();
@@ -333,6 +343,7 @@ fn a_window_that_closes_in_half_an_escape_sequence_leaves_the_peer_muted_and_at_
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_ticket_leaves_the_screen_when_it_is_cancelled() {
     let mut window = Window::open("");
     // The key does nothing until the screen has the seat, and a second one would close the sheet.
@@ -356,6 +367,7 @@ fn a_ticket_leaves_the_screen_when_it_is_cancelled() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_key_acts_on_what_the_one_before_it_has_done_though_they_come_together() {
     let mut window = Window::open("");
     window.open_microphone();
@@ -371,6 +383,7 @@ fn a_key_acts_on_what_the_one_before_it_has_done_though_they_come_together() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn an_urgent_press_gets_through_a_sheet_and_no_key_answers_the_vote_behind_it() {
     for keys in ["uy", "hy"] {
         let mut window = Window::open("");
@@ -395,6 +408,7 @@ fn an_urgent_press_gets_through_a_sheet_and_no_key_answers_the_vote_behind_it() 
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_key_that_comes_together_with_a_resize_is_read() {
     let mut window = Window::open("");
     window.open_microphone();
