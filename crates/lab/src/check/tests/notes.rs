@@ -96,6 +96,13 @@ fn without(peer: PeerIndex, is_lost: impl Fn(&Memo) -> bool) -> RunReport {
     forged(peer, |memo| Vec::from_iter(Some(memo).filter(|it| !is_lost(it))))
 }
 
+fn counted_up_to(most: usize) -> impl Fn(Memo) -> Vec<Memo> {
+    move |memo| match memo {
+        Memo::Counted(got, of) => vec![Memo::Counted(got.min(most), of)],
+        other => vec![other],
+    }
+}
+
 #[track_caller]
 fn shows(report: RunReport, promise: Promise, words: &str) {
     let is_shown =
@@ -120,7 +127,7 @@ fn what_never_comes_is_lost() {
     shows(without(3, |it| *it == Memo::Over), Promise::Progress, "peer 3 was not told of the end");
     let answer = without(1, |it| matches!(it, Memo::Answered(_)));
     shows(answer, Promise::Progress, "peer 0 was not shown to have acknowledged");
-    let count = without(0, |it| matches!(it, Memo::Counted(2, _)));
+    let count = forged(0, counted_up_to(1));
     shows(count, Promise::Progress, "only 1 were counted");
 }
 
@@ -353,9 +360,7 @@ fn a_text_from_an_old_view_is_judged_by_the_one_view_in_force() {
         other => vec![other],
     });
     shows(uncounted, Promise::Integrity, "as 4 of 4");
-    let short = forged_in(&STALE, 3, |it| {
-        Vec::from_iter(Some(it).filter(|it| !matches!(it, Memo::Counted(4.., _))))
-    });
+    let short = forged_in(&STALE, 3, counted_up_to(3));
     shows(short, Promise::Progress, "only 3 were counted");
 }
 
