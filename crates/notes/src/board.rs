@@ -31,7 +31,7 @@ pub use self::saving::Page;
 use self::saving::Saving;
 use self::writing::Allowance;
 pub use self::writing::{NoteError, Writer};
-use crate::note::{Body, Devices, Note, NoteId};
+use crate::note::{Body, Devices, Note, NoteId, Position};
 
 /// So many ids outlive their notes, so that none is taken for new.
 const MAX_GONE: usize = 8_000;
@@ -112,6 +112,9 @@ pub(crate) struct Marks {
     pub more: MoreMarks,
     #[serde(skip)]
     pub memory: Memory,
+    /// Of an alert: where its author has last been seen since, and the date of that.
+    #[serde(skip)]
+    pub last_seen: Option<(Position, i64)>,
 }
 
 /// Marks that are saved apart, since homes of format 5 lack them.
@@ -264,6 +267,16 @@ impl Board {
     /// Notes whether a map may show this alert, and so must be told of its end.
     pub fn set_on_map(&mut self, now: Time, id: NoteId, is_on_map: bool) {
         self.mark(now, id, |marks| marks.memory.is_on_map = is_on_map);
+    }
+
+    /// Keeps where the `author` of any standing alert of that call has been seen, and the date of that.
+    pub fn set_last_seen(&mut self, now: Time, of: (Origin, DeviceId), seen: (Position, i64)) {
+        let alerts = self.all().filter(|it| it.stands() && it.is_like(of.0, of.1, &Body::ALERT));
+        for id in Vec::from_iter(alerts.map(|it| it.note.id())) {
+            if self.mark(now, id, |marks| marks.last_seen = Some(seen)) {
+                self.save_by(now, id);
+            }
+        }
     }
 
     /// It is 0 until the call has had a note.
@@ -518,6 +531,11 @@ impl Held {
     /// See [`Board::set_on_map`].
     pub fn is_on_map(&self) -> bool {
         self.marks.memory.is_on_map
+    }
+
+    /// See [`Board::set_last_seen`].
+    pub fn last_seen(&self) -> Option<(Position, i64)> {
+        self.marks.last_seen
     }
 
     /// Whether it is on our disk.

@@ -198,3 +198,23 @@ fn a_cancel_of_its_copy_ends_an_alert_that_was_raised_twice() {
     ann.ask(&["alert", "LOG", "--cancel"]);
     assert!(!ann.words(&["status"]).contains("ALERT"));
 }
+
+#[test]
+fn two_alerts_that_nothing_puts_in_order_become_one_which_is_acknowledged_afresh() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    ann.ask(&["alert"]);
+    alert(&mut bobs, "raised");
+    bob.ask(&["acknowledge"]);
+    bobs.signal(Signal::SIGSTOP);
+    drop(anns);
+    fs::remove_file(ann.home.join("calls/notes")).unwrap();
+    let anns = ann.up(&[]);
+    ann.ask(&["alert"]);
+    drop(anns);
+    let _anns = ann.up(&[]);
+    bobs.signal(Signal::SIGCONT);
+    // Her second alert, and then the one that stands for both.
+    (0..2).for_each(|_| _ = alert(&mut bobs, "raised"));
+    eventually(|| [&ann, &bob].iter().all(|it| state(it, "alerts").len() == 1).then_some(()));
+    assert_eq!(state(&bob, "alerts")[0]["answered"], false);
+}

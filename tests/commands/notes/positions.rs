@@ -99,3 +99,20 @@ fn a_map_is_not_reminded_of_an_alert_that_has_been_cleared() {
         assert!(String::from_utf8_lossy(&event).contains("Bob"), "it is told of Cy's");
     }
 }
+
+#[test]
+fn an_alert_stays_where_its_sender_was_last_seen_though_its_reader_restarts() {
+    let ([ann, bob], [anns, mut bobs]) = pair();
+    ann.ask(&["alert"]);
+    alert(&mut bobs, "raised");
+    ann.ask(&["position", "on"]);
+    let fix = json!({"note": [null, {"fix": {"latitude": 51.5, "longitude": 0.1, "age": 0}}]});
+    let mut page = Page::of(&ann).watch();
+    page.send(fix.to_string().into()).unwrap();
+    bobs.next("position");
+    drop(anns);
+    bob.ask(&["text", "all before this is saved"]);
+    drop(bobs);
+    let _bobs = bob.up(&[]);
+    assert_eq!(super::state(&bob, "alerts")[0]["position"]["latitude"], 51.5);
+}

@@ -11,7 +11,7 @@ use muster_base::{CallId, DeviceId, Origin, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Fact, Held, Marks, Memory, MoreMarks, News};
-use crate::note::{Note, NoteId};
+use crate::note::{Note, NoteId, Position};
 
 /// How long marks wait.
 const LAZE: Duration = ms(2_000);
@@ -46,6 +46,8 @@ enum Change {
     /// It follows the note's [`Self::Marks`].
     Memory(NoteId, Memory),
     Fact(Origin, Fact),
+    /// It follows the note's [`Self::Marks`].
+    LastSeen(NoteId, (Position, i64)),
 }
 
 #[derive(Default)]
@@ -99,6 +101,9 @@ impl Board {
                 }
                 Change::Memory(id, memory) => {
                     self.get_mut(id).into_iter().for_each(|it| it.marks.memory.clone_from(&memory))
+                }
+                Change::LastSeen(id, seen) => {
+                    self.get_mut(id).into_iter().for_each(|it| it.marks.last_seen = Some(seen))
                 }
                 Change::Fact(origin, fact) => {
                     *self.revisions.entry(origin).or_default() += 1;
@@ -310,6 +315,7 @@ impl Board {
             if held.marks.memory != Memory::default() {
                 changes.push(Change::Memory(held.note.id(), held.marks.memory.clone()));
             }
+            changes.extend(held.marks.last_seen.map(|it| Change::LastSeen(held.note.id(), it)));
         }
         let titles = origins.into_iter().filter_map(|origin| self.title(origin).cloned());
         changes.extend(titles.map(|(call, title)| Change::Title(call, title)));

@@ -9,7 +9,7 @@ use super::{Board, Fact, NoteError, Writer};
 use crate::note::{Body, MAX_ENDED, Note, NoteId};
 
 impl Board {
-    /// Raises our alert in the writer's call too, unless it stands there. It bears the first one's
+    /// Raises our alert in the writer's call too, unless it alone stands there. It bears the first one's
     /// position only if that `is_shared` still.
     pub fn copy(
         &mut self,
@@ -19,6 +19,7 @@ impl Board {
         is_shared: bool,
     ) -> Result<Arc<Note>, NoteError> {
         let twin = self.standing(writer.origin, &Body::ALERT).find(|it| it.note.is_twin(first));
+        let twin = twin.filter(|_| self.standing(writer.origin, &Body::ALERT).count() == 1);
         if let Some(note) = twin.map(|it| it.note.clone()) {
             self.save_now(note.id());
             return Ok(note);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use muster_node::{
-    Body, CallId, CallStatus, Context, DamagedSetting, DeviceId, Name, Note, NoteId, Origin,
+    Body, CallId, CallStatus, Context, DamagedSetting, DeviceId, Held, Name, Note, NoteId, Origin,
     Position, Time, read_setting, save_setting,
 };
 use serde::{Deserialize, Serialize};
@@ -137,7 +137,9 @@ impl Positions {
     pub fn of_alert(&self, cx: &Context, note: &Note) -> Option<Position> {
         let is_later =
             self.known.get(&(note.origin, note.author)).is_some_and(|it| it.note.follows(note));
-        let borne = borne_by(cx, note);
+        let seen = cx.peer.board().get(note.id()).and_then(Held::last_seen);
+        let seen = seen.map(|(position, date)| aged_since(position, date));
+        let borne = seen.or_else(|| borne_by(cx, note));
         // Where somebody was before an alert that has no position may be anywhere.
         self.of(cx.now, note.origin, &note.author).filter(|_| is_later || borne.is_some()).or(borne)
     }
@@ -320,6 +322,12 @@ impl Session {
             let known = Known { position, came_at: cx.now, date, note: note.clone() };
             self.standby.positions.known.insert((note.origin, note.author), known);
         }
+        // A position is not saved, but where to look for somebody must outlast a restart.
+        if let Some(seen) = self.standby.positions.dated(note.origin, &note.author)
+            && (marker == Marker::Person || is_outdated)
+        {
+            cx.peer.board_mut().set_last_seen(cx.now, (note.origin, note.author), seen);
+        }
         self.mark(cx, note, marker);
     }
 
@@ -359,6 +367,11 @@ fn borne_by(cx: &Context, note: &Note) -> Option<Position> {
     let age = cx.peer.board().get(note.id()).and_then(|it| it.age(cx.now));
     let waited = age.map_or(by_dates.try_into().unwrap_or(0), |it| it.as_secs());
     Some(older(note.body.position()?, waited))
+}
+
+/// A fix of this `date`, as old as it is now.
+pub(super) fn aged_since(position: Position, date: i64) -> Position {
+    Position { age: u32::try_from(stamp().saturating_sub(date)).unwrap_or(0), ..position }
 }
 
 fn older(position: Position, seconds: u64) -> Position {

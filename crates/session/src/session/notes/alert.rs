@@ -64,6 +64,7 @@ impl Session {
 
     /// Takes the latest alert to every call, if it is stranded.
     pub(super) fn review_alert(&mut self, cx: &mut Context) {
+        self.unite_alerts(cx);
         let mut own = self.own_alerts(cx);
         let latest = own.last().map(|it| it.note.clone());
         own.retain(|it| latest.as_ref().is_some_and(|latest| it.note.is_twin(latest)));
@@ -82,6 +83,20 @@ impl Session {
         if !has_call || cx.now - *self.notes.stranded_since.get_or_insert(cx.now) >= STRANDED {
             let reached = Vec::from_iter(own.iter().map(|it| it.note.origin));
             self.copy_alert(cx, &latest, |origin| !reached.contains(&origin));
+        }
+    }
+
+    /// An old disk can leave two of ours standing in one call, and nothing to tell which is the later. So
+    /// one that names both takes their place, and all acknowledge it afresh. Dates only choose what it shows.
+    fn unite_alerts(&self, cx: &mut Context) {
+        let own = Vec::from_iter(self.own_alerts(cx).iter().map(|it| it.note.clone()));
+        for alert in &own {
+            let mut others =
+                own.iter().filter(|it| it.origin == alert.origin && it.id() != alert.id());
+            if others.clone().next().is_some() && !others.any(|it| it.follows(alert)) {
+                self.copy_alert(cx, alert, |origin| origin == alert.origin);
+                return;
+            }
         }
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use muster_node::{Context, DeviceId, Held, Origin, Position, RollLine, Sighting};
+use muster_node::{Context, DeviceId, Held, Origin, RollLine, Sighting};
 
 use super::stamp;
 use super::state::Namer;
 use crate::report::Unanswered;
 use crate::session::Session;
+use crate::session::positions::aged_since;
 
 impl Session {
     /// Keeps with each roll what is known of its missing, so that it outlasts a restart.
@@ -39,7 +40,7 @@ impl Session {
             let mut who = name(device, line.map(|it| &it.name));
             let callsign = callsign.filter(|_| !cx.peer.notices().revokes(device));
             callsign.iter().for_each(|callsign| who.subject = format!("{} ({callsign})", who.name));
-            let kept = position.map(|(position, then)| Position { age: age(then), ..position });
+            let kept = position.map(|(position, then)| aged_since(position, then));
             Unanswered {
                 who,
                 callsign: callsign.map(|it| it.to_string()),
