@@ -1095,3 +1095,9 @@ Not yet judged by anybody else.
 | `a_short_loss_is_found_though_the_listener_restarts_before_it_is_asked` | Loses its mark. It may exit with 0 if the listener's second life plays every frame of the message | **As strict.** What it guards against is a 0 with words lost. The message now goes back to the last receipt, so none are |
 | `mixer.test.js`, one press on several channels | The first press must read as partly lost, and a second as heard on each | **Stricter.** Sam has no loudspeaker when the first begins, so the old words were false, and stood for 2 s |
 | The unit tests of `feedback.rs` and `call_scene.rs` | Replaced by `hearing/tests.rs` | **Stricter.** Every call of up to four members is listed, in place of 30 cases |
+
+## Counts that wait for the disk
+
+Not yet judged by anybody else.
+
+- Two forgeries of a short count, in `what_never_comes_is_lost` and `a_text_from_an_old_view_is_judged_by_the_one_view_in_force`, left out the last count and relied on the one before it. Counts now rise a write at a time, so the forgeries cap every count instead. They demand the same alarms, in the same words.
