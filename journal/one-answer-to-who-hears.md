@@ -41,10 +41,19 @@ The lab's people ask for no recaps, so no simulated run has changed. Nor has the
 
 A receipt also overrules a suspicion. A listener who only seemed to be away, and vouches for every frame, is no longer named.
 
+A gateway that stalled while talk waited for its radio was taken to have lost it all, so `say` exited with 12 though everything was aired. It now counts as lost only if the gateway restarts, loses its seat, or is still away 3 s after its last word.
+
+| Run, with real processes | 0.7.0 | Now |
+| --- | --- | --- |
+| Six in a line: those who missed an order and were not named | 3 to 6, in 3 runs of 3 | None, in 2 runs. Four more never formed one call, which is another bug |
+| A frozen call left behind: presses that were heard and said not to be | 4 of 4, in 2 runs | 0 of 4 |
+| A site of two is cut off from four | Green throughout | Amber after 4.7 s, with one line for the site on two channels |
+
 **Wrong guesses.**
 
 - At first each branch's question had to be answered in that branch. After a closing the old one asks a dead life, so a message that was heard whole failed with 12. A receipt from either branch now does.
 - A message that resumed within a second went on in the same recap, for which a listener who had restarted could not vouch. It now begins a new one.
+- The tile first said *3 on the air, 2 lost* in one line, and a tablet cut off the part that mattered. The trouble now takes the last speaker's line.
 - A message first went back to the last receipt for every listener. That also covered talk which a dead gateway had yet to air, and changed an exit status that a test demands. It now goes back only for listeners with no known loss.
 
-**Not done.** For the first second of an outage, the live count still includes the listener. Only a receipt at the start of every talk could change that, when the air is needed most.
+**Not done.** A handset whose phone is out of range is shown as not listening, and not as lost: its laptop says the same of a muted channel. For the first second of an outage, the live count still includes the listener. Only a receipt at the start of every talk could change that, when the air is needed most.

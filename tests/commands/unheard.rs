@@ -224,3 +224,15 @@ fn status_names_the_lost_by_callsign_until_they_are_cleared() {
     assert_eq!(ann.run(&["roll-call", "--clear"]).exit(), 0);
     assert!(!ann.words(&["status"]).to_lowercase().contains("lost"));
 }
+
+#[test]
+fn a_count_names_who_lacks_a_text() {
+    let [ann, bob, cy] =
+        enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Cy", "C1", "MED")]);
+    let (_anns, address) = ann.up(&[]);
+    let [_bobs, cys] = [&bob, &cy].map(|it| it.up(&["--via", &address]).0);
+    until(&ann, |call| call["verified"].as_array().is_some_and(|it| it.len() == 3));
+    cys.signal(Signal::SIGSTOP);
+    let said = ann.words(&["text", "Evacuate"]);
+    assert!(said.contains(" of 2. ") && said.contains("Cy (C1)."), "{said}");
+}

@@ -21,7 +21,8 @@ test("a call in which nobody listens is not on the air, even before a press", as
   const ana = await new Peer(t, "Ana").start("call");
   const ben = await ana.admit("Ben");
   const page = await ana.page();
-  await sees(page, "Nobody can hear you. 1 not listening.");
+  await sees(page, "2 in the call. 1 not listening.");
+  await sees(page, "Not heard");
   assert.doesNotMatch(await page.innerText("body"), /On the air/);
   await button(page, "Ben cannot hear").waitFor();
   await ben.page();
@@ -140,6 +141,9 @@ test("a carrier that never answers turns every channel amber", async (t) => {
     .waitFor();
   await sees(page, "No answer from 127.0.0.1:9.");
   assert.equal(ana.ask("status").lost_carriers[0].address, "127.0.0.1:9");
+  assert.equal(ana.ask("text", "Evacuate").lacks_carrier, true);
+  ana.ask("alert");
+  await sees(page, "Delivered to 1 of 1. No carrier answers, so other sites may lack it.");
   await button(page, "Clear").press("Enter");
   await page.locator("#channels [data-mood=good]").waitFor();
 });

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use muster_node::Kind;
 
-use crate::failure::Reason;
+use crate::failure::{Failure, Reason};
 use crate::hearing::{Loss, LostCarrier, Standing, Why, losses};
 use crate::names::tag;
 use crate::network::{self, OtherVersion};
@@ -18,7 +18,7 @@ use crate::ring_news::{MissedRing, RingNews};
 use crate::screen::scene::Banner;
 
 /// A longer list of names is cut short.
-const MAX_NAMES: usize = 8;
+pub const MAX_NAMES: usize = 8;
 pub const UNPROVEN_OFFER: &str = "Somebody with a ticket says that this call has gone on, but cannot prove it. Your next press takes their word.";
 pub const VOTED_OUT: &str = "The members have voted to expel this device from the call.";
 pub const REVOKED: &str = "Those who know that keep this device off their channels, and cannot ring it. Ask for a new card.";
@@ -490,7 +490,15 @@ pub(crate) fn state(call: &CallState) -> String {
     lines.extend(call.warnings());
     let dropped = Vec::from_iter(call.dropped.iter().map(|it| call.title_of_dropped(it)));
     lines.extend((!dropped.is_empty()).then(|| format!("Dropped: {}.", list(&dropped))));
-    lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));
+    // The peer says that as soon as a voter is slow, before the call is known to be frozen.
+    let is_early =
+        |why: &Failure| why.reason == Reason::CutOff && call.hearing.standing == Standing::Seated;
+    lines.extend(
+        call.refusal
+            .iter()
+            .filter(|it| !is_early(it))
+            .map(|why| format!("Waiting: {}.", why.message)),
+    );
     lines.extend(call.polls.iter().map(question));
     let offer = |to: &String| if *to == call.view.call { UNPROVEN_OFFER } else { OFFER };
     lines.extend(call.regroup_offer.iter().map(|to| offer(to).to_owned()));

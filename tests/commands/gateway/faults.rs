@@ -385,6 +385,25 @@ fn a_message_fails_if_a_gateway_dies_in_the_first_second_for_which_it_waits() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs rigctld")]
+fn a_message_is_said_though_the_gateway_at_which_it_waits_stalls() {
+    let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), Rig::start());
+    let (_anns, ticket) = ops(&ann);
+    let gateway = Gateway::start(&radio, &[&ticket, "--rigctld", &rig.address], 0.0);
+    until_listeners_are(&ann, 1);
+    (0..6).for_each(|_| gateway.receive_tune());
+    gateway.becomes("receiving");
+    let mut say = begin_tune(&ann);
+    thread::sleep(Duration::from_secs(5));
+    gateway.process.signal(Signal::SIGSTOP);
+    until_listeners_are(&ann, 0);
+    thread::sleep(Duration::from_millis(300));
+    gateway.process.signal(Signal::SIGCONT);
+    assert_eq!(say.exit(), 0);
+    assert!(!gateway.sounds().is_empty(), "nothing has been aired");
+}
+
+#[test]
 fn a_gateway_whose_source_has_ended_still_keys() {
     let ([ann, radio], rig) = (["Ann", "Radio"].map(Device::new), BlindRig::start(6));
     let (_anns, ticket) = ops(&ann);

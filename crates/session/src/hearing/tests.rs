@@ -181,6 +181,15 @@ fn a_press_on_several_channels_is_good_only_if_each_hears_it() {
 }
 
 #[test]
+fn status_calls_no_member_cut_off_who_still_has_its_majority() {
+    for (standing, is_said) in [(Standing::Seated, false), (Standing::Frozen, true)] {
+        let refusal = Some(muster_node::Refusal::CutOff.into());
+        let call = CallState { refusal, ..call(hearing(standing, Voice::Quiet, &[None; 2])) };
+        assert_eq!(crate::wording::state(&call).contains("cut off"), is_said);
+    }
+}
+
+#[test]
 fn a_held_speakers_button_says_so_whoever_listens() {
     let held = call(hearing(Standing::Seated, Voice::Held, &[None; 3]));
     let button = |microphone, urgent| {

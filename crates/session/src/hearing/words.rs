@@ -105,8 +105,9 @@ impl<Who> Hearing<Who> {
             Headline::NotHeard if self.voice == Voice::Stopped => {
                 &[&company, context, "No sound goes out.", frozen, &lost]
             }
-            Headline::NotHeard => &[&company, context, nobody, &reasons, frozen, &lost],
-            Headline::OnTheAir => &[&company, context, &reasons, frozen, &lost],
+            Headline::NotHeard | Headline::OnTheAir => {
+                &[&company, context, &reasons, frozen, &lost]
+            }
         };
         let detail = Vec::from_iter(parts.iter().copied().filter(|it| !it.is_empty())).join(" ");
         Banner::new(self.mood(), headline.to_string(), detail)
@@ -125,7 +126,7 @@ impl<Who> Hearing<Who> {
         let beyond = self.count(|why| why == Some(Why::OutOfRange)) - 1;
         let trouble =
             match (headline, self.lost_count().or(self.lacks_carrier.then(|| NO_CARRIER.into()))) {
-                (Headline::NotHeard, None) => Some("None hears you".into()),
+                (Headline::NotHeard, None) if speaker.is_none() => Some("None hears you".into()),
                 (Headline::NotHeard, Some(lost)) => Some(format!("{lost}. None hears you")),
                 (Headline::OnTheAir, None) if beyond > 0 => Some(format!("{beyond} out of range")),
                 (_, lost) => lost,

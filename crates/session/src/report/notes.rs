@@ -72,6 +72,12 @@ pub struct Count {
     /// Those who get it only after a press.
     #[serde(default)]
     pub withheld: Vec<String>,
+    /// The first few of those to whom it is on its way.
+    #[serde(default)]
+    pub not_yet: Vec<String>,
+    /// Whether people at other sites may be missing from it, for want of a carrier.
+    #[serde(default)]
+    pub lacks_carrier: bool,
 }
 
 /// What would be lost with this device's notes.

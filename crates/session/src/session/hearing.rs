@@ -31,9 +31,7 @@ impl Session {
             voice: watch.voice(cx.now, input),
             others: self.others(cx, status),
             lost: missing.lost(cx.now, |it| view.is_some_and(|view| view.seat(it).is_some())),
-            lacks_carrier: status.channel.is_some()
-                && !self.lost_carriers(cx).is_empty()
-                && cx.peer.carriers().is_empty(),
+            lacks_carrier: self.lacks_carrier(cx, id),
             press: press.map(|during| self.transmissions.press(id.origin(), during)),
         }
     }
@@ -60,6 +58,13 @@ impl Session {
         }
         self.sound.iter().for_each(|sound| tones.iter().for_each(|tone| sound.sound(*tone)));
         is_pressed.then_some(cx.now + LOOK)
+    }
+
+    /// Whether `call` is a channel's, and the carriers that lead to its other sites are all lost.
+    pub(super) fn lacks_carrier(&self, cx: &Context, call: CallId) -> bool {
+        self.calls.get(&call).is_some_and(|it| it.channel.is_some())
+            && !self.lost_carriers(cx).is_empty()
+            && cx.peer.carriers().is_empty()
     }
 
     /// Those that no person has cleared since they fell silent.

@@ -254,7 +254,6 @@ impl Queued {
     fn follow_listeners(&mut self, view: Arc<View>, is_heard: bool) {
         self.stretch.iter_mut().for_each(|it| it.to = it.to.max(self.said));
         if !is_heard {
-            self.delivery.handle_outage();
             return self.stretch.iter_mut().for_each(|it| it.has_lost_listeners = true);
         }
         let has_newcomer = |old: &Arc<View>| {

@@ -61,6 +61,8 @@ struct Transmission {
     reach: Option<Reach>,
     /// The person has said it again, or will not.
     is_let_be: bool,
+    /// How many have been reported to have missed it.
+    told_of: usize,
 }
 
 impl Transmissions {
@@ -129,6 +131,7 @@ impl Transmissions {
             clip: Arc::default(),
             reach: None,
             is_let_be: false,
+            told_of: 0,
         });
         transmission.last = now;
         self.frames += usize::from(Arc::make_mut(&mut transmission.clip).add(frame));

@@ -175,13 +175,14 @@ pub fn fix(report: &PositionReport) -> String {
 
 /// Who has a text of this device's.
 pub fn receipts(text: &TextState) -> String {
-    let Some(Count { got, of, dropped, .. }) = &text.count else { return String::new() };
+    let Some(count @ Count { got, of, dropped, .. }) = &text.count else { return String::new() };
     let dropped = Vec::from_iter(dropped.iter().filter(|it| !text.away.contains(it)).cloned());
     format!(
-        "{got} of {of}{}{}{}",
+        "{got} of {of}{}{}{}{}",
         part("Not yet", &text.waiting),
         part("Dropped out", &dropped),
-        part("Away when it was sent", &text.away)
+        part("Away when it was sent", &text.away),
+        uncounted(count)
     )
 }
 
@@ -260,12 +261,23 @@ fn aged(position: Position) -> String {
     }
 }
 
-fn delivered(Count { got, of, dropped, withheld }: &Count) -> String {
+fn delivered(count: &Count) -> String {
+    let Count { got, of, dropped, withheld, not_yet, .. } = count;
+    let more = match of.saturating_sub(got + dropped.len() + withheld.len() + not_yet.len()) {
+        more if more == 0 || not_yet.is_empty() => String::new(),
+        more => format!(" and {more} more"),
+    };
     let withheld = part(
         "Nothing proves who is in this call, so it waits until you press to talk. Withheld from",
         withheld,
     );
-    format!("Delivered to {got} of {of}{}{withheld}", part("Dropped out", dropped))
+    let (not_yet, dropped) = (part("Not yet", not_yet), part("Dropped out", dropped));
+    format!("Delivered to {got} of {of}{not_yet}{more}{dropped}{withheld}{}", uncounted(count))
+}
+
+/// A count is of this call, which may be only one site's.
+fn uncounted(count: &Count) -> &'static str {
+    if count.lacks_carrier { ". No carrier answers, so other sites may lack it" } else { "" }
 }
 
 fn part(label: &str, names: &[String]) -> String {

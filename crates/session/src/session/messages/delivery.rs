@@ -69,7 +69,7 @@ impl Delivery {
     }
 
     /// How many of the last frames none of the latest listeners has given a receipt for. One that
-    /// is known to have lost words is not gone back for.
+    /// is known to have lost words, or has yet to air some, is not gone back for.
     pub fn unconfirmed(&self) -> usize {
         let since_first = |listener| {
             let mut runs = self.runs.iter();
@@ -78,7 +78,9 @@ impl Delivery {
             });
             first.map_or(0, |first| first + runs.map(|it| it.frames.len()).sum::<usize>())
         };
-        let is_whole = |it: &&DeviceId| self.runs.iter().all(|run| !run.lost.contains_key(it));
+        let is_whole = |it: &&DeviceId| {
+            self.runs.iter().all(|run| !run.lost.contains_key(it) && !run.reach.waits_at(it))
+        };
         self.latest.iter().filter(is_whole).map(since_first).min().unwrap_or(0)
     }
 
@@ -95,15 +97,6 @@ impl Delivery {
             if again == 0 {
                 return;
             }
-        }
-    }
-
-    /// Nobody listens any more. A gateway may have taken with it all that it had yet to air.
-    pub fn handle_outage(&mut self) {
-        for Run { frames, reach, lost, .. } in
-            self.runs.iter_mut().filter(|it| !it.frames.is_empty())
-        {
-            lost.extend(reach.gateways_waited_for().map(|it| (*it, frames.start)));
         }
     }
 
@@ -146,9 +139,9 @@ impl Delivery {
     pub fn follow(&mut self, cx: &Context, call: CallId, people: &People) {
         for Run { frames, last_at, reach, lost, doubted, is_repeated, .. } in &mut self.runs {
             let lapses = reach.follow(cx, (call, people), frames.clone(), *last_at);
-            for Lapse { device, was_away, is_certain } in lapses {
+            for Lapse { device, was_away, is_certain, is_waited_at } in lapses {
                 // A gateway takes with it all that it has yet to air.
-                let at = if reach.waits_at(&device) {
+                let at = if is_waited_at {
                     frames.clone().min()
                 } else {
                     frames.clone().max().filter(|_| !*is_repeated)

@@ -9,6 +9,7 @@ use muster_node::{Body, CallId, Context, DeviceId, Held, Name};
 use super::{People, time_of};
 use crate::report::{CallNotes, Count, MissedTalk, NotesState, Somebody, StandingState, TextState};
 use crate::session::Session;
+use crate::wording::MAX_NAMES;
 
 /// How many of a call's latest texts are shown. The log has the rest.
 const MAX_TEXTS: usize = 50;
@@ -126,6 +127,8 @@ impl Session {
             of: of + dropped.len() + withheld.len(),
             dropped,
             withheld: withheld.into_iter().map(|it| name(it, None).subject).collect(),
+            not_yet: held.waiting().take(MAX_NAMES).map(|it| name(it, None).subject).collect(),
+            lacks_carrier: self.shown_call(origin).is_some_and(|it| self.lacks_carrier(cx, it)),
         }
     }
 

@@ -108,9 +108,14 @@ impl Session {
             let mut missed = Vec::new();
             let lost = self.sound.as_ref().map(|_| cx.peer.ask_who_missed(cx.now, call));
             let waiting = cx.peer.take_waiting(call);
+            let has_word = !waiting.is_empty() || lost.iter().any(|it| !it.is_empty());
             for (number, it) in all.iter_mut().filter(|(_, it)| it.origin == call.origin()) {
-                let (length, known) = (it.length(), it.missed_by().count());
-                let Some(reach) = it.reach.as_mut() else { continue };
+                let (length, is_asked_about) = (it.length(), cx.now - it.last < ASKED_FOR);
+                let Some(reach) =
+                    it.reach.as_mut().filter(|it| has_word || is_asked_about || !it.is_at_rest())
+                else {
+                    continue;
+                };
                 let has = |frame: &u32| it.clip.numbers().any(|it| it == *frame);
                 let first = it.clip.numbers().next().unwrap_or_default();
                 let end = it.clip.numbers().last().map_or(first, |it| it.saturating_add(1));
@@ -123,10 +128,10 @@ impl Session {
                     let is_present = age < PRESENT && !reach.receipts.name(device, *frame);
                     reach.handle_lost(device, is_present.then_some(cx.now));
                 }
-                let is_open =
-                    cx.now - it.last < ASKED_FOR || reach.gateways_waited_for().next().is_some();
-                due = due.into_iter().chain(reach.next_look().filter(|_| is_open)).min();
-                missed.extend((it.missed_by().count() > known).then_some(*number));
+                due = due.into_iter().chain(reach.next_look()).min();
+                let count = it.missed_by().count();
+                missed
+                    .extend((count > std::mem::replace(&mut it.told_of, count)).then_some(*number));
                 let Some(reach) = it.reach.as_ref().filter(|it| it.is_settled() && !was_settled)
                 else {
                     continue;

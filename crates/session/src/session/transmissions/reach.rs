@@ -55,6 +55,8 @@ struct Account {
     has_lost: bool,
     /// It has seemed to be out of touch, or to have restarted. Receipts for all of it overrule that.
     is_doubted: bool,
+    /// It is a gateway at which the talk waits, and was out of touch at the last look.
+    is_stalled: bool,
     /// Whether it does not know what it has missed.
     is_unaware: bool,
     /// When it last said that it is losing it.
@@ -69,11 +71,18 @@ pub struct Lapse {
     pub was_away: bool,
     /// Whether no receipt can overrule it.
     pub is_certain: bool,
+    /// Whether it is a gateway that had yet to air some of it.
+    pub is_waited_at: bool,
 }
 
 impl Reach {
     pub fn is_settled(&self) -> bool {
         self.is_settled
+    }
+
+    /// Whether only a listener's late word can still change it.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_closed && self.waits_at.is_empty()
     }
 
     /// Those who may have missed some of it.
@@ -104,9 +113,10 @@ impl Reach {
         let account = &self.accounts[device];
         let is_doubted =
             account.is_doubted && !self.receipts.are_whole(device) || self.is_unanswered(device);
-        let has_some = self.receipts.has_some(device);
-        match has_some {
-            _ if !(account.has_lost || is_doubted || self.has_hole) => Got::All,
+        if !(account.has_lost || is_doubted || self.has_hole) {
+            return Got::All;
+        }
+        match self.receipts.has_some(device) {
             _ if !self.has_left || !account.has_listened && account.has_lost => Got::Nothing,
             Some(true) => Got::Part,
             Some(false) => Got::Nothing,
@@ -117,7 +127,7 @@ impl Reach {
     }
 
     /// Whether `device` has let the time for a receipt pass.
-    pub fn is_unanswered(&self, device: &DeviceId) -> bool {
+    fn is_unanswered(&self, device: &DeviceId) -> bool {
         self.is_closed && self.receipts.awaited_from(device).is_some()
     }
 
@@ -131,10 +141,6 @@ impl Reach {
         self.waits_at.contains_key(gateway)
     }
 
-    pub fn gateways_waited_for(&self) -> impl Iterator<Item = &DeviceId> {
-        self.waits_at.keys()
-    }
-
     pub fn handle_waiting(&mut self, now: Time, gateway: DeviceId) {
         self.waits_at.insert(gateway, now);
     }
@@ -142,6 +148,7 @@ impl Reach {
     /// Takes a frame that has gone out, or sound that has not.
     pub fn handle_frame(&mut self, has_left: bool) {
         (self.has_left, self.has_hole) = (self.has_left || has_left, self.has_hole || !has_left);
+        self.is_closed = false;
     }
 
     /// `device` says that it has lost words, which if that is so of the present was `at` this time.
@@ -212,8 +219,9 @@ impl Reach {
         let listens = |it: &DeviceId| audience.get(it) == Some(&None);
         let restarted = cx.peer.restarted_since(call, *self.since.get_or_insert(cx.now));
         let gone = self.waits_at.keys().filter(|it| view.seat(it).is_none());
-        let mut lapses =
-            Vec::from_iter(gone.map(|it| Lapse { device: *it, was_away: true, is_certain: true }));
+        let lapse =
+            |it: &_| Lapse { device: *it, was_away: true, is_certain: true, is_waited_at: true };
+        let mut lapses = Vec::from_iter(gone.map(lapse));
         let is_lately_lost = |it: &DeviceId| cx.now - people.lost_by(it) < KEPT_FOR;
         let dropped =
             view.absent.iter().filter(|it| it.dropped).map(|it| it.device).filter(is_lately_lost);
@@ -249,10 +257,24 @@ impl Reach {
             let is_unable =
                 matches!(audience.get(&device), Some(Some(Unable::Deaf | Unable::Losing)));
             let was_away = is_away || has_restarted;
-            // A gateway takes with it all that it has yet to air.
-            let is_certain = is_recent && is_unable || is_waited_at && was_away;
-            if is_new && !is_first || is_recent && !listens(&device) || was_away {
-                lapses.push(Lapse { device, was_away, is_certain });
+            // A gateway takes with it all that it has yet to air, unless it is soon back in the same seat.
+            let was_stalled = std::mem::replace(&mut account.is_stalled, is_waited_at && is_away);
+            let is_gone = self.waits_at.get_mut(&device).is_some_and(|told_at| {
+                if was_stalled && !is_away {
+                    *told_at = cx.now;
+                }
+                has_restarted
+                    || was_stalled && before != seat
+                    || is_away && cx.now - *told_at >= AIRED
+            });
+            let is_certain = is_recent && is_unable || is_gone;
+            if is_new && !is_first || is_recent && !listens(&device) || was_away || is_gone {
+                lapses.push(Lapse {
+                    device,
+                    was_away: was_away || is_gone,
+                    is_certain,
+                    is_waited_at,
+                });
             }
         }
         lapses
