@@ -107,6 +107,8 @@ let lastAsked = 0;
 
 if (!line) end(isHandset ? NOT_PAIRED : NO_KEY);
 document.addEventListener("visibilitychange", stayAwake);
+// What was wrong with the last try would be taken for this one's answer.
+document.addEventListener("submit", () => tellProblem(""), { capture: true });
 
 /** @param {string | ArrayBuffer} data */
 function handle(data) {
@@ -153,7 +155,7 @@ function handleClose() {
   isOutdated().then((outdated) => {
     if (!outdated || scene) return;
     hasEnded = true;
-    end(OUTDATED);
+    end(isHandset ? NOT_PAIRED : OUTDATED);
   });
 }
 

@@ -29,14 +29,11 @@ export function keepLasting(text) {
   lasting = text;
 }
 
-/** Whether a peer runs that this page has no way to learn the key of, as after a reload. */
+/** Whether a peer runs that this page has no way to learn the key of, as after a reload or an unpairing. */
 export async function isOutdated() {
-  return (
-    !isHandset &&
-    !lasting &&
-    Boolean(await greeting("/run", "run")) &&
-    !(await greeting("/settings", secret().split(".")[0] ?? ""))
-  );
+  const key = secret().split(".")[0] ?? "";
+  if (isHandset) return (await greeting("/paired", key)) === "false";
+  return !lasting && Boolean(await greeting("/run", "run")) && !(await greeting("/settings", key));
 }
 
 /** The secret of the peer that runs now, which may be a later one. */

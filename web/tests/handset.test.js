@@ -301,6 +301,8 @@ test("Pair again puts a phone out, though no other scans the code", async (t) =>
   await button(desk, "This device").press("Enter");
   await button(desk, "Pair again: Hal").press("Enter");
   await phone.locator("#ending").waitFor();
+  await phone.reload();
+  await sees(phone, "This handset is not paired");
 });
 
 test("Pair again asks before it cuts off somebody who has called for help", async (t) => {

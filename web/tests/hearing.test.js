@@ -95,9 +95,12 @@ test("a good ticket takes down the failure of a dead one", async (t) => {
   };
   await join(dead);
   await sees(page, "Out of a call");
-  await join(ana.ask("invite").ticket);
+  const good = ana.ask("invite").ticket;
+  await join(good.slice(0, -9));
+  await sees(page, /ticket is damaged/);
+  await join(good);
   await sees(page, "On the air");
-  assert.doesNotMatch(await page.innerText("body"), /Out of a call/);
+  assert.doesNotMatch(await page.innerText("body"), /Out of a call|damaged/);
 });
 
 test("a tile is amber while somebody is lost, until they return or are cleared", async (t) => {

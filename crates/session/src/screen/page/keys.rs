@@ -49,7 +49,7 @@ enum WayIn {
 pub enum Greeting {
     /// The proof, after which it stays open.
     Proof(String),
-    /// A run's number or a handset's new secret, and nothing more.
+    /// A run's number, a handset's new secret, or whether its old one holds, and nothing more.
     Only(String),
 }
 
@@ -128,6 +128,9 @@ impl Keys {
     pub fn admit(&self, path: &str, shown: &[u8]) -> Option<Greeting> {
         match (&self.way_in, path) {
             (WayIn::Derived { run, .. }, "/run") => Some(Greeting::Only(run.clone())),
+            (WayIn::Paired(_), "/paired") => {
+                Some(Greeting::Only(self.admit("/scene", shown).is_some().to_string()))
+            }
             (WayIn::Paired(offer), "/pair") => {
                 let mut offer = lock(offer);
                 offer.take_if(|(code, since)| since.elapsed() < PAIRING && is(shown, code))?;
