@@ -312,12 +312,22 @@ fn healed_by_a_jump(settings: &str) -> (Incident, u32) {
 
 #[test]
 fn one_of_many_who_hangs_up_straight_after_a_jump_has_every_step() {
-    let (mut call, first) = healed_by_a_jump("");
-    let last = call.view_number(19);
-    let events = call.make("19", "leave").advance(10_000).take_events();
+    assert!(leaver_has_every_step(""), "steps are missing");
+}
+
+#[test]
+fn and_so_does_one_on_a_shared_radio() {
+    let radio = "radio = [{ name = 'camp', members = '0-19', kbit = 6000, multicast_kbit = 2000 }]";
+    let has_them = leaver_has_every_step(radio);
     muster_known::issue("One log can be partial", "steps are missing", || {
-        assert!(has_every_step(&events, 19, first..last), "steps are missing")
+        assert!(has_them, "steps are missing")
     });
+}
+
+fn leaver_has_every_step(settings: &str) -> bool {
+    let (mut call, first) = healed_by_a_jump(settings);
+    let last = call.view_number(19);
+    has_every_step(&call.make("19", "leave").advance(10_000).take_events(), 19, first..last)
 }
 
 #[test]

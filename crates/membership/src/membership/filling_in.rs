@@ -66,11 +66,11 @@ impl Membership {
         self.lacks_skipped() && self.presence.quorate_for(now) > wait
     }
 
-    /// Whether we have hung up without them, in a call where they are quickly had.
-    pub(super) fn stays_for_skipped(&self, now: Time, net: &dyn Net, view: &View) -> bool {
+    /// Whether we have hung up without them, on links where they are quickly had.
+    pub(super) fn stays_for_skipped(&self, now: Time, net: &dyn Net) -> bool {
         matches!(self.intent, Intent::Leaving { since } if now - since < LEAVER_STAYS)
             && self.keeper.skipped.is_some()
-            && self.are_pages_cheap(now, net, view)
+            && self.has_room_for_pages(now, net)
     }
 
     fn lacks_skipped(&self) -> bool {

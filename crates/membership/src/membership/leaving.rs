@@ -235,7 +235,7 @@ impl Membership {
                 let may_go = |view: Arc<View>| {
                     self.is_dispensable(now, net, &view)
                         && !self.hands_on(now, net, &view)
-                        && !self.stays_for_skipped(now, net, &view)
+                        && !self.stays_for_skipped(now, net)
                 };
                 if !may_be_seated && view.is_none_or(may_go) {
                     self.end(Ending::Left);
