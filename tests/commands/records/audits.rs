@@ -74,6 +74,10 @@ fn texts_alerts_and_cancels_verify_and_no_word_of_them_can_be_changed() {
         assert!(status == 50 && remarks.contains("as its author signed"), "{field}: {remarks}");
         assert!(notes.len() < 3, "{field}: {notes:?}");
     }
+    // Anybody can sign a text as Bob. So only a device that the chain has seated goes by a bare name.
+    let mut early = lines.clone();
+    early[1..=text].rotate_right(1);
+    assert_eq!(audit(&ann, &early).1, notes[1..]);
     // Nor does a dose count twice for being there twice.
     lines.push(lines[text].clone());
     assert_eq!(audit(&ann, &lines).1, notes);

@@ -195,7 +195,10 @@ impl Story {
             return;
         }
         if let Some((device, Speaker { name, call_name, tagged, guest })) = line.entry.speaker() {
-            let label = if *tagged { tag(name, device) } else { name.to_string() };
+            // Anybody can sign a note under any name.
+            let is_stranger = verify && !self.seated.contains(device);
+            let (tagged, guest) = (*tagged || is_stranger, *guest && !is_stranger);
+            let label = if tagged { tag(name, device) } else { name.to_string() };
             match line.is_named_by_a_note() && !tagged {
                 true => self.introduce(device, name),
                 false => _ = self.names.insert(device.to_owned(), (name.clone(), label)),

@@ -308,3 +308,19 @@ fn the_board_is_to_keep_all_that_has_come_since_the_disk_began_to_fail() {
     fs::remove_file(home.path().join("log")).unwrap();
     eventually(|| kept_since(&mut desk, 4_000) == at(4_000));
 }
+
+#[test]
+fn an_alert_verifies_wherever_it_was_raised() {
+    let (mut desk, mut random) = (Desk::new(), Random::from_seed([2; 32]));
+    for second in 0..50 {
+        let [latitude, longitude] =
+            [(); 2].map(|()| f64::from(i32::from_le_bytes(random.bytes())) / 24e6);
+        let (height, accuracy) = (Some(longitude as f32), Some(latitude.abs() as f32));
+        let place = muster_node::Position { latitude, longitude, height, accuracy, age: 0 };
+        let alert = (muster_node::Body::alert(Some(place), false), 0);
+        let note = desk.peer.write_note(at(2_000 * second), desk.call, alert, None).unwrap();
+        desk.log.handle_note(&desk.peer, desk.call, &NoteNews::Came(note));
+    }
+    let lines = Reading::of_home(desk.stop().path()).unwrap().lines;
+    assert_eq!(lines.iter().filter(|line| facts::holds(line)).count(), 50);
+}
