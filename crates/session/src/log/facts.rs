@@ -53,8 +53,7 @@ impl Facts {
         let others = held.answers().iter().map(|(device, name)| (*device, Some(name.clone())));
         let answers =
             others.chain(me.filter(|_| held.is_answered()).map(|me| (me, None))).collect();
-        let ending = board.ending(held.note.id()).map(|it| (it.last, it.cancel));
-        Self { note: held.note.clone(), answers, ending }
+        Self { note: held.note.clone(), answers, ending: ending(board, held) }
     }
 
     /// In the order in which they happened.
@@ -83,6 +82,21 @@ impl Facts {
         }));
         entries
     }
+}
+
+/// An alert that is over with none in its place has been cancelled, if only by the cancel of a later
+/// raising that the log was never told of. Without a row for that, it would seem to stand.
+fn ending(board: &Board, held: &Held) -> Option<(NoteId, Option<Cancel>)> {
+    let (note, id) = (&held.note, held.note.id());
+    let of = |id| board.ending(id).map(|it| (it.last, it.cancel));
+    if !matches!(note.body, Body::Alert(_)) || held.stands() {
+        return None;
+    }
+    of(id).or_else(|| {
+        let mut later = board.all().map(|it| &it.note).filter(|it| it.author == note.author);
+        let by_a_later = later.find_map(|it| it.ends.contains(&id).then(|| of(it.id()))?);
+        by_a_later.or((!board.has_standing_like(note)).then_some((id, None)))
+    })
 }
 
 /// The urgent press that has raised this `alert`.

@@ -324,3 +324,22 @@ fn an_alert_verifies_wherever_it_was_raised() {
     let lines = Reading::of_home(desk.stop().path()).unwrap().lines;
     assert_eq!(lines.iter().filter(|line| facts::holds(line)).count(), 50);
 }
+
+#[test]
+fn an_alert_is_cancelled_with_the_raising_that_has_replaced_it() {
+    let (mut desk, alert) = (Desk::new(), || (muster_node::Body::ALERT, 0));
+    let [first, second] =
+        [0, 2_000].map(|now| desk.peer.write_note(at(now), desk.call, alert(), None).unwrap());
+    let end = desk.peer.withdraw_note(at(3_000), desk.call, alert()).unwrap();
+    let last_of_first = |notes: &[&Arc<Note>]| {
+        let mut board = muster_node::Board::new(DeviceId([7; 32]));
+        board.salvage(at(0), &Vec::from_iter(notes.iter().flat_map(|it| it.signed())));
+        let facts = Facts::of(&board, board.get(first.id()).unwrap(), None);
+        match facts.entries(&call_name("")).pop().unwrap() {
+            LogEntry::Alert { note, .. } => note.last,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(last_of_first(&[&first, &second]), None);
+    assert_eq!(last_of_first(&[&first, &second, &end]), Some(second.id().to_string()));
+}
