@@ -63,4 +63,5 @@ SPEED
 - **Three of 50 honest alerts failed their audit.** `serde_json` reads a number only to within a bit unless it is told otherwise, and the position is signed. The first tests had no position.
 - **I took the board's word for whether an alert was cancelled.** A recorded round then had an event and no row: a late raising had been replaced by one that was over before it came, and so was no news. The rule is now that an alert which is over, with none in its place, has a cancel.
 - **A signature does not make a member.** Anybody can sign a text as Bob, and put it before the view that would have shown a namesake. An audit now tags every author whom the chain has not seated.
+- **Skipping a line that the log has is not always harmless.** The reader knew the press of a home's next holder for a repeat because its alert stood twice. An existing test caught that, which I had not run before landing. The reader now goes by which run logged the alert.
 - I first made all the proofs on the peer's thread at each recount: by arithmetic 20 MB for a crowd, in the way of audio. It now hands the writer the notes themselves.

@@ -1,5 +1,6 @@
 //! Each fact has an id, so a line that is written twice is harmless, and logs merge as a union.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Frames, LogEntry, LogLine, Provenance};
@@ -8,9 +9,10 @@ use crate::session::URGENT_LIMIT;
 
 /// Leaves one line for each transmission, press, note and cancel.
 pub fn retain(lines: &mut Vec<LogLine>) {
-    let (mut talk, mut heard, mut notes) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
-    // A home's next holder is told of a standing alert again, and so of its press.
-    let (mut repeated, mut pressers) = (BTreeSet::new(), BTreeSet::new());
+    let (mut talk, mut heard, mut pressers) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
+    // The run of the program that first logged each.
+    let mut notes = BTreeMap::new();
+    let run = |line: &LogLine| line.at.steady.map(|(run, _)| run);
     lines.retain(|line| match &line.entry {
         LogEntry::Urgent { device, alert, frames, .. } => {
             // A listener that restarts hears the press begin again.
@@ -20,16 +22,21 @@ pub fn retain(lines: &mut Vec<LogLine>) {
             {
                 return false;
             }
-            pressers.insert(device.clone()) || alert.iter().all(|id| !repeated.contains(id))
+            // A home's next holder is told of a standing alert again, and so of its press.
+            let is_old = |id| notes.get(id).is_some_and(|first| *first != run(line));
+            pressers.insert(device.clone()) || !alert.as_ref().is_some_and(is_old)
         }
         // Talk that is there twice is at its longest the first time.
         LogEntry::Spoke { device, .. } => {
             talk.insert((line.at.time, line.call.clone(), device.clone()))
         }
-        other => {
-            let again = other.note_key().and_then(|key| notes.replace(key));
-            again.map(|key| repeated.insert(key)).is_none()
-        }
+        other => other.note_key().is_none_or(|key| match notes.entry(key) {
+            Entry::Vacant(place) => {
+                place.insert(run(line));
+                true
+            }
+            Entry::Occupied(_) => false,
+        }),
     });
     join_cancels(lines);
 }
