@@ -29,7 +29,7 @@ Gone are the path from reports, `covered_by`, the naming of authors in the sessi
 | Fault | Cause | Fix |
 | --- | --- | --- |
 | An export can be cut, or a part replaced | Only a count vouched for it | A seal by the device's key. Its holder can still leave things out: it could as well have stopped logging, so no design can tell from one log |
-| A gap is marked though nobody came or went | Of 7 gaps in twelve recorded rounds of 0.7.0, one was a jump over a single view that had changed no seat | The reader compares the seats and absentees on both sides, with the views that gave them |
+| A gap is marked though nobody came or went | Of 7 gaps in twelve recorded rounds of 0.7.0, the one that was traced was a jump over a single view that had changed no seat | The reader compares the seats on both sides, with the views that gave them, and the newest absentee |
 | A leaver lacks the steps of its absence | It stayed for them only in a call of up to 12 | That limit is for all asking at once. A leaver asks alone, so only the links count |
 | A power cut takes the last changes | The log is synced up to 3 s after the record | At the start it takes the steps that its newest file lacks from the record |
 | A copy of a running log reads as cut | It takes the note of the end later than the file | The file's header has the length too |
@@ -50,13 +50,28 @@ Left as they are:
 A soak's memory rose by 28 MB at its first turnover. That read all 16 files, and made every row of them, to learn what later expulsions need of the oldest. The allocator then kept the peak. It was a step and no leak.
 Now each file that stays is cut down to its papers, its expulsions and the ends of its calls before the next is read.
 
-MEMORY
+On a real log of 65 MB, with 12,800 changes and 1,557 texts from calls of six to nine, both wrote the same kept lines. A peer with no log has 2.5 MB.
+
+| | Heap 4 s after the turnover | Peak, with the program |
+| --- | --- | --- |
+| 0.7.0 | 42 MB | 62 MB |
+| One file at a time | 19.5 MB | 47 MB |
+
+Reserving each file's buffer at once gained nothing. The soak was not run again.
 
 The file of kept rows is still read whole, so a log with 16 MB of texts has a higher step.
 
 ## Speed
 
-SPEED
+Seconds on that log, three runs each in turn, on two cores of a very busy machine. **The builds are not alike:** 0.7.0 is a release build, and the other is the tests' own. `log` and `log --verify` printed the same bytes.
+
+| | 0.7.0 | Version 5, as the tests build it |
+| --- | --- | --- |
+| `log` | 1.1, 1.3, 2.2 | 1.8, 2.0, 2.7 |
+| `log --verify` | 5.5, 5.5, 7.2 | 6.3, 6.5, 6.6 |
+| `ics309 --csv` | 1.0, 1.0, 1.0 | 1.6, 1.6, 1.8 |
+
+At first the check for gaps hashed every absentee of every view, and the form took 1.9 to 2.0 s. The newest absentee tells as much.
 
 ## Wrong guesses
 

@@ -396,7 +396,7 @@ impl Reading {
         if file.metadata()?.len() > MAX_READ {
             return Err(io::Error::other(format!("a log has {} MB at most", MAX_READ >> 20)));
         }
-        let mut bytes = Vec::with_capacity(file.metadata()?.len() as usize);
+        let mut bytes = Vec::new();
         encoding_rs_io::DecodeReaderBytes::new(file.take(MAX_READ)).read_to_end(&mut bytes)?;
         let bytes = if source == Source::Newest { without_torn_end(&bytes) } else { &bytes };
         let lines = bytes.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii).zip(1..);

@@ -22,12 +22,12 @@ pub fn mark(stories: &mut Stories) {
     }
 }
 
-/// Tells who has which seat, and which seat each of the absent had last. No seat is given twice, so
-/// two views that agree in this have nobody's coming or going between them.
+/// Two views that agree in this have nobody's coming or going between them. Each seat bears the view
+/// that gave it, so a visit leaves an absentee who is newer than all the others, or a bar.
 pub fn people(view: &View) -> Digest {
     let seats = Vec::from_iter(view.seats.iter().map(|it| (it.device, it.since)));
-    let absent = Vec::from_iter(view.absent.iter().map(|it| (it.device, it.since, it.dropped)));
-    Digest::of("muster log people", &(seats, absent, view.barred.to_vec()))
+    let newest_absent = view.absent.iter().map(|it| it.since).max();
+    Digest::of("muster log people", &(seats, newest_absent, view.barred.len() as u64))
 }
 
 /// Whether the device was in an ancestor before it came here, and the log lacks views on the way.
