@@ -35,6 +35,8 @@ SHARING: list[Story] = [
     ways.dead_uplink,
     ways.carrier_at_the_base,
     ways.route_taken,
+    ways.carrier_gains_a_route,
+    ways.hub_gains_a_route,
     radio.groups,
     radio.sites,
     hazards.many_interfaces,

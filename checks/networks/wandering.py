@@ -56,7 +56,9 @@ def router_restarts(world: Wanderer) -> None:
 
 def new_public_address(world: Wanderer) -> None:
     may_part(world.scene, world.post)
-    world.renumber(f"nat{world.dice.choice((1, *UPLINKS))}", "eth0", 0)
+    nat = world.dice.choice((1, *UPLINKS))
+    world.renumber(f"nat{nat}", "eth0", 0)
+    world.route_to_post(nat)
 
 
 def new_own_address(world: Wanderer) -> None:

@@ -43,16 +43,20 @@ table inet fault { chain forward { %s; }; }
 class Outpost(World):
     """Ana and Cy are behind one NAT, and Ben can have a cable to two others. A post is in the open."""
 
-    def __init__(self, scene: Scene, version: int, is_seated: bool = False) -> None:
+    def __init__(
+        self, scene: Scene, version: int, is_seated: bool = False, carries: bool = True
+    ) -> None:
         super().__init__(scene, tapped=False)
-        self.version = version
-        self.post = self.host("post", "public", self.address(0, 1))
+        self.version, self.carries = version, carries
+        self.post = self.host("post", "hosting", self.address(9, 2), gateway=self.ip(9, 1))
+        self.router("internet", {"public": self.address(0, 1), "hosting": self.address(9, 1)})
         for nat in (1, *UPLINKS):
             legs = {"public": self.address(0, 200 + nat), f"lan{nat}": self.address(nat, 1)}
             self.router(f"nat{nat}", legs, "symmetric")
-            if version == 6:
-                # A router finds its neighbours from such an address.
-                ip(f"nat{nat}", [f"addr add fe80::{nat}/64 dev eth{n} nodad" for n in (0, 1)])
+            self.route_to_post(nat)
+        for n, router in enumerate(("internet", "nat1", "nat2", "nat3") * (version == 6), 1):
+            # A router finds its neighbours from such an address.
+            ip(router, [f"addr add fe80::{n}/64 dev eth{card} nodad" for card in (0, 1)])
         ana, cy = (
             self.host(name, "lan1", self.address(1, n), gateway=self.ip(1, 1))
             for n, name in ((2, "ana"), (3, "cy"))
@@ -65,7 +69,7 @@ class Outpost(World):
         enrol(scene, [self.post, ana, cy, self.ben], self.team)
         self.start_post()
         for peer in (ana, cy, self.ben):
-            peer.start("join", "MED-1", "--via", self.ip(0, 1))
+            peer.start("join", "MED-1", "--via", self.ip(9, 2))
             scene.soon("joins", "it starts", lambda: bool(peer.last("started")))  # noqa: B023 - called at once
         scene.whole("joins", "two sites share one call", self.team)
 
@@ -79,7 +83,11 @@ class Outpost(World):
         return f"{self.ip(lan, host)}/{64 if self.version == 6 else 24}"
 
     def start_post(self) -> None:
-        self.post.start(*(("join", "MED-1") if self.post in self.team else ("up",)), "--carry")
+        words = ["join", "MED-1"] if self.post in self.team else ["up"]
+        self.post.start(*words, *["--carry"] * self.carries)
+
+    def route_to_post(self, nat: int) -> None:
+        ip(f"nat{nat}", [f"route replace default via {self.ip(0, 1)}"])
 
     def plug_in(self, metric: int) -> None:
         """Gives Ben his second cable."""
@@ -143,8 +151,6 @@ def way_out(scene: Scene, version: int) -> None:
         world.route(2, 50)
     with comes_back(scene, f"IPv{version}: the uplink that has the route fails", ben, team):
         world.fault(2, "mute")
-    told = remarks(ben, "way")
-    scene.claim("doctor", "it names the interface", any("by eth1" in it for it in told), told)
     with comes_back(scene, f"IPv{version}: the first returns, and the second dies", ben, team):
         world.fault(2, "none")
         world.fault(3, "dead")
@@ -187,6 +193,25 @@ def dead_uplink(scene: Scene) -> None:
         scene.claim("doctor", "it fails a dead uplink, with or without a peer", is_told, reply)
 
 
+def post_gains_a_route(scene: Scene, world: Outpost) -> None:
+    """A phone takes the default route of the one in the open, whom the rest know by its old address."""
+    route = f"default via {world.ip(9, 1)}"
+    ip("post", [f"route del {route}", f"route add {route} metric 600"])
+    may_part(scene, world.post)
+    with comes_back(scene, "the post answers by the old way", world.ben, world.team):
+        local = ["fe80::9/64"] * (world.version == 6)
+        world.plug("post", "lan3", world.address(3, 9), *local, card="eth1")
+        ip("post", [f"route add default via {world.ip(3, 1)} metric 100"])
+
+
+def carrier_gains_a_route(scene: Scene) -> None:
+    post_gains_a_route(scene, Outpost(scene, 4))
+
+
+def hub_gains_a_route(scene: Scene) -> None:
+    post_gains_a_route(scene, Outpost(scene, 6, is_seated=True, carries=False))
+
+
 def route_taken(scene: Scene) -> None:
     """Two share a Wi-Fi, and a VPN takes Ana's route to it. Then a firewall leaves only link-local."""
     world = World(scene, tapped=False)
@@ -202,6 +227,8 @@ def route_taken(scene: Scene) -> None:
     scene.whole("joins", "two share a call", team)
     with comes_back(scene, "a VPN takes the route to the LAN", ana, team):
         ip("ana", ["route add 192.168.1.0/24 dev vpn0 table 52", "rule add pref 5270 lookup 52"])
+    told = remarks(ana, "way")
+    scene.claim("doctor", "it names the interface", any("by eth0" in it for it in told), told)
     for n, peer in enumerate(team, 1):
         ip(peer.name, [f"addr add fe80::{n}/64 dev eth0 nodad"])
     scene.whole("addresses", "both gain a link-local address", team)

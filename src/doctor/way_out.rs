@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use muster_node::{Detour, Interface, Sounding};
 use muster_session::failure::Reason;
-use muster_session::network::{NetworkState, list};
+use muster_session::network::{MemberPath, NetworkState, list};
 
 use super::Check;
 
@@ -42,7 +42,9 @@ pub fn detours(peer: &NetworkState, own: &[Interface]) -> Option<Check> {
 /// `sounded` has the remembered introducers, and those that the peer has [`relied_on`].
 pub fn carriers(peer: Option<&NetworkState>, sounded: &[Sounding]) -> Vec<Check> {
     let answers = |at: SocketAddr| {
+        let uses = |path: &MemberPath| path.in_touch && path.carrier.or(path.address) == Some(at);
         sounded.iter().any(|one| one.address == at && one.reply.is_some())
+            || peer.is_some_and(|peer| peer.paths.iter().any(uses))
             || peer.is_some_and(|peer| peer.detours.iter().any(|it| it.to == at))
     };
     let (lost, carriers) =

@@ -19,8 +19,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut socket = Udp::new(bind(listen)?);
     socket.set_groups(now(), &groups);
     loop {
-        let network =
-            HostAddresses { interfaces: interfaces(listen.ip()), multicast: off.is_empty() };
+        let network = HostAddresses {
+            interfaces: interfaces(listen.ip()),
+            multicast: off.is_empty(),
+            is_carrier: false,
+        };
         socket.set_network(now(), &network);
         let say = |(n, to): (usize, &_)| Transmit { to: *to, bytes: format!("{name} {n}").into() };
         socket.send(now(), &mut groups.iter().enumerate().map(say).collect());

@@ -121,6 +121,7 @@ impl Ways {
                 Step::Send(Way::Own, hail) => socket.send(now, &mut vec![hail]),
                 Step::Send(Way::Spare(id), hail) => self.send_by(id, &hail),
                 Step::ReleaseSource(to) => socket.release_source(now, to),
+                Step::TieSource(to) => socket.tie_source(to),
                 Step::Reached(at) => peer.handle_reached(now, at),
                 Step::Found(at) => {
                     if self.stand_ins.insert(at) {

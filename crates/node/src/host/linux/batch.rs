@@ -35,8 +35,8 @@ pub struct DatagramBatch {
 /// A datagram that has been read.
 pub struct Received<'a> {
     pub from: SocketAddr,
-    /// Our address that it was sent to, on a socket that asks for that.
-    pub to: Option<IpAddr>,
+    /// Our address that it was sent to and the interface that it came by, on a socket that asks for that.
+    pub to: Option<SendFrom>,
     /// When the kernel took it in, by the wall clock.
     pub stamp: Option<Duration>,
     pub bytes: &'a mut [u8],
@@ -107,7 +107,7 @@ impl DatagramBatch {
             let stamp = dated.then(|| TimeSpec::from(stamp.1).into());
             each(Received {
                 from,
-                to: place.ip(),
+                to: place.get(),
                 stamp,
                 bytes: &mut slot[..header.msg_len as usize],
             });
@@ -154,16 +154,19 @@ impl TrafficClass {
 
 impl OwnEnd {
     #[allow(unsafe_code)]
-    fn ip(&self) -> Option<IpAddr> {
+    fn get(&self) -> Option<SendFrom> {
         // SAFETY: the whole union began as zeros, and both of its forms hold only numbers.
         let (v4, v6) = unsafe { (self.1.v4, self.1.v6) };
-        match (self.0.cmsg_level, self.0.cmsg_type) {
-            (libc::SOL_IP, libc::IP_PKTINFO) => Some(v4.ipi_addr.s_addr.to_ne_bytes().into()),
-            (libc::SOL_IPV6, libc::IPV6_PKTINFO) => {
-                Some(Ipv6Addr::from(v6.ipi6_addr.s6_addr).to_canonical())
+        let (ip, interface) = match (self.0.cmsg_level, self.0.cmsg_type) {
+            (libc::SOL_IP, libc::IP_PKTINFO) => {
+                (v4.ipi_addr.s_addr.to_ne_bytes().into(), v4.ipi_ifindex as _)
             }
-            _ => None,
-        }
+            (libc::SOL_IPV6, libc::IPV6_PKTINFO) => {
+                (Ipv6Addr::from(v6.ipi6_addr.s6_addr).to_canonical(), v6.ipi6_ifindex as _)
+            }
+            _ => return None,
+        };
+        Some(SendFrom { ip, interface })
     }
 
     fn set(&mut self, &SendFrom { ip, interface }: &SendFrom) {

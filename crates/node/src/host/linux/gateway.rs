@@ -5,17 +5,32 @@ use std::net::Ipv4Addr;
 
 /// That of the default route through `interface`, if the host has lately exchanged anything with it.
 pub(super) fn of(interface: &str) -> Option<[u8; 6]> {
-    let read = |table| fs::read_to_string(format!("/proc/thread-self/net/{table}")).ok();
     find(interface, &read("route")?, &read("arp")?)
 }
 
-fn find(interface: &str, routes: &str, neighbours: &str) -> Option<[u8; 6]> {
-    let rows = |table| str::lines(table).map(|row| Vec::from_iter(row.split_whitespace()));
+/// Whether `interface` has a default route for IPv4, even if another is preferred.
+pub(super) fn leads_out(interface: &str) -> bool {
+    read("route").is_some_and(|routes| router(interface, &routes).is_some())
+}
+
+fn read(table: &str) -> Option<String> {
+    fs::read_to_string(format!("/proc/thread-self/net/{table}")).ok()
+}
+
+fn rows(table: &str) -> impl Iterator<Item = Vec<&str>> {
+    table.lines().map(|row| row.split_whitespace().collect())
+}
+
+fn router(interface: &str, routes: &str) -> Option<Ipv4Addr> {
     let router = rows(routes).find_map(|row| match row[..] {
         [name, "00000000", router, ..] if name == interface => u32::from_str_radix(router, 16).ok(),
         _ => None,
     });
-    let router = Ipv4Addr::from(router?.to_ne_bytes()).to_string();
+    Some(router?.to_ne_bytes().into())
+}
+
+fn find(interface: &str, routes: &str, neighbours: &str) -> Option<[u8; 6]> {
+    let router = router(interface, routes)?.to_string();
     let address = rows(neighbours).find_map(|row| match row[..] {
         [ip, _, flags, address, _, name] if (ip, name) == (&router, interface) => {
             Some(address).filter(|_| flags != "0x0")

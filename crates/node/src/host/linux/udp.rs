@@ -66,13 +66,14 @@ impl Udp {
     /// Gives each datagram its source, and a multicast one a copy for each network.
     fn address(&mut self, now: Time, batch: &mut Vec<Transmit>) {
         self.reader.scopes.restore(now, batch);
+        self.reader.sources.review(now);
         for one in batch.drain(..) {
             if one.to.ip().to_canonical().is_multicast() {
                 let copy = |(to, source)| (Transmit { to, bytes: one.bytes.clone() }, Some(source));
                 self.letters.extend(self.multicast.groups.copies(one.to).map(copy));
             } else {
                 let source = self.reader.sources.toward(one.to);
-                self.letters.push((one, source.map(|ip| SendFrom { ip, interface: 0 })));
+                self.letters.push((one, source));
             }
         }
     }
@@ -84,9 +85,16 @@ impl Udp {
             return self.renew_outlet(now);
         }
         // The address that the peer knew may have gone.
-        let gone = [Errno::EINVAL, Errno::ENETUNREACH].contains(&errno);
-        let pinned = source.take_if(|source| gone && source.interface == 0);
-        pinned.inspect(|_| self.reader.sources.forget(*to)).is_some()
+        let gone = [Errno::EINVAL, Errno::ENETUNREACH, Errno::ENODEV].contains(&errno);
+        let Some(pinned) = source.take_if(|_| gone && !to.ip().to_canonical().is_multicast())
+        else {
+            return false;
+        };
+        match pinned.interface {
+            0 => self.reader.sources.forget(*to),
+            _ => *source = Some(SendFrom { interface: 0, ..pinned }),
+        }
+        true
     }
 
     /// Datagrams for a neighbour that does not answer ARP wait in the kernel for seconds, and are
@@ -174,6 +182,10 @@ impl Socket for Udp {
         self.reader.sources.release(now, peer);
     }
 
+    fn tie_source(&mut self, peer: SocketAddr) {
+        self.reader.sources.tie(peer);
+    }
+
     fn faults(&self) -> Faults {
         self.faults.clone()
     }
@@ -183,8 +195,9 @@ impl Socket for Udp {
         self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
     }
 
-    fn set_network(&mut self, now: Time, HostAddresses { interfaces, multicast }: &HostAddresses) {
-        self.reader.sources.keep_to(interfaces);
+    fn set_network(&mut self, now: Time, network: &HostAddresses) {
+        let HostAddresses { interfaces, multicast, is_carrier } = network;
+        self.reader.sources.keep_to(interfaces, *is_carrier);
         self.multicast.groups.set_interfaces(if *multicast { interfaces } else { &[] });
         self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
     }

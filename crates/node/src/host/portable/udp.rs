@@ -144,7 +144,8 @@ impl Socket for Udp {
         self.follow(now);
     }
 
-    fn set_network(&mut self, now: Time, HostAddresses { interfaces, multicast }: &HostAddresses) {
+    fn set_network(&mut self, now: Time, network: &HostAddresses) {
+        let HostAddresses { interfaces, multicast, .. } = network;
         self.groups.set_interfaces(if *multicast { interfaces } else { &[] });
         self.follow(now);
     }

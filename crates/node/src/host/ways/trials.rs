@@ -61,6 +61,9 @@ pub enum Step {
     Send(Way, Transmit),
     /// Let the system choose the source of what the peer's own port sends there.
     ReleaseSource(SocketAddr),
+    /// Have the peer's own port send by the interface at which that address reaches it. A NAT there
+    /// may let in nothing else.
+    TieSource(SocketAddr),
     /// Tell the peer that this silent address answers now.
     Reached(SocketAddr),
     /// Tell the peer of this other address of a silent neighbour, which answers.
@@ -314,6 +317,7 @@ impl Trials {
             ways.extend((!sources.is_empty()).then(|| self.fresh_spare(now, any)));
         }
         if turn >= 2 && sources.len() > 1 {
+            self.steps.push_back(Step::TieSource(to));
             let by_turns = sources.iter().cycle().skip((turn - 2) * MAX_SOURCES % sources.len());
             ways.extend(by_turns.take(MAX_SOURCES).map(|source| self.fresh_spare(now, *source)));
         }

@@ -56,6 +56,7 @@ impl Host {
                             self.replies.push((way, to, reply.bytes));
                         }
                     }
+                    Step::TieSource(_) => {}
                     news => self.news.push(news),
                 }
             }
