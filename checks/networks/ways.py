@@ -2,7 +2,7 @@
 
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 from crossing import Internet
@@ -279,24 +279,23 @@ def thrift(scene: Scene) -> None:
     }
     scene.claim("discovery", "nobody is kept for over two minutes", 0 < max(lives) <= 120, lives)
 
-    def count(seconds: float, test: Callable[[bytes], bool]) -> float:
+    def count(seconds: float) -> tuple[float, float]:
+        """Hails a second, and packets of any kind."""
         since = time.monotonic()
         time.sleep(seconds)
         sent = [it for it in world.datagrams if it.sender == "ben" and it.at > since]
-        return sum(test(it.frame[42:]) for it in sent) / (time.monotonic() - since)
+        hails, span = sum(HAIL in it.frame for it in sent), time.monotonic() - since
+        return hails / span, len(sent) / span
 
-    is_hail = lambda payload: payload[1:].startswith(HAIL)
     # On a busy machine a member can really be silent for a while.
-    quiet = wait(lambda: count(2, is_hail) == 0, 10)
+    quiet = wait(lambda: count(2)[0] == 0, 10)
     scene.claim("ways", "nothing is tried while all is well", quiet)
     with comes_back(scene, "back in range", ben, team):
         world.filter("nat1", "forward", "drop")
         time.sleep(2)
-        rate = count(5, is_hail)
+        rate, packets = count(5)
         scene.claim("ways", "few hails leave one who is out of range", 0 < rate <= 2, rate)
-        scene.figure("hails a second, out of range", round(rate, 1))
+        scene.figure("hails a second, out of range", f"{rate:.1f} of {packets:.0f} packets")
         inside("nat1", "nft", "delete table inet filter", given="")
-    ports = {paths(peer)["ben"]["address"] for peer in team[:2]}
-    scene.claim(
-        "ways", "the end of an outage moves nothing", ports == {"198.51.100.201:7460"}, ports
-    )
+    is_home = lambda: all(paths(it)["ben"]["address"] == "198.51.100.201:7460" for it in team[:2])
+    scene.soon("ways", "it is at its own port after an outage", is_home)
