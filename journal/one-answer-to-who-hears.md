@@ -53,7 +53,10 @@ A gateway that stalled while talk waited for its radio was taken to have lost it
 
 - At first each branch's question had to be answered in that branch. After a closing the old one asks a dead life, so a message that was heard whole failed with 12. A receipt from either branch now does.
 - A message that resumed within a second went on in the same recap, for which a listener who had restarted could not vouch. It now begins a new one.
+- After a restart, those whom the view listed as dropped were lost *just now*, and had no callsign. A tester (a model) found that. No time is now given that was not seen, and the callsign comes from the call's record.
+- The button first said *Nobody hears you* before any sound had gone out. Whoever let go at once had then said nothing, and nobody was told of missed talk.
 - The tile first said *3 on the air, 2 lost* in one line, and a tablet cut off the part that mattered. The trouble now takes the last speaker's line.
 - A message first went back to the last receipt for every listener. That also covered talk which a dead gateway had yet to air, and changed an exit status that a test demands. It now goes back only for listeners with no known loss.
 
-**Not done.** A handset whose phone is out of range is shown as not listening, and not as lost: its laptop says the same of a muted channel. For the first second of an outage, the live count still includes the listener. Only a receipt at the start of every talk could change that, when the air is needed most.
+**Not done.** Whoever a move leaves off both lists counts as lost. So a device that was away while somebody hung up and the call closed shows that person as lost, until it is cleared: it cannot tell them from somebody left behind.
+A handset whose phone is out of range is shown as not listening, and not as lost: its laptop says the same of a muted channel. For the first second of an outage, the live count still includes the listener. Only a receipt at the start of every talk could change that, when the air is needed most.

@@ -212,7 +212,7 @@ fn a_member_whom_only_others_reach_is_named_though_it_cannot_complain() {
 fn status_names_the_lost_by_callsign_until_they_are_cleared() {
     let [ann, bob, cy] =
         enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Cy", "C1", "MED")]);
-    let (_anns, address) = ann.up(&[]);
+    let (anns, address) = ann.up(&[]);
     let [_bobs, cys] = [&bob, &cy].map(|it| it.up(&["--via", &address]).0);
     until(&ann, |call| call["verified"].as_array().is_some_and(|it| it.len() == 3));
     ann.run(&["roll-call", "--clear"]).fails(3, "not_possible");
@@ -221,6 +221,12 @@ fn status_names_the_lost_by_callsign_until_they_are_cleared() {
     let status = ann.words(&["status"]);
     let lines = ["Lost on MED, just now: Cy (C1).", "2 in the call. 1 lost.", " (C1).\n"];
     assert!(lines.iter().all(|it| status.contains(it)), "{status}");
+    // A restart keeps who it is, and claims no time for the loss.
+    drop(anns);
+    let _anns = ann.up(&[]);
+    until(&ann, |call| call["phase"] == "live" && call["hearing"]["lost"][0]["listed"] == false);
+    let status = ann.words(&["status"]);
+    assert!(status.contains("Lost on MED: Cy (C1)."), "{status}");
     assert_eq!(ann.run(&["roll-call", "--clear"]).exit(), 0);
     assert!(!ann.words(&["status"]).to_lowercase().contains("lost"));
 }

@@ -55,7 +55,9 @@ test("a press of which a second is lost was heard in part", async (t) => {
   await sleep(2000);
   await page.mouse.up();
   await sees(page, "Only part of that was heard");
-  await sees(await ben.page(), "You were out of touch for some or all of it");
+  const bens = await ben.page();
+  await sees(bens, "You were out of touch for some or all of it");
+  await sees(bens, "Hold to talk");
 });
 
 test("a frozen call that was left behind casts no doubt on later presses", async (t) => {
@@ -116,6 +118,7 @@ test("a tile is amber while somebody is lost, until they return or are cleared",
       .waitFor();
   };
   await tile("4 on the air", "good");
+  await button(page, "Di (D-4)").waitFor();
   di.child?.kill("SIGSTOP");
   await tile("3 on the air 1 lost", "doubtful");
   await sees(page, /Lost on MED-1, just now/);

@@ -93,8 +93,8 @@ pub struct Lost<Who = Somebody> {
     pub who: Who,
     /// Whether it still has a seat.
     pub listed: bool,
-    /// For how long this device has missed it.
-    pub seconds: u64,
+    /// How long ago it was lost, unless that was before this run had met it.
+    pub seconds: Option<u64>,
     /// The same for those who were at one site, unless that is this device's.
     pub site: Option<String>,
 }

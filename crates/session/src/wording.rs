@@ -339,16 +339,22 @@ pub fn all_lost<'a>(
         minutes @ ..120 => format!("{minutes} min ago"),
         minutes => format!("{} h ago", minutes / 60),
     };
-    let carriers = carriers.iter().map(|it| it.seconds).min().map(|seconds| {
+    let carriers = (!carriers.is_empty()).then(|| {
         let ids = Vec::from_iter(carriers.iter().map(|it| it.address.to_string()));
         let detail = format!("No answer from {}. Other sites may be out of reach.", list(&ids));
-        LostLine { headline: format!("A carrier is lost, {}", when(seconds)), detail, ids }
+        LostLine { headline: "A carrier is lost".into(), detail, ids }
     });
     let line = |Loss { site, people, calls, seconds }| {
         let what = if site.is_some() { "A site is lost" } else { "Lost" };
         let calls = list(&Vec::from_iter(calls.iter().map(|it| it.to_string())));
+        let when = match seconds.iter().flatten().min().map(|it| when(*it)) {
+            Some(last) if seconds.iter().all(|it| it.map(when).as_ref() == Some(&last)) => {
+                format!(", {last}")
+            }
+            last => last.map(|it| format!(", the latest {it}")).unwrap_or_default(),
+        };
         LostLine {
-            headline: format!("{what} on {calls}, {}", when(seconds)),
+            headline: format!("{what} on {calls}{when}"),
             detail: list(&Vec::from_iter(people.iter().map(|it| it.subject.clone()))) + ".",
             ids: people.iter().map(|it| it.device.clone()).collect(),
         }

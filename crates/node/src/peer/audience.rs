@@ -149,7 +149,9 @@ impl Peer {
         };
         let seats = membership.view().into_iter().flat_map(|view| &view.seats);
         let sites = seats.filter_map(|seat| Some((seat.device, links.site_of(&seat.incarnation)?)));
-        sites.filter(|(_, site)| Some(*site) != links.site()).collect()
+        // A drawn label follows multicast, and so can differ within one network.
+        let is_drawn = |site: Site| Site::drawn(site.0) == site;
+        sites.filter(|(_, site)| Some(*site) != links.site() && !is_drawn(*site)).collect()
     }
 
     /// What was spoken in `call` in the last few seconds, and who has given a receipt for it.

@@ -35,6 +35,8 @@ pub struct Missing {
 
 struct Absence {
     since: Time,
+    /// Whether it was present until then.
+    is_dated: bool,
     site: Option<Site>,
     is_cleared: bool,
 }
@@ -46,8 +48,8 @@ pub struct Loss<'a> {
     pub people: Vec<&'a Somebody>,
     /// The names of their calls.
     pub calls: Vec<&'a str>,
-    /// Since the latest of them was lost.
-    pub seconds: u64,
+    /// How long ago each was lost, where that is known.
+    pub seconds: Vec<Option<u64>>,
 }
 
 impl Missing {
@@ -56,10 +58,11 @@ impl Missing {
         let left_behind = self.sites.keys().filter(|it| !look.contains_key(it));
         let left_behind = Vec::from_iter(left_behind.map(|it| (*it, Whereabouts::Silent)));
         for (device, whereabouts) in look.iter().map(|it| (*it.0, *it.1)).chain(left_behind) {
-            let site = self.sites.remove(&device).flatten();
+            let before = self.sites.remove(&device);
             match whereabouts {
                 Whereabouts::Silent => {
-                    let absence = Absence { since: now, site, is_cleared: false };
+                    let (is_dated, site) = (before.is_some(), before.flatten());
+                    let absence = Absence { since: now, is_dated, site, is_cleared: false };
                     self.absent.entry(device).or_insert(absence);
                     continue;
                 }
@@ -84,7 +87,7 @@ impl Missing {
         let line = |(device, it): (&DeviceId, &Absence)| Lost {
             who: *device,
             listed: is_listed(device),
-            seconds: (now - it.since).as_secs(),
+            seconds: it.is_dated.then(|| (now - it.since).as_secs()),
             site: it.site.map(|Site([high, low])| format!("{high:02x}{low:02x}")),
         };
         lost.map(line).collect()
@@ -116,9 +119,9 @@ pub fn losses<'a>(calls: impl Iterator<Item = (&'a str, &'a [Lost])>) -> Vec<Los
     let mut losses = BTreeMap::new();
     for (call, Lost { who, seconds, .. }) in all {
         let site = Some(sites[who.device.as_str()]).filter(|site| counts[site] > 1).flatten();
-        let new = || Loss { site, people: Vec::new(), calls: Vec::new(), seconds: *seconds };
+        let new = || Loss { site, people: Vec::new(), calls: Vec::new(), seconds: Vec::new() };
         let loss = losses.entry((site.is_none(), site)).or_insert_with(new);
-        loss.seconds = loss.seconds.min(*seconds);
+        loss.seconds.push(*seconds);
         loss.people.extend(loss.people.iter().all(|it| it.device != who.device).then_some(who));
         loss.calls.extend((!loss.calls.contains(&call)).then_some(call));
     }

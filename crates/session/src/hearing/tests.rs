@@ -28,7 +28,7 @@ fn somebody(name: impl ToString) -> Somebody {
 }
 
 fn lost(name: &str, site: Option<&str>) -> Lost {
-    Lost { who: somebody(name), listed: false, seconds: 5, site: site.map(Into::into) }
+    Lost { who: somebody(name), listed: false, seconds: Some(5), site: site.map(Into::into) }
 }
 
 fn hearing(standing: Standing, voice: Voice, whys: &[Option<Why>]) -> Hearing {

@@ -200,13 +200,15 @@ pub fn button<Who>(is_live: bool, calls: &[(String, Option<&Hearing<Who>>)]) -> 
     };
     if is_live {
         let counts = Option::<Vec<_>>::from_iter(hearings().map(Hearing::heard_by));
+        let waiting = (Mood::Doubtful, "Waiting for sound".into());
         return match (names(&|it| !it.can_be_heard()), counts) {
             _ if is_one && hearings().any(|it| it.voice == Voice::Held) => {
                 (Mood::Bad, "Not heard. Wait for room".into())
             }
+            _ if hearings().all(|it| it.voice == Voice::Starting) => waiting,
             (Some(_), _) if is_one => (Mood::Bad, "Nobody hears you".into()),
             (Some(names), _) => (Mood::Bad, format!("Not heard on {names}")),
-            (None, None) => (Mood::Doubtful, "Waiting for sound".into()),
+            (None, None) => waiting,
             (None, Some(counts)) => {
                 let (by, of) = counts.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
                 (Mood::Good, format!("Heard {on_each}by {by} of {of}{lost}"))

@@ -41,22 +41,33 @@ struct Person {
     contact: Option<(Time, i64)>,
 }
 
+impl Person {
+    fn new(name: &Name) -> Self {
+        let (callsign, is_guest, is_in_touch, lost_at, is_present, contact) = Default::default();
+        Self { name: name.clone(), callsign, is_guest, is_in_touch, lost_at, is_present, contact }
+    }
+}
+
 impl People {
     pub fn follow(&mut self, cx: &Context, status: &CallStatus) {
         self.is_enrolled = cx.peer.card().is_some();
         let view = status.view.as_ref().filter(|view| self.view.as_ref() != Some(view));
         for seat in view.iter().flat_map(|view| &view.seats) {
-            let (name, is_in_touch) = (seat.name.clone(), false);
-            let new = Person {
-                name,
-                callsign: None,
-                is_guest: false,
-                is_in_touch,
-                lost_at: None,
-                is_present: false,
-                contact: None,
-            };
-            self.known.entry(seat.device).or_insert(new).name.clone_from(&seat.name);
+            let person = self.known.entry(seat.device).or_insert_with(|| Person::new(&seat.name));
+            person.name.clone_from(&seat.name);
+        }
+        // The records of its branches have the callsigns of those who were lost before this run.
+        let branches = cx.peer.newest_views().map(|it| it.call());
+        let branches = Vec::from_iter(branches.filter(|it| it.origin() == status.call.origin()));
+        let seated = view.iter().flat_map(|view| &view.seats).map(|it| (&it.device, &it.name));
+        let dropped = view.iter().flat_map(|view| &view.absent).filter(|it| it.dropped);
+        for (device, name) in seated.chain(dropped.map(|it| (&it.device, &it.name))) {
+            if self.known.get(device).is_none_or(|it| it.callsign.is_none())
+                && let Some(callsign) = branches.iter().find_map(|it| cx.peer.callsign(*it, device))
+            {
+                let person = self.known.entry(*device).or_insert_with(|| Person::new(name));
+                person.callsign = Some(callsign.clone());
+            }
         }
         self.view = view.cloned().or(self.view.take());
         self.since = self.since.or(view.map(|_| cx.now));
