@@ -29,12 +29,13 @@ Gone are the path from reports, `covered_by`, the naming of authors in the sessi
 | Fault | Cause | Fix |
 | --- | --- | --- |
 | An export can be cut, or a part replaced | Only a count vouched for it | A seal by the device's key. Its holder can still leave things out: it could as well have stopped logging, so no design can tell from one log |
-| A gap is marked though nobody came or went | Of 7 gaps in twelve recorded rounds of 0.7.0, the one that was traced was a jump over a single view that had changed no seat | The reader compares the seats on both sides, with the views that gave them, and the newest absentee |
+| A gap is marked though nobody came or went | Of 7 gaps in twelve recorded rounds of 0.7.0, one was a jump over a single view that had changed no seat | The reader compares the seats on both sides, with the views that gave them, and the newest absentee |
 | A leaver lacks the steps of its absence | It stayed for them only in a call of up to 12 | That limit is for all asking at once. A leaver asks alone, so only the links count |
 | A power cut takes the last changes | The log is synced up to 3 s after the record | At the start it takes the steps that its newest file lacks from the record |
 | A copy of a running log reads as cut | It takes the note of the end later than the file | The file's header has the length too |
 | An old log's first file goes unseen | It passed for a turnover | No release turned over before 16 files |
 | An alert is announced twice, or never, around a crash | It must not wait for a disk, so exactly once cannot be had | At least once. What was saved and not logged is announced at the start, and `again` marks whatever is older than the process |
+| After an old disk, the form moved a right clock by 43 s. A tester (a model) found it, in 0.7.0 too | A view that seated the device counted as just made, though it had seated a forgotten life | Only this life's seat counts |
 | Two calls of one name are one net | The form went by names | It goes by origins, and tags those that look alike |
 
 Left as they are:
@@ -44,6 +45,7 @@ Left as they are:
 - **The oldest files, and texts beyond 16 MB,** go because a full disk takes a device's vote. The log says so.
 - **An old release's last file,** if it was lost before the upgrade, left no trace of itself.
 - **A leaver on a radio or a thin link** does not fetch its steps, since those would take the room of the others' voices. Nor does a device whose call moves first: nobody serves a call that is over. The log marks both.
+  Two of the seven gaps were jumps over just one view. Never jumping so short would close those, but changes the timing of every return, and was not tried.
 
 ## Memory at a turnover
 

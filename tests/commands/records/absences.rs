@@ -1,5 +1,7 @@
 //! What a log has of the time for which its device was away.
 
+use std::process::Command;
+
 use nix::sys::signal::Signal;
 
 use crate::support::{Device, Process, call_of, eventually};
@@ -110,4 +112,19 @@ fn one_who_hung_up_before_a_blackout_has_a_gap_marked_and_no_second_expulsion() 
     let log = cat.words(&["log"]);
     assert!(log.contains(GAP) && !log.contains("Xen was expelled"), "{log}");
     assert!(ann.words(&["log"]).contains("Xen was expelled"));
+}
+
+#[test]
+fn the_return_of_a_life_that_an_old_disk_has_forgotten_is_not_dated_as_if_it_were_now() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let ([_anns, _bobs, cats], cat) = (call_of(&devices), &devices[2]);
+    let (home, backup) = (&cat.home, cat.home.with_file_name("backup"));
+    let comes_back = || cat.start(&["join"]).phase("live");
+    drop(cats);
+    assert!(Command::new("cp").arg("-a").args([home, &backup]).status().unwrap().success());
+    comes_back();
+    std::fs::remove_dir_all(home).and_then(|()| std::fs::rename(&backup, home)).unwrap();
+    let _cats = cat.start(&["join"]);
+    comes_to_have(cat, "Cat came back", 2);
+    assert_eq!(cat.words(&["log"]).matches("(earlier) Cat came back").count(), 1);
 }

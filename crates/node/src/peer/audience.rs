@@ -73,6 +73,12 @@ impl Peer {
         listeners
     }
 
+    /// Whether `view` is the one that gives this life of the device its seat, and so has only just been made.
+    pub fn is_seated_by(&self, view: &crate::View) -> bool {
+        let me = self.calls.branch(view.call()).map(|it| (self.device(), it.links.incarnation()));
+        me.and_then(|me| view.seat_of(me)).is_some_and(|seat| seat.since == view.number)
+    }
+
     /// The incarnation of the speaker's newest seat in any branch of the call. This device knows its
     /// own sooner, since it is on the air before that seat is chosen.
     pub fn voice_of(&self, call: CallId, speaker: &DeviceId) -> Option<Incarnation> {

@@ -131,8 +131,7 @@ impl LogKeeper {
                         || *kind == Paper::Notice && view.barred.contains(device)
                 });
                 let time = Moment::ago(passage.age);
-                let seats_us = view.seat(&peer.device()).is_some_and(|it| it.since == view.number);
-                let late = !seats_us
+                let late = !peer.is_seated_by(view)
                     && (!self.live.contains(&call) || self.has_slept(muster_node::now(), SLEEP));
                 let told = self.note(time, call, LogNews::View { passage: passage.clone(), late });
                 self.known.extend(told.then_some(call));
