@@ -5,7 +5,9 @@ use muster_node::Opening::{Alone, WithCompany};
 use muster_node::Refusal::CutOff;
 use muster_node::{Event, Peer, Phase, Trace, WIRE_VERSION};
 
-use crate::{MED, follow, for_seeds, gather, open, site};
+use crate::{MED, follow, for_seeds, gather, open, refusal, site};
+
+const ANSWER: u8 = WIRE_VERSION << 4 | 3;
 
 /// Whether each of the first `people` is live in a call that lists them all, and all hear each other.
 fn are_together(site: &mut Incident, people: usize) -> bool {
@@ -139,7 +141,6 @@ fn a_call_of_one_that_is_giving_way_is_not_taken_for_a_frozen_one() {
 /// Its two branches answer by turns, and each seed lets another of those answers through to peer 4.
 #[test]
 fn a_member_who_is_following_an_offer_is_no_company_to_open_a_call_with() {
-    const ANSWER: u8 = WIRE_VERSION << 4 | 3;
     for_seeds(0..24, |seed| {
         let mut site = site(5, seed);
         gather(&mut site, "0-3");
@@ -156,4 +157,30 @@ fn a_member_who_is_following_an_offer_is_no_company_to_open_a_call_with() {
         });
         assert!(!site.join_channel("4", MED, WithCompany).advance(3_000).speaks(4));
     });
+}
+
+/// Peer 0 holds a frozen call, and peers 3 and 4 come. Its knocks get through to them, and its answers do not.
+fn beside_a_knocker(seed: u64) -> Incident {
+    let mut site = site(5, seed);
+    gather(&mut site, "0-2");
+    site.make("1,2", "kill").advance(5_000);
+    site.drop_datagrams(|from, _, bytes| (from, bytes[0]) == (0, ANSWER));
+    site.join_channel("3,4", MED, WithCompany).advance(6_000);
+    site
+}
+
+#[test]
+fn no_call_opens_while_somebody_who_has_knocked_from_one_has_yet_to_answer() {
+    for_seeds(0..8, |seed| {
+        let mut site = beside_a_knocker(seed);
+        site.drop_nothing().advance(5_000);
+        assert_eq!([3, 4].map(|it| refusal(&mut site, it)), [Some(CutOff); 2]);
+        assert!(!site.speaks(3) && !site.speaks(4));
+    });
+}
+
+#[test]
+fn one_does_once_that_knocker_has_gone_or_a_person_asks() {
+    beside_a_knocker(1).make("0", "kill").becomes_call_of("3,4", 7_000);
+    beside_a_knocker(1).join_channel("3", MED, Alone).becomes_call_of("3,4", 3_000);
 }

@@ -117,7 +117,12 @@ impl Membership {
                     }
                 }
             }
-            let enquiry = wire::encode::<Enquiry>(&(None, self.answers_as()));
+            // To name a call is to hold up the channel's opening, and a leaver would not answer for it.
+            let is_on_channel = self.view().is_some_and(|it| it.charter.channel.is_some());
+            let enquiry = match is_on_channel && !self.intent.wants_in() {
+                true => Self::enquiry(),
+                false => wire::encode::<Enquiry>(&(None, self.answers_as())),
+            };
             let request = wire::encode(&self.petition.application().filter(|_| !asked.is_empty()));
             let (own, shared) = (self.call, self.family());
             self.finder.lookout.knock(now, net, field, |to| match asked.contains(&to) {
