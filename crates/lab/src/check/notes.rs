@@ -84,13 +84,13 @@ impl<'a> Post<'a> {
     }
 
     /// The newest view of `call` that the peer had when it made this `memo`. A call that has ended has
-    /// none, until its person is shown a view of it again: it may have been held for its vote.
+    /// none, until its person is shown it again: it may have been held for its vote.
     fn newest(&self, who: CastIndex, memo: &Memoed, call: CallId) -> Option<&'a Commit> {
         let notes = self.case.cast[who].notes[..memo.notes_before].iter().rev();
         let notes = notes.take_while(|it| it.life == memo.life).filter(|it| it.call == call);
         let mut is_shown = false;
         let mut notes = notes.take_while(|it| {
-            is_shown |= matches!(it.note, Note::Saved(_));
+            is_shown |= matches!(it.note, Note::Saved(_) | Note::Live(_));
             it.note != Note::Ended || is_shown
         });
         notes.find_map(|noted| match noted.note {

@@ -23,6 +23,7 @@ found! {
     lab_tickets_of_a_vanished_call;
     lab_all_moved_since_a_closing;
     lab_bar_of_another_line;
+    lab_resends_on_its_way_back;
 }
 
 /// It takes a minute, so it has one seed. Its radio is too full for `time` and `progress`.

@@ -380,3 +380,12 @@ fn a_slow_disk_excuses_no_early_text_until_it_has_hung() {
     let early = forged_in(&slow, 2, |it| Vec::from_iter(Some(it).filter(|it| *it != Memo::Synced)));
     shows(early, Promise::Disk, "showed peer 0's text");
 }
+
+#[test]
+fn only_its_authors_act_gives_a_text_to_a_newcomer_of_a_call_that_is_shown_again() {
+    let played = run(include_str!("../../../tests/found/lab_resends_on_its_way_back.toml"));
+    assert_eq!(forged_in(&played, 0, |memo| vec![memo]).exit_status(), 0);
+    let is_kept = |it: &Memo| !matches!(it, Memo::Resent(_));
+    let unasked = forged_in(&played, 0, |memo| Vec::from_iter(Some(memo).filter(is_kept)));
+    assert!(unasked.broke(Promise::Secrecy) && unasked.broke(Promise::Integrity), "{unasked}");
+}
