@@ -41,6 +41,10 @@ impl Director {
             PowerLoss => self.kill(peer, true),
             Snapshot => {
                 self.cast.peers[peer].snapshot_at = Some(self.now);
+                for call in self.cast.peers[peer].calls.clone() {
+                    let member = self.cast.member(call, peer);
+                    member.snapshot_knew = member.knew.clone();
+                }
                 self.log.snapshots.push((self.now, peer));
                 self.note(Deed::Other);
                 self.command(Directive::Snapshot(peer));
@@ -222,11 +226,12 @@ impl Director {
             self.command(Directive::Kill(peer));
             self.died(peer);
         }
-        // An old disk has only the addresses of its day.
+        // An old disk has only the members and addresses of its day.
         if let Some(at) = self.cast.peers[peer].snapshot_at.filter(|_| disk == DiskState::Old) {
             for call in self.cast.peers[peer].calls.clone() {
                 let member = self.cast.member(call, peer);
                 member.lost_at = member.lost_at.min(at);
+                member.knew = member.snapshot_knew.clone();
             }
         }
         self.start(peer, disk);

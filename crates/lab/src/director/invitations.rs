@@ -284,4 +284,23 @@ mod tests {
         assert!(has_lost_the_way(&[0, 1, 2]));
         assert!(![&[][..], &[0, 1], &[1, 2]].into_iter().any(has_lost_the_way));
     }
+
+    /// Peer 1 is mute, as by a fault of the product, which no ticket may hide.
+    #[test]
+    fn so_is_one_on_an_old_disk_while_any_address_on_that_disk_works() {
+        let is_handed_a_ticket = |movers: &str| {
+            let mut call = crate::sim::Incident::with_members(2);
+            call.make("0-1", "snapshot").make("2-4", "join").advance(1_000);
+            call.drop_datagrams(|from, _, _| from == 1);
+            call.make(movers, "move").restart(movers, "old").advance(8_000);
+            call.is_handed_a_ticket(1)
+        };
+        assert!(is_handed_a_ticket("0-1") && !is_handed_a_ticket("1"));
+    }
+
+    impl Director {
+        pub(crate) fn has_handed_a_ticket(&self, peer: PeerIndex) -> bool {
+            self.cast.calls[0].members[&peer].asking.is_some_and(|it| it.handed)
+        }
+    }
 }

@@ -142,6 +142,12 @@ impl Incident {
         self.sim.director.leader(0)
     }
 
+    /// Whether the lab's people have given a ticket to `peer`, which is still out.
+    #[cfg(test)]
+    pub(crate) fn is_handed_a_ticket(&self, peer: PeerIndex) -> bool {
+        self.sim.director.has_handed_a_ticket(peer)
+    }
+
     /// A peer's device.
     pub fn device(&mut self, peer: PeerIndex) -> DeviceId {
         let card = self.sim.hosts[peer].card.as_ref();

@@ -24,6 +24,7 @@ found! {
     lab_all_moved_since_a_closing;
     lab_bar_of_another_line;
     lab_resends_on_its_way_back;
+    lab_moved_with_old_disks;
 }
 
 /// It takes a minute, so it has one seed. Its radio is too full for `time` and `progress`.
