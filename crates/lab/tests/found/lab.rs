@@ -25,6 +25,7 @@ found! {
     lab_bar_of_another_line;
     lab_resends_on_its_way_back;
     lab_moved_with_old_disks;
+    lab_old_disk_lists_it_alone;
 }
 
 /// It takes a minute, so it has one seed. Its radio is too full for `time` and `progress`.

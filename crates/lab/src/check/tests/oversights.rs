@@ -1,10 +1,10 @@
 //! Faults that leave no gap in a call that goes on, or that an exception could hide.
 
-use muster_node::{Event, ViewNumber};
+use muster_node::{Ending, Event, Trace, ViewNumber};
 
 use super::promises::{assert_breaks, split};
 use super::story::{CALL, Change, Story, change};
-use crate::record::{Deed, LinkSetting};
+use crate::record::{Deed, DiskState, LinkSetting};
 use crate::report::Promise;
 
 fn warned(event: Event, deed: Deed) -> Story {
@@ -94,4 +94,19 @@ fn damage_to_where_a_frames_count_began_breaks_integrity() {
     frame.payload[0] ^= 1;
     story.act(1500, 1, muster_node::Action::Play(CALL, story.log.devices[0], frame));
     assert_breaks(story, Promise::Integrity, "not what a member said");
+}
+
+/// Peer 0 hangs up, restarts on an old disk, and forgets the call. Peer 2 then waits for a seat in vain.
+#[test]
+fn a_leaver_that_forgets_the_call_is_excused_its_vote_only_if_its_disk_listed_it_alone() {
+    let is_owed_a_seat = |number: usize| {
+        let mut story = Story::new(2, 16_000);
+        story.deed(1500, Deed::Leave(0, 0));
+        story.deed(1500, Deed::Restart(0, DiskState::Old));
+        story.trace(1500, 0, Trace::Restored(story.views[number - 1].clone()));
+        story.act(1501, 0, muster_node::Action::Event(CALL, Event::Ended(Ending::Left)));
+        story.deed(2000, Deed::Join(2, 0));
+        story.check().violations.iter().any(|it| it.detail.contains("peer 2's join"))
+    };
+    assert!(is_owed_a_seat(2) && !is_owed_a_seat(1));
 }

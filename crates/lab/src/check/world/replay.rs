@@ -307,10 +307,12 @@ impl<'a> Builder<'a> {
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
         // A restart took all that it knew of the call, and its person has no wish to be told.
         let notes = self.cast[who].notes_until(self.at).iter().rev();
-        let knows =
-            notes.take_while(|noted| noted.life == life).any(|noted| noted.call == view.call);
-        // A lone member that has restarted and hung up just ends the call.
-        let alone = view.view.seats.len() == 1;
+        let mut notes = notes.take_while(|it| it.life == life).filter(|it| it.call == view.call);
+        let knows = notes.clone().next().is_some();
+        // A lone member that has restarted and hung up just ends the call. So has one whose disk said that it was.
+        let last_known = notes.find_map(|noted| noted.note.committed()).filter(|_| ended.is_some());
+        let last_known = last_known.and_then(|id| self.chain.get(view.call, id.number));
+        let alone = last_known.into_iter().chain([view]).any(|it| it.view.seats.len() == 1);
         let absent = life > seat.life && !self.now.peers[who].wanted && (alone || !knows);
         (!released && !absent).then_some(standing)
     }
