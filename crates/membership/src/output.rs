@@ -408,7 +408,7 @@ pub enum Trace {
     Incarnation(muster_base::Incarnation),
     /// This peer asks for a silent seat in that relative, for a merge.
     Scouts(CallId),
-    /// As a scout, whose questions make no events, this peer says yes to expelling that device.
+    /// In a branch that is not its person's, where questions make no events, this peer says yes to expelling that device.
     Agrees(DeviceId),
     /// A rare path ran.
     Rare(&'static str),

@@ -6,7 +6,7 @@ use muster_node::{CallId, DeviceId};
 
 use super::chain::Commit;
 use super::findings::Findings;
-use super::witness::CastIndex;
+use super::witness::{CLOCK_ERROR, CastIndex, Noted};
 use super::world::Period;
 use super::{Case, MS, Micros};
 use crate::record::Deed;
@@ -97,16 +97,26 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
 
 /// Whether a step asked for the expulsion, and a majority of the deciding view had said yes.
 pub fn was_voted_out(case: &Case, before: &Commit, subject: CastIndex, by: Micros) -> bool {
-    let Case { cast, .. } = case;
+    let Case { cast, chain, .. } = case;
     let asked = cast[subject]
         .part
         .deeds
         .iter()
         .any(|(at, deed)| *at <= by + STEP_SLACK && deed.accuses_in(cast.call));
-    let yes = Note::Agreed(cast[subject].device);
+    let device = cast[subject].device;
+    let is_cause = |noted: &Noted| {
+        let view = noted.note.committed().and_then(|id| chain.get(noted.call, id.number));
+        [Note::Warned(device), Note::Condemned(device, true)].contains(&noted.note)
+            || view.is_some_and(|it| it.view.barred.contains(&device))
+    };
     let agreed = |&&who: &&CastIndex| {
         let notes = cast[who].notes_until(by + STEP_SLACK);
-        who != subject && notes.iter().any(|noted| noted.note == yes)
+        // Where no person is asked, only a bar or a notice that the device knows of can speak for them.
+        let has_cause = |at: Micros| cast[who].notes_until(at + CLOCK_ERROR).iter().any(is_cause);
+        let is_yes = |it: &Noted| {
+            it.note == Note::Agreed(device) || it.note == Note::Seconded(device) && has_cause(it.at)
+        };
+        who != subject && notes.iter().any(is_yes)
     };
     asked && 2 * before.seats.keys().filter(agreed).count() > before.view.seats.len()
 }

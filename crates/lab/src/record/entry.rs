@@ -112,6 +112,8 @@ pub(crate) enum Note {
     Condemned(DeviceId, bool),
     /// The peer has been given the notice about this device, by its person or a member.
     Warned(DeviceId),
+    /// The peer has said yes to expelling this device, in a branch where its person is not asked.
+    Seconded(DeviceId),
 }
 
 /// What a person does to get into a call.

@@ -144,7 +144,7 @@ impl Membership {
             return Err(CommandError::Revoked);
         }
         let signature = question.answer(self.call, yes, &self.who.identity);
-        if yes && question.motion == Motion::Expel && self.tried_from.is_some() {
+        if yes && question.motion == Motion::Expel && self.finder.is_idle {
             self.trace(Trace::Agrees(question.subject));
         }
         self.polls.answer(id, self.me.0, (yes, signature));

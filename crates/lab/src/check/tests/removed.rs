@@ -1,6 +1,6 @@
 //! What the removed played.
 
-use muster_node::{Action, Event, Motion, Poll, PollId, Trace};
+use muster_node::{Action, Event, Kept, Motion, Poll, PollId, Trace};
 
 use super::promises::{assert_breaks, assert_holds};
 use super::story::{CALL, Change, Story, change, ms};
@@ -153,4 +153,28 @@ fn a_speaker_with_no_seat_goes_back_behind_no_view_that_it_sat_in() {
         story.check().violations.iter().any(|it| it.detail.contains("gone back"))
     };
     assert!(goes_back(true) && !goes_back(false));
+}
+
+/// Gives `peer` the notice about peer 2.
+fn warn(story: &mut Story, at: u64, peer: usize) {
+    let mut notice = crate::cards::notice(0, 2);
+    notice.device = story.log.devices[2];
+    story.act(at, peer, Action::Keep(vec![Kept::Notice(notice)]));
+}
+
+#[test]
+fn a_yes_where_no_person_is_asked_counts_only_from_a_device_that_knew_of_a_cause() {
+    let is_a_minoritys = |warned_at: Option<u64>, seconds: bool| {
+        let mut story = Story::new(3, 3000);
+        story.expel(1900, 2, &[0]);
+        warned_at.into_iter().for_each(|at| warn(&mut story, at, 1));
+        if seconds {
+            story.trace(1950, 1, Trace::Agrees(story.log.devices[2]));
+        }
+        story.commit(Change { barred: vec![2], ..change(2000, &[0, 1], &[0, 1]) });
+        story.check().violations.iter().any(|it| it.detail.contains("no majority voted"))
+    };
+    assert!(!is_a_minoritys(Some(1940), true));
+    assert!(is_a_minoritys(None, true) && is_a_minoritys(Some(1960), true));
+    assert!(is_a_minoritys(Some(1940), false));
 }
