@@ -9,7 +9,7 @@ use muster_node::{CallId, DeviceId};
 use super::chain::Commit;
 use super::findings::Findings;
 use super::revoked::known_outcasts;
-use super::witness::{CastIndex, SealedLane};
+use super::witness::{CastIndex, Noted, SealedLane};
 use super::{Case, Micros};
 use crate::record::entry::{DELAY_UNIT_US, Note};
 use crate::report::Promise;
@@ -25,6 +25,8 @@ struct Seal<'a> {
     seated_in: Option<&'a Commit>,
     /// The last such view that it did not just catch up through.
     sat_in: Option<&'a Commit>,
+    /// What the speaker recorded before the last frame under this key, and after it.
+    notes: (&'a [Noted], &'a [Noted]),
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -33,7 +35,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let mut seats = BTreeMap::new();
         let mut bars = BTreeMap::new();
         let mut seals = Vec::new();
-        for SealedLane { life, call, view, frames, .. } in &witness.lanes {
+        for SealedLane { life, call, view, frames, notes_before, .. } in &witness.lanes {
             let (life, call, under) = (*life, *call, case.chain.get(*call, *view));
             let seats = seats
                 .entry((life, call))
@@ -55,6 +57,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                     under,
                     seated_in,
                     sat_in,
+                    notes: witness.notes.split_at(*notes_before),
                 }));
             }
         }
@@ -86,7 +89,13 @@ fn flaw(
     device: &DeviceId,
     bars: &BTreeMap<DeviceId, Micros>,
 ) -> Option<&'static str> {
-    if bars.get(device).is_some_and(|since| *since <= seal.at) {
+    // Within one instant, only the order of the record shows whether the key was given up before the notice came.
+    let came_later = |since: Micros| {
+        let (before, after) = seal.notes;
+        let is_it = |it: &Noted| it.at == since && it.note == Note::Warned(*device);
+        after.iter().take_while(|it| it.at <= since).any(is_it) && !before.iter().any(is_it)
+    };
+    if bars.get(device).is_some_and(|since| *since <= seal.at && !came_later(*since)) {
         return Some("who knew it to be barred or revoked");
     }
     let omits = |view: &Commit| !view.seats.contains_key(&listener);

@@ -93,6 +93,8 @@ pub struct SealedLane<'a> {
     pub frames: Vec<(u32, Micros)>,
     /// From its first encryption to its last.
     pub used: Range<Micros>,
+    /// How many of [`Witness::notes`] came before its last.
+    pub notes_before: usize,
     /// Whole frames, with their sequence numbers.
     pub samples: Vec<(u32, &'a [u8])>,
     sequence: u32,
@@ -262,6 +264,7 @@ impl<'a> Cast<'a> {
                         counters: Vec::new(),
                         frames: Vec::new(),
                         used: Range { start: NEVER, end: 0 },
+                        notes_before: 0,
                         samples: Vec::new(),
                         sequence: 0,
                     }));
@@ -387,6 +390,7 @@ impl<'a> Witness<'a> {
         let lane = &mut self.lanes[lane];
         lane.counters.push(lane.counters.last().unwrap_or(&0).wrapping_add_signed(counter));
         lane.frames.push((sequence, at));
+        lane.notes_before = self.notes.len();
         (lane.sequence, lane.used) = (sequence, lane.used.start.min(at)..lane.used.end.max(at));
         if let Some((_, used)) = lane.audiences.last_mut() {
             *used = used.start.min(at)..used.end.max(at);

@@ -178,3 +178,29 @@ fn a_yes_where_no_person_is_asked_counts_only_from_a_device_that_knew_of_a_cause
     assert!(is_a_minoritys(None, true) && is_a_minoritys(Some(1960), true));
     assert!(is_a_minoritys(Some(1940), false));
 }
+
+/// Peer 0 wakes, and in one instant learns of the seat of peer 2 and of its revocation.
+#[test]
+fn a_frame_that_is_sealed_in_the_instant_of_a_notice_breaks_secrecy_only_if_it_came_second() {
+    let leaks = |is_warned_first: bool, goes_on: bool| {
+        let mut story = Story::new(3, 3000);
+        let speaker = story.log.devices[0];
+        let sequence = next_sequence(&speaker, ms(2000));
+        story.silent.push(0);
+        story.commit(Change { dropped: vec![2], ..change(1500, &[0, 1], &[0, 1]) });
+        let proof = story.commit(Change { untold: vec![0], ..change(1800, &[1, 0], &[0, 1, 2]) });
+        story.install(2100, 0, &story.last(), Some(proof));
+        if is_warned_first {
+            warn(&mut story, 2100, 0);
+        }
+        story.act(2100, 0, story.seal(0, &story.last(), sequence, sequence));
+        warn(&mut story, 2100, 0);
+        if goes_on {
+            story.act(2100, 0, story.seal(0, &story.last(), sequence + 1, sequence + 1));
+        }
+        let played = story.frame(0, sequence + u32::from(goes_on));
+        story.act(2130, 2, Action::Play(CALL, speaker, played));
+        story.check().violations.iter().any(|it| it.detail.contains("peer 2 played 1 frames"))
+    };
+    assert_eq!([leaks(false, false), leaks(true, false), leaks(false, true)], [false, true, true]);
+}
