@@ -313,7 +313,8 @@ fn a_speaker_that_loses_its_seat_does_not_go_back_to_one_who_was_dropped_before(
 }
 
 #[test]
-fn a_view_that_a_speaker_only_catches_up_through_parts_it_from_nobody() {
+fn nor_if_it_only_catches_up_through_the_view_that_parts_them() {
     let (call, frames) = dropped_in_turn(0, false, true);
-    assert_eq!(call.gap_ms(5..7, &frames), 0);
+    assert_eq!(call.heard(5, 6, &frames), 0);
+    assert!(hears_all(&call, 6, 5, frames));
 }
