@@ -1,6 +1,6 @@
 //! Holds every frame that was played against what its speaker knew when it sealed it: nobody hears a
 //! seated speaker from outside that speaker's newest view, or one who knows them to be barred or revoked, or any
-//! from outside the view whose key it used. One that has lost its seat goes back behind no view that it sat in.
+//! from outside the view whose key it used. One that has lost its seat goes back behind no view that seated it.
 
 use std::collections::BTreeMap;
 
@@ -23,7 +23,7 @@ struct Seal<'a> {
     under: Option<&'a Commit>,
     /// The speaker's newest view of that call, if that seats this incarnation.
     seated_in: Option<&'a Commit>,
-    /// The last such view that it did not just catch up through.
+    /// The last such view before that.
     sat_in: Option<&'a Commit>,
     /// What the speaker recorded before the last frame under this key, and after it.
     notes: (&'a [Noted], &'a [Noted]),
@@ -48,8 +48,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
                     [earliest, latest].map(|at| seats.partition_point(|it| it.0 <= at));
                 let first = (earliest, seats[..from].last().and_then(|(_, view)| *view));
                 let moments = [first].into_iter().chain(seats[from..until].iter().copied());
-                let left = seats[..from].windows(2).rev().filter(|it| it[0].0 < it[1].0);
-                let sat_in = left.filter_map(|it| it[0].1).next();
+                let sat_in = seats[..from].iter().rev().find_map(|(_, view)| *view);
                 seals.extend(moments.map(|(at, seated_in)| Seal {
                     sequence,
                     at,

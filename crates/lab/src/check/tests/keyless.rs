@@ -79,7 +79,8 @@ fn whoever_was_seated_after_a_member_moved_on_still_owes_it_audio() {
 fn a_dropped_speaker_owes_nothing_behind_the_last_view_that_it_sat_in_until_it_is_back() {
     assert!(!is_gap(dropped_in_turn(true), 3, 4, 2060..4560));
     assert!(is_gap(dropped_in_turn(true), 3, 4, 2060..5200));
-    assert!(is_gap(dropped_in_turn(false), 3, 4, 3100..4560));
+    assert!(!is_gap(dropped_in_turn(false), 3, 4, 3100..4560));
+    assert!(is_gap(dropped_in_turn(false), 3, 4, 3100..5200));
 }
 
 /// Peer 2 is dropped and moves to a relative. At 4,000 it has a seat here again, which it never uses.

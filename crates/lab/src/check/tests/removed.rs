@@ -152,7 +152,7 @@ fn a_speaker_with_no_seat_goes_back_behind_no_view_that_it_sat_in() {
         story.act(3600, 4, Action::Play(CALL, speaker, story.frame(3, sequence)));
         story.check().violations.iter().any(|it| it.detail.contains("gone back"))
     };
-    assert!(goes_back(true) && !goes_back(false));
+    assert!(goes_back(true) && goes_back(false));
 }
 
 /// Gives `peer` the notice about peer 2.
