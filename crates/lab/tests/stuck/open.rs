@@ -21,14 +21,13 @@ fn a_signer_who_misses_the_end_of_a_closing_and_hangs_up_freezes_nobody() {
 
 #[test]
 fn one_who_hangs_up_in_a_frozen_call_and_gives_a_ticket_that_leads_nowhere_can_regroup() {
-    muster_known::issue(STUCK, "Regroup is refused", || {
-        let (mut call, _) = call_of(2, 1);
-        call.split(&["0", "1"]).advance(3_000).command(1, Peer::regroup).unwrap();
-        let ticket = call.advance(500).invite(1);
-        call.make("1", "kill").command(0, Peer::leave).unwrap();
-        call.advance(500).join("0", &ticket).advance(5_000);
-        assert!(call.command(0, Peer::regroup).is_ok(), "Regroup is refused");
-    });
+    let (mut call, _) = call_of(2, 1);
+    call.split(&["0", "1"]).advance(3_000).command(1, Peer::regroup).unwrap();
+    let ticket = call.advance(500).invite(1);
+    call.make("1", "kill").command(0, Peer::leave).unwrap();
+    call.advance(500).join("0", &ticket).advance(5_000);
+    assert!(call.command(0, Peer::regroup).is_ok(), "Regroup is refused");
+    call.advance(1_000).heal().restart("1", "intact").within(10_000, |call| call.all_hear("0,1"));
 }
 
 /// Peer 2 is revoked during a blackout, and the first so many of the three have the notice.

@@ -72,7 +72,10 @@ impl Crossing {
 impl Call {
     /// See [`crate::Peer::regroup`].
     pub fn regroup(&mut self, cx: &mut Context, id: CallId) -> Result<CallId, CommandError> {
-        self.follow_or_found(cx, id, Cause::Regroup)
+        match self.follow_or_found(cx, id, Cause::Regroup) {
+            Err(CommandError::NotSeated) => self.regroup_from_held(cx),
+            result => result,
+        }
     }
 
     pub(super) fn follow_or_found(
@@ -83,12 +86,7 @@ impl Call {
     ) -> Result<CallId, CommandError> {
         let own = self.branch_mut(id).filter(|it| it.is_shown()).ok_or(CommandError::NoSuchCall)?;
         match own.lend(|it, net| it.regroup(cx.now, net, cx.addresses))? {
-            Regrouping::Found(successor) => {
-                self.branches.iter_mut().for_each(|it| it.is_forsaken = true);
-                let successor = self.add(cx, *successor);
-                self.retire(cx, id, successor);
-                Ok(successor)
-            }
+            Regrouping::Found(successor) => Ok(self.go_on_in(cx, id, *successor)),
             Regrouping::Return => Ok(id),
             Regrouping::Follow(ticket) => {
                 self.cross(cx, id, &ticket, cause);
