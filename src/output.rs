@@ -40,7 +40,7 @@ impl Printer {
     /// Runs a command. If it fails, this says why, wherever that can still be said.
     pub fn finish(mut self, command: impl FnOnce(&mut Self) -> Result<(), Failure>) -> ExitCode {
         let Err(failure) = command(&mut self) else { return ExitCode::SUCCESS };
-        let status = ExitCode::from(failure.reason as u8);
+        let status = ExitCode::from(failure.reason.status());
         if !self.aside || self.narrator.is_some() {
             let _ = writeln!(io::stderr(), "muster: {}", failure.message);
         }

@@ -14,7 +14,7 @@ pub struct Failure {
     pub message: String,
 }
 
-/// Each value is an exit status. Status 2 is for a command line that cannot be parsed.
+/// Each has an exit status, which is mostly its value. Status 2 is for a command line that cannot be parsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
@@ -58,9 +58,15 @@ pub enum Reason {
     BadLog = 50,
     /// Only ever a reason to wait.
     Stalled = 60,
+    /// Only a new ticket leads in, though none is known to be cancelled.
+    NeedsTicket,
 }
 
 impl Reason {
+    pub fn status(self) -> u8 {
+        (if self == Self::NeedsTicket { Self::Cancelled } else { self }) as u8
+    }
+
     pub fn because(self, message: impl ToString) -> Failure {
         Failure { reason: self, message: message.to_string() }
     }
@@ -76,9 +82,8 @@ impl From<Refusal> for Failure {
             Refusal::CutOff => Reason::CutOff,
             Refusal::Stalled => Reason::Stalled,
             Refusal::Full | Refusal::TooManyBars => Reason::Full,
-            Refusal::Cancelled | Refusal::Unlisted | Refusal::Apart | Refusal::Unproven => {
-                Reason::Cancelled
-            }
+            Refusal::Cancelled => Reason::Cancelled,
+            Refusal::Unlisted | Refusal::Apart | Refusal::Unproven => Reason::NeedsTicket,
             Refusal::Barred => Reason::Barred,
             Refusal::Revoked => Reason::Revoked,
             Refusal::Denied => Reason::Denied,
@@ -151,5 +156,19 @@ impl Failure {
         Reason::Revoked.because(
             "this device's card is revoked, so nobody takes a notice from it: use another device",
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_cancelled_ticket_is_called_so_and_all_that_a_new_one_mends_share_a_status() {
+        for refusal in [Refusal::Cancelled, Refusal::Unlisted, Refusal::Apart, Refusal::Unproven] {
+            let reason = Failure::from(refusal).reason;
+            let expected = (11, refusal == Refusal::Cancelled);
+            assert_eq!((reason.status(), reason == Reason::Cancelled), expected);
+        }
     }
 }
