@@ -366,7 +366,7 @@ fn status_says_that_a_ticket_is_needed_where_only_strangers_are_left_in_the_succ
 
     let address = strangers[0].ask(&["status"])["listen"].as_str().unwrap().to_owned();
     let mut bobs = bob.start(&["join", "--via", &address]);
-    let told = bobs.until("refused", |it| it["reason"] == "cancelled");
+    let told = bobs.until("refused", |it| it["reason"] == "needs_ticket");
     let refusal = eventually(|| {
         Some(bob.ask(&["status"])["calls"][0]["refusal"].clone()).filter(|it| !it.is_null())
     });
