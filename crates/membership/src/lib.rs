@@ -10,6 +10,7 @@ mod audit;
 mod campaign;
 mod changes;
 mod disk;
+mod endorsement;
 mod finder;
 mod group_key;
 mod history;

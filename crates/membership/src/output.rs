@@ -171,8 +171,8 @@ pub enum Refusal {
     /// Nobody answered.
     #[error("nobody in the call answered")]
     Unreachable,
-    /// Nobody within reach is on the air on the channel.
-    #[error("nobody within reach is on the air on this channel")]
+    /// Nobody within reach has shown a call of the channel.
+    #[error("no card holder within reach is on the air on this channel")]
     NoCall,
     /// Those who answered reach no quorum.
     #[error("the call is cut off from its majority, so nobody can join or leave")]

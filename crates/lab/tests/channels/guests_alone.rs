@@ -91,8 +91,35 @@ fn one_tap_opens_it_and_none_is_needed_once_they_have_hung_up() {
 
 #[test]
 fn a_card_holder_finds_guests_whom_it_has_never_met() {
+    for_seeds(0..4, |seed| {
+        let mut site = with_two_guests(seed);
+        hang_up(&mut site, 0).join_channel("3,4", MED, WithCompany).becomes_call_of("1-4", 2_000);
+    });
+}
+
+#[test]
+fn so_it_does_when_they_have_restarted_in_turn() {
     let mut site = with_two_guests(1);
-    hang_up(&mut site, 0).join_channel("3", MED, WithCompany).advance(15_000);
+    let ticket = site.invite(0);
+    hang_up(site.join("5", &ticket).becomes_call_of("0-2,5", 2_000), 0);
+    ["1", "2", "5"].iter().for_each(|guest| _ = site.restart(guest, "intact").advance(4_000));
+    site.join_channel("3", MED, WithCompany).becomes_call_of("1-3,5", 2_000);
+}
+
+#[test]
+fn but_not_on_the_word_of_a_card_that_it_knows_to_be_revoked() {
+    let mut site = with_two_guests(1);
+    let card = hang_up(&mut site, 0).operate(0, |peer, _| peer.card().cloned()).unwrap();
+    let notice = site.authority().revoke(card.credential());
+    site.operate(3, |peer, _| peer.take_notices([notice]));
+    assert!(site.join_channel("3", MED, WithCompany).advance(10_000).are_apart("1,2", "3"));
+}
+
+#[test]
+fn it_finds_guests_who_have_had_a_blackout_by_themselves() {
+    let mut site = with_two_guests(1);
+    hang_up(&mut site, 0).restart("1,2", "intact").advance(5_000);
+    site.join_channel("3", MED, WithCompany).advance(15_000);
     muster_known::issue("Guests alone are not found", "is apart", || {
         assert!(site.hears(1, 3), "it is apart from them");
     });

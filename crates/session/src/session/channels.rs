@@ -45,7 +45,7 @@ impl ShownCall {
         failure.message = match (refusal, channel) {
             _ if !self.is_open() || self.rung => return failure,
             (Refusal::NoCall, Some(channel)) => format!(
-                "nobody within reach is on {channel}. Its call opens when somebody else joins. To \
+                "no card holder within reach is on {channel}. Its call opens when another joins. To \
                  open it now: `muster join {channel} --open`. If others are on it already, give \
                  one's address with --via"
             ),

@@ -1,14 +1,17 @@
 //! A channel's call in which only guests answer. They have no pass, and a former guest could answer
-//! alike. So a card holder enters it only by the chain from a view that it has had itself.
+//! alike. So a card holder enters it only by the chain from a view that it has had itself, or that
+//! another has [endorsed](crate::endorsement).
 
 use std::net::SocketAddr;
 
-use muster_base::{DeviceId, Time};
+use muster_base::{DeviceId, Incarnation, Time, wire};
+use muster_net::{Door, Knock, Net};
 
 use super::Membership;
 use super::hosts::Way;
-use crate::message::Answer;
-use crate::{Lead, Memento, Output};
+use crate::endorsement::Endorsement;
+use crate::message::{Answer, Flag, Message};
+use crate::{Lead, Memento, Output, View};
 
 impl Membership {
     /// What the device needs to find this call again, if it may have left guests in it.
@@ -23,6 +26,7 @@ impl Membership {
     pub(in crate::membership) fn handle_guests_answer(
         &mut self,
         now: Time,
+        net: &mut dyn Net,
         from: SocketAddr,
         answer: &Answer,
     ) {
@@ -31,11 +35,92 @@ impl Membership {
         }
         // If it lies about a frozen call, that costs a person's tap.
         self.meet_answerer(now, answer);
-        let left = self.remembered(|it| &it.left_guests).iter().find(|it| it.0 == answer.call);
-        if let Some(&(call, number, print)) = left.filter(|_| answer.quorate) {
+        if !answer.quorate {
+            return;
+        }
+        let left = self.remembered(|it| &it.left_guests).iter();
+        let mut believed = left.chain(self.endorsed.get().map(|it| &it.view));
+        if let Some(&(call, number, print)) = believed.find(|it| it.0 == answer.call) {
             let ticket = self.ticket_to(from, answer).proven_from(number, print);
             self.post.iter_mut().for_each(|post| post.led_by_guests = Some(call));
             self.outputs.push_back(Output::Lead(Lead::Redirect { ticket, verified: true }));
+        } else {
+            net.knock(now, self.call, Door::Known(from), &Endorsement::request());
+        }
+    }
+
+    /// Takes what a guest has sent in place of an answer, and asks it again.
+    pub(in crate::membership) fn handle_shown_endorsement(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        from: SocketAddr,
+        payload: &[u8],
+    ) {
+        let Some(post) = self.post.as_ref().filter(|_| self.is_stand_in()) else { return };
+        let is_good = |it: &Endorsement| {
+            self.endorsed.get().is_none_or(|held| held.view.0 != it.view.0)
+                && it.is_for(post.organisation, &post.channel)
+                && !self.shuts_out(&it.device)
+        };
+        if let Some(shown) = wire::decode(payload).filter(is_good) {
+            self.endorsed.keep(shown);
+            net.knock(now, self.call, Door::Known(from), &Self::enquiry());
+        }
+    }
+
+    pub(in crate::membership) fn show_endorsement(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        knock: Knock,
+    ) {
+        match self.endorsed.get().filter(|_| self.is_guest() && self.intent.is_in()) {
+            Some(held) => net.answer(now, knock, &wire::encode(held)),
+            None => self.pass_knock_on(knock),
+        }
+    }
+
+    /// Has a guest ask the card holders first. Any of them may be the last.
+    pub(in crate::membership) fn want_endorsement(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+    ) {
+        if !(self.is_guest() && self.has_voice()) {
+            return;
+        }
+        let mut members = Vec::from_iter(self.others_in_touch().copied());
+        members.retain(|it| !self.shuts_out(&it.device));
+        members.sort_by_key(|it| it.status.is(Flag::Guest));
+        if !members.is_empty()
+            && let Some(asked) = self.endorsed.poll_asking(now, view.number)
+        {
+            self.send(now, net, members[asked % members.len()].voice, Message::WantEndorsement);
+        }
+    }
+
+    pub(in crate::membership) fn give_endorsement(
+        &mut self,
+        now: Time,
+        net: &mut dyn Net,
+        view: &View,
+        to: Incarnation,
+    ) {
+        // Whoever only tries this call, or waits for a press there, cannot tell that it is the channel's.
+        let post = self.post.as_ref().filter(|_| !(self.awaits_press() || self.finder.is_idle));
+        let own = post.map(|post| Endorsement::of(view, &self.who.identity, post.pass.clone()));
+        if let Some(given) = own.or_else(|| self.endorsed.get().cloned()) {
+            self.send(now, net, to, Message::Endorsement(Box::new(given)));
+        }
+    }
+
+    pub(in crate::membership) fn handle_endorsement(&mut self, view: &View, given: Endorsement) {
+        let is_ours = given.view.0 == self.call && !self.shuts_out(&given.device);
+        let channel = view.charter.channel.as_ref().filter(|_| is_ours);
+        if channel.is_some_and(|(organisation, channel)| given.is_for(*organisation, channel)) {
+            self.endorsed.keep(given);
         }
     }
 
