@@ -1101,3 +1101,16 @@ Not yet judged by anybody else.
 Not yet judged by anybody else.
 
 - Two forgeries of a short count, in `what_never_comes_is_lost` and `a_text_from_an_old_view_is_judged_by_the_one_view_in_force`, left out the last count and relied on the one before it. Counts now rise a write at a time, so the forgeries cap every count instead. They demand the same alarms, in the same words.
+## The lab's own alarms, and companions
+
+Not yet judged by anybody else. [The replays](bugs/five-alarms-of-the-lab.md) have the reasons.
+
+| Change | Why it is as strict | The sabotage that is still caught |
+| --- | --- | --- |
+| A call that has ended has its view again once its person is shown any phase of it | Only its author's act adds a reader, as before | `only_its_authors_act_gives_a_text_to_a_newcomer_of_a_call_that_is_shown_again` takes that act out of the record |
+| The director goes by an old disk's members in handing a stray a ticket | The rule is the same: no address works. **The lab's people do act in more runs,** all with an old disk and a move | `so_is_one_on_an_old_disk_while_any_address_on_that_disk_works` mutes a peer that has one |
+| A leaver that has ended a call whose last view on its disk listed it alone has no vote | It cannot know of the others | `a_leaver_that_forgets_the_call_is_excused_its_vote_only_if_its_disk_listed_it_alone` |
+| A yes in any branch that is not the person's is recorded, and counts only if the device then knew of a bar, a notice or a majority | **Stricter** for scouts, whose every yes counted | `a_yes_where_no_person_is_asked_counts_only_from_a_device_that_knew_of_a_cause` |
+| A notice forbids no frame of its own instant whose key was last used before it in the record | One more frame under that key breaks it again. It trusts the peer to record a notice before it seals anything else | `a_frame_that_is_sealed_in_the_instant_of_a_notice_breaks_secrecy_only_if_it_came_second` |
+| A view that a speaker only caught up through parts it from whom that omits | **Stricter** on secrecy. `time` no longer demands the frames that this forbids, and demands them again at the next seat | Both tests of `dropped_in_turn`, and media's `nor_if_it_only_catches_up_…`, which replaces its reverse |
+| A test of `damage.rs` waits for `needs_ticket` in place of `cancelled` | Nobody cancels a ticket in it | |

@@ -28,3 +28,11 @@ Three more kinds are left standing. Two changes to the checker that excused them
 | 817, 1033 | `minority`: a bar that no majority voted | False. A card holder said yes to a notice in a branch that it was only trying, which no event records |
 | 7, 32, 207, 225 | `progress`: no seat | False. The call had only revoked devices, which invite nobody |
 | 228, 249 | `progress`: no seat for 15 s | **Real, and open.** A closing needed a revoked device's signature, or was led by one that then quit |
+
+## Endorsements
+
+The signed view was built after all. It fits if it is sent in place of an answer, so a seeker that is answered by a guest with a quorum knocks once more to ask for it, and then again as before. That costs two round trips.
+Each guest asks a card holder for one as it gets its key, or else another guest, and again after 32 views. None is saved: a restarted guest asks anew. The seeker believes only the chain from that view, so a former guest can lead nobody into a call of its own.
+
+`a_card_holder_finds_guests_whom_it_has_never_met` has lost its mark. Guests who close or regroup by themselves have a new call, which no card holder has signed, and that stays marked.
+A closing could be followed by its trail, which was not tried. The refusal there said that nobody is on the channel, and now says that no card holder is.

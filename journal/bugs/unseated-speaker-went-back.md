@@ -17,3 +17,12 @@ The lab's checker demands the same, and no longer demands the frames that this f
 **Test.** `a_speaker_that_loses_its_seat_does_not_go_back_to_one_who_was_dropped_before`, in `crates/media/tests`.
 
 **Cost.** Such a listener goes on missing that speaker until both have seats, as it did while the speaker had one.
+
+## The view that it only caught up through
+
+That exception was a leak of the same kind. The speaker saves and reports such a view, so its person is shown a list without the listener. One recorded round with real processes had 97 such frames.
+It is gone, with the clock that told the two cases apart: nobody hears a speaker whom the last view that seated it omits. `nor_if_it_only_catches_up_through_the_view_that_parts_them` demands the reverse of the test that it replaces.
+
+**Not taken.** To leave that view unreported. The frames would be the same, and only the evidence gone.
+
+**Cost.** Of a side that is dropped in two views, the second half falls silent to the first once it learns of both, until the first has seats again. At a heal that is the time of a return. After a brief contact it lasts until the heal or a Regroup.
