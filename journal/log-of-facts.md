@@ -57,7 +57,7 @@ On a real log of 65 MB, with 12,800 changes and 1,557 texts from calls of six to
 | | Heap 4 s after the turnover | Peak, with the program |
 | --- | --- | --- |
 | 0.7.0 | 42 MB | 62 MB |
-| One file at a time | 19.5 MB | 47 MB |
+| One file at a time | 18 MB | 38 MB |
 
 Reserving each file's buffer at once gained nothing. The soak was not run again.
 
@@ -65,15 +65,17 @@ The file of kept rows is still read whole, so a log with 16 MB of texts has a hi
 
 ## Speed
 
-Seconds on that log, three runs each in turn, on two cores of a very busy machine. **The builds are not alike:** 0.7.0 is a release build, and the other is the tests' own. `log` and `log --verify` printed the same bytes.
+Seconds on that log, with release builds, three runs each in turn, on two cores of a very busy machine. `log` and `log --verify` printed the same bytes. The form differs in the tags of two calls of one name.
 
-| | 0.7.0 | Version 5, as the tests build it |
+| | 0.7.0 | Version 5 |
 | --- | --- | --- |
-| `log` | 1.1, 1.3, 2.2 | 1.8, 2.0, 2.7 |
-| `log --verify` | 5.5, 5.5, 7.2 | 6.3, 6.5, 6.6 |
-| `ics309 --csv` | 1.0, 1.0, 1.0 | 1.6, 1.6, 1.8 |
+| `log` | 0.84, 0.88, 0.92 | 0.92, 0.94, 0.96 |
+| `log --json` | 0.51, 0.85, 0.99 | 0.94, 0.96, 1.07 |
+| `log --verify` | 5.4, 5.6, 6.1 | 5.4, 5.6, 6.2 |
+| `ics309 --csv` | 0.58, 0.95, 1.23 | 0.83, 0.93, 1.12 |
 
-At first the check for gaps hashed every absentee of every view, and the form took 1.9 to 2.0 s. The newest absentee tells as much.
+That build's check for gaps still hashed every absentee of every view. Taking only the newest brought the form from 1.9 to 1.6 s in the tests' build, and was not timed in a release build.
+A log that version 5 wrote, of 20 MB with 3,636 views and 389 texts, takes 0.26 s to print and 1.5 s to verify. Its signature makes a text's line 840 bytes, where it was 320.
 
 ## Wrong guesses
 
