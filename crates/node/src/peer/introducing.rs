@@ -149,8 +149,8 @@ impl Introducing {
     }
 
     pub fn handle_reached(&mut self, now: Time, address: SocketAddr) {
-        let there = self.clients.iter_mut().filter(|it| it.address == address && it.is_silent(now));
-        there.for_each(|client| client.ask_within(now, Duration::ZERO));
+        let there = self.clients.iter_mut().filter(|it| it.address == address);
+        there.for_each(|client| client.handle_new_way(now));
     }
 
     pub fn handle_hail_reply(&mut self, now: Time, from: SocketAddr) {

@@ -81,7 +81,8 @@ impl Peer {
         all
     }
 
-    /// Says that a way has opened to one of the [`Self::unanswered`], so that it is tried at once.
+    /// Says that a way has opened to one of the [`Self::unanswered`], or that `address` is now reached
+    /// by another. It is tried at once.
     pub fn handle_reached(&mut self, now: Time, address: SocketAddr) {
         self.introducing.iter_mut().for_each(|it| it.handle_reached(now, address));
         for links in self.calls.branches_mut().map(|it| &mut it.links).chain(self.ringing.links()) {

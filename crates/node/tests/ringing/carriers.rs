@@ -325,6 +325,16 @@ fn a_carrier_that_has_long_been_silent_is_told_of_until_it_answers() {
 }
 
 #[test]
+fn an_idle_device_that_has_taken_another_way_can_be_rung_at_once() {
+    let mut lan = sites(0, 1, &[]);
+    lan.advance(2_000);
+    lan.ports.insert(1, 9_000);
+    lan.act(BEN, |peer, now| peer.handle_reached(now, address(0)));
+    lan.advance(500);
+    lan.ring_up(ANA, BEN);
+}
+
+#[test]
 fn a_carrier_that_the_lan_shows_is_used_and_not_remembered() {
     let mut lan = Lan::of(&[], 0);
     let [base, ana, ben] = [&[][..], &["MED"], &["MED"]].map(|it| enrol(&mut lan, "Ana", it));

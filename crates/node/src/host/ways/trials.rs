@@ -64,7 +64,7 @@ pub enum Step {
     /// Have the peer's own port send by the interface at which that address reaches it. A NAT there
     /// may let in nothing else.
     TieSource(SocketAddr),
-    /// Tell the peer that this silent address answers now.
+    /// Tell the peer that this address answers now, or by another way than before.
     Reached(SocketAddr),
     /// Tell the peer of this other address of a silent neighbour, which answers.
     Found(SocketAddr),
@@ -87,6 +87,7 @@ pub struct Trials {
     winner: Option<SpareId>,
     /// Who has last sent to a port by which we do not answer it.
     caller: Option<(SocketAddr, Way)>,
+    gathered_at: Time,
     round_at: Time,
     /// When anybody but the first of the silent may next have a turn.
     others_at: Time,
@@ -150,6 +151,7 @@ impl Trials {
             opened,
             winner,
             caller,
+            gathered_at: round_at,
             round_at,
             others_at,
             is_busy,
@@ -250,7 +252,7 @@ impl Trials {
 
     /// Those who are worth a hail, in the peer's order.
     fn gather(&mut self, now: Time, unanswered: &Unanswered) -> Vec<SocketAddr> {
-        let mut silent = Vec::new();
+        let (mut silent, last_round) = (Vec::new(), std::mem::replace(&mut self.gathered_at, now));
         for (all, vouched_for) in [&unanswered.awaited, &unanswered.knocked].iter().zip(VOUCHED_FOR)
         {
             for to in all.iter().filter(|to| !to.ip().is_loopback()) {
@@ -258,7 +260,9 @@ impl Trials {
                     continue;
                 }
                 let silence = self.silences.entry(*to).or_default();
-                silence.answered_at.take_if(|at| now - *at >= vouched_for);
+                // A reply that is missed anew is no longer explained by the last silence.
+                let is_anew = vouched_for == VOUCHED_FOR[0] && silence.named_at < last_round;
+                silence.answered_at.take_if(|at| is_anew || now - *at >= vouched_for);
                 if now - silence.named_at > ENDED {
                     silence.turns = 0;
                 }
@@ -367,8 +371,9 @@ impl Trials {
         self.contests.remove(&to);
         // A late reply by a spare port must not start all that again.
         self.hails.retain(|it| it.to != to || it.way == Way::Own);
+        let was_lost = self.silences.get(&to).is_some_and(|silence| silence.turns > 1);
+        self.steps.extend((has_moved || was_lost).then_some(Step::Reached(to)));
         if let Some(silence) = self.silences.get_mut(&to) {
-            self.steps.extend((has_moved || silence.turns > 1).then_some(Step::Reached(to)));
             (silence.turns, silence.due, silence.answered_at) = (0, now, Some(now));
         }
     }

@@ -72,6 +72,8 @@ struct Introducer {
     next: u64,
     open_from: u64,
     unanswered: u32,
+    /// Whether it may see us at another address since its last reply.
+    is_in_doubt: bool,
     asked_at: Time,
     round_trip: Duration,
     /// Where it sees us, if it carries.
@@ -137,8 +139,15 @@ impl Client {
     /// Some peer answers there, so it is asked at once. Anybody can forge this, so each hail earns one try.
     pub fn handle_hail_reply(&mut self, now: Time) {
         if std::mem::take(&mut self.is_hailed) {
-            (self.due, self.hails) = (now, self.hails.saturating_add(1));
+            self.hails = self.hails.saturating_add(1);
+            self.handle_new_way(now);
         }
+    }
+
+    /// A session holds for one address of ours, which the introducer may no longer see.
+    pub fn handle_new_way(&mut self, now: Time) {
+        self.line.iter_mut().for_each(|line| line.is_in_doubt = true);
+        self.due = now;
     }
 
     pub fn is_hailing(&self) -> bool {
@@ -194,7 +203,9 @@ impl Client {
     /// Whether a new session is wanted. A carrier that has fallen silent may have restarted, or see us at
     /// a new address.
     pub fn needs_knock(&self, now: Time) -> bool {
-        self.line.as_ref().is_none_or(|line| line.receipts.have_stopped(now, line.round_trip))
+        self.line
+            .as_ref()
+            .is_none_or(|it| it.is_in_doubt || it.receipts.have_stopped(now, it.round_trip))
     }
 
     /// The request that is due, if there is a session.
@@ -239,6 +250,7 @@ impl Client {
             next,
             open_from,
             unanswered,
+            is_in_doubt: false,
             asked_at,
             round_trip,
             outside,
@@ -292,7 +304,7 @@ impl Client {
             line.round_trip = now - line.asked_at;
         }
         line.receipts.hear(now, true);
-        (line.open_from, line.unanswered) = (line.next, 0);
+        (line.open_from, line.unanswered, line.is_in_doubt) = (line.next, 0, false);
         (self.due, self.waiting_since) = (now + wait, None);
         (self.silent_since, self.hails, self.hail_at, self.is_hailed) = Default::default();
         Some(notice)

@@ -135,6 +135,17 @@ fn the_one_interface_that_leads_there_is_found_and_left_when_it_goes() {
 }
 
 #[test]
+fn a_way_that_fails_just_after_it_has_answered_is_replaced_as_soon() {
+    let mut host = Host::new(2, 1);
+    host.run(100, |_, _| true);
+    let silent = std::mem::take(&mut host.unanswered);
+    host.run(300, |_, _| true);
+    host.unanswered = silent;
+    host.run(700, |way, _| way == Some(2));
+    assert_eq!(host.way_to(1), Some(2));
+}
+
+#[test]
 fn no_other_interface_is_taken_where_the_systems_choice_works() {
     let mut host = Host::new(2, 1);
     host.run(3_000, |way, _| way.is_some());
