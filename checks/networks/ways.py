@@ -124,8 +124,9 @@ def comes_back(scene: Scene, text: str, away: Peer, team: list[Peer]) -> Iterato
 
 
 def may_part(scene: Scene, peer: Peer) -> None:
-    """Tells the judges that it may be cut off until the next heal, or for any part of that time."""
-    scene.record.add("", "split", {"side": [peer.name], "within_s": 2 * PROGRESS_S})
+    """Tells the judges that it may be cut off until the next heal, or in part, or one way only."""
+    split = {"side": [peer.name], "within_s": 2 * PROGRESS_S, "one_way": True}
+    scene.record.add("", "split", split)
 
 
 def silence(listener: Peer, speaker: Peer, since: float) -> float:

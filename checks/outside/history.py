@@ -213,14 +213,19 @@ class History:
         """Whether the peer ran at some moment of the span."""
         return self.latest(who, BEGINS, until) > self.latest(who, HALTS, since)
 
-    def calm_since(self, one: str, other: str, at: float) -> float:
-        """Since when both have run undisturbed and within reach. Infinite if they do not."""
+    def calm_since(self, one: str, other: str, at: float, one_way: bool = False) -> float:
+        """Since when both have run undisturbed and within reach. Infinite if they do not.
+
+        With `one_way`, a split that may let packets through in one direction does not count.
+        """
         since = -math.inf
         for who in (one, other):
             if self.latest(who, (HALTS | PARTINGS) - PAUSES, at) > self.latest(who, BEGINS, at):
                 return math.inf
             since = max(since, self.latest(who, DISTURBANCES, at))
-        for began, ended, side in self.splits():
+        for split, (began, ended, side) in zip(self.all("split"), self.splits()):
+            if one_way and split.data.get("one_way"):
+                continue
             if began <= at and (one in side) != (other in side):
                 since = max(since, ended if ended <= at else math.inf)
         return since

@@ -114,7 +114,7 @@ def backlog(
     *earlier, (_, hearing) = reports
     listener, call = hearing.who, hearing.data["call"]
     views = [view for view in history.views(listener, call) if view.at < hearing.at + SLACK_S]
-    calm = history.calm_since(listener, speaker, hearing.at)
+    calm = history.calm_since(listener, speaker, hearing.at, one_way=True)
     most, frames = 0.0, 0
     for since, report in reversed(earlier):
         if report.at < calm or not any(decided(history, v) < report.at < v.at for v in views):
