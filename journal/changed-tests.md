@@ -1114,3 +1114,12 @@ Not yet judged by anybody else. [The replays](bugs/five-alarms-of-the-lab.md) ha
 | A notice forbids no frame of its own instant whose key was last used before it in the record | One more frame under that key breaks it again. It trusts the peer to record a notice before it seals anything else | `a_frame_that_is_sealed_in_the_instant_of_a_notice_breaks_secrecy_only_if_it_came_second` |
 | A view that a speaker only caught up through parts it from whom that omits | **Stricter** on secrecy. `time` no longer demands the frames that this forbids, and demands them again at the next seat | Both tests of `dropped_in_turn`, and media's `nor_if_it_only_catches_up_…`, which replaces its reverse |
 | A test of `damage.rs` waits for `needs_ticket` in place of `cancelled` | Nobody cancels a ticket in it | |
+
+## A backlog behind a one-way cut
+
+Not yet judged by anybody else.
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `only_the_seated_hear` | A late listener's backlog also counts through a split that a story marks `one_way`. Only `ways.py` and `wandering.py` mark any | No older story has the mark. The backlog holds only frames that were spoken while the speaker's view seated the listener. In the new stories it can hide a leak of that many frames, if those were really lost. Seed 174 of `wandering` had 93 frames against 53, and now 123; with 143 forged, the alarm comes. See [silent ways](silent-ways.md#the-one-alarm) |
+| `Rig::start` in the gateway's tests | Waits for an answer to `\chk_vfo`, and not to `t` | It only finds out that `rigctld` is up |
