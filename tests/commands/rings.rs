@@ -131,12 +131,26 @@ fn ringing_back_after_a_restart_rings_nobody_who_has_the_callsign_for_a_name() {
 fn a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name() {
     let [ana, _di, fox] =
         enrolled([ROSTER[0], ("Di Cole", "CHARLIE", ""), ("Charlie Fox", "LOG-2", "")]);
-    let (_foxs, address) = fox.up(&[]);
-    let mut anas = ana.start(&["ring", "CHARLIE", "--via", &address]);
-    let news = anas.until("ring", |it| it["state"] == "ringing" || it["state"] == "unreachable");
-    muster_known::issue("A callsign can ring its namesake", "Charlie Fox was rung", || {
-        assert!(news["state"] == "unreachable", "{} was rung", news["name"].as_str().unwrap());
-    });
+    let (mut foxs, address) = fox.up(&[]);
+    let (mut anas, _) = ana.up(&["--via", &address]);
+    for typed in ["CHARLIE", "charlie"] {
+        let mut rung = ana.run(&["ring", typed]);
+        let news = rung.until("ring", |it| it["state"] != "looking");
+        assert_eq!((&news["state"], &news["callsign"]), (&json!("ambiguous"), &json!("LOG-2")));
+        let said = rung.fails(34, "ambiguous");
+        assert!(said.contains("Charlie Fox") && said.contains("ring LOG-2"), "{said}");
+    }
+    assert_eq!(fox.ask(&["status"])["missed"], json!([]));
+
+    // Nor does the question count as ringing him back.
+    let mut rung = fox.run(&["ring", "MED-1"]);
+    ring(&mut anas, "ringing");
+    ring(&mut foxs, "ringing");
+    fox.ask(&["decline"]);
+    rung.exit();
+    ring(&mut anas, "cancelled");
+    ana.run(&["ring", "fox"]).fails(34, "ambiguous");
+    assert_eq!(ana.ask(&["status"])["missed"][0]["callsign"], "LOG-2");
 }
 
 #[test]

@@ -190,6 +190,10 @@ fn message(ring: &Ring) -> String {
             "cannot reach {who}. Check the name or the callsign, and that their device is on and \
              runs Muster. On another network, give their address with --via"
         ),
+        (Miss::Ambiguous(callsigns), _) if callsigns.len() == 1 => format!(
+            "that word fits {who}, but may also mean somebody out of reach: ring {}, or the whole name",
+            callsigns[0]
+        ),
         (Miss::Ambiguous(callsigns), _) => {
             let callsigns: Vec<_> = callsigns.iter().map(ToString::to_string).collect();
             format!("{who} fits more than one person: ring {}", callsigns.join(" or "))

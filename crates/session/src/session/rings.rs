@@ -178,7 +178,8 @@ impl Session {
                 }
             }
         }
-        if let Some(who) = ring.who.as_ref().filter(|_| ring.state.is_final()) {
+        let has_rung = !matches!(ring.state, RingState::Missed(Miss::Ambiguous(_)));
+        if let Some(who) = ring.who.as_ref().filter(|_| ring.state.is_final() && has_rung) {
             let is_missed = news.is_miss() && !news.is_failure() && !news.is_own_doing();
             self.standby.desk.note_ring(cx.now, who, is_missed);
         }

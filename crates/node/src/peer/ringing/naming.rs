@@ -9,6 +9,8 @@ const MAX_WORDS: usize = 5;
 /// How well what was typed fits somebody, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fit {
+    /// One word of a longer name. Somebody who is out of reach may have it too, or for a callsign.
+    Word,
     Part,
     Whole,
     /// To the letter, and so nobody else's.
@@ -47,7 +49,8 @@ pub fn fit(who: &Credential, typed: &Name, known: Known) -> Option<Fit> {
         _ if known == Known::ToTheLetter => None,
         1.. if known == Known::Nearly => None,
         ..3 => Some(Fit::Whole),
-        _ => Some(Fit::Part),
+        _ if typed.as_str().contains(' ') => Some(Fit::Part),
+        _ => Some(Fit::Word),
     }
 }
 

@@ -176,8 +176,11 @@ impl Phone {
             [(line, who)] => {
                 peer.remember(who.device, line.address);
                 (ring.name, ring.who) = (who.name.clone(), Some(who.clone()));
-                (*with, *until) = (With::Callee(line.peer), now + LOOK_FOR);
-                return;
+                if best > Some(Fit::Word) {
+                    (*with, *until) = (With::Callee(line.peer), now + LOOK_FOR);
+                    return;
+                }
+                Miss::Ambiguous(vec![who.callsign.clone()])
             }
             _ => Miss::Ambiguous(found.iter().map(|(_, who)| who.callsign.clone()).collect()),
         };

@@ -70,7 +70,8 @@ pub enum Miss {
     },
     /// The other device was there, and then fell silent.
     Lost,
-    /// Several people of that name answered: these are their callsigns.
+    /// Several people of that name answered, or one who has it as one word of a longer name: these are
+    /// their callsigns. Nobody was rung.
     Ambiguous(Vec<Name>),
     /// The callee answered, and its disk would not take the call.
     Unsaved,
