@@ -6,6 +6,7 @@ use std::process::Stdio;
 use muster_node::{Authority, Home, Person};
 use nix::sys::signal::Signal;
 
+use crate::page::{Page, scene};
 use crate::sound::drone;
 use crate::support::{Device, Process, authority, call_of, enrolled, eventually};
 
@@ -155,4 +156,27 @@ fn a_ticket_for_the_frozen_successor_of_a_saved_call_is_told_and_can_regroup() {
     cats.next("regroup_offered");
     devices[2].ask(&["regroup"]);
     dis.hears(&["Cat"]);
+}
+
+#[test]
+fn news_of_one_of_two_calls_of_one_name_says_which() {
+    let [ann, bob, cy, dan] = ["Ann", "Bob", "Cy", "Dan"].map(Device::new);
+    let [(_bobs, first), (mut cys, second)] = [&bob, &cy].map(|it| it.call(&["--call", "COMMAND"]));
+    let mut dans = dan.join(&second);
+    let tagged =
+        format!("COMMAND#{:.8}", cy.ask(&["status"])["calls"][0]["call"].as_str().unwrap());
+    let told = ann.home.with_file_name("told");
+    let mut command = ann.peer(&["join", &first]);
+    command.stdout(fs::File::create(&told).unwrap()).stderr(Stdio::null());
+    let _anns = Process::adopt(command.spawn().unwrap());
+    let is_told = |words: &str| fs::read_to_string(&told).unwrap().contains(words).then_some(());
+    eventually(|| is_told("In \"COMMAND\""));
+    ann.ask(&["join", "--add", &second]);
+    cys.view_of(&["Cy", "Dan", "Ann"]);
+    cy.ask(&["expel", "Ann"]);
+    dans.next("poll");
+    dan.ask(&["vote", "yes"]);
+    let out = format!("Out of {tagged}: ");
+    scene(&mut Page::of(&ann).watch(), |it| it.to_string().contains(&out));
+    eventually(|| is_told(&format!("[{tagged}] ")));
 }

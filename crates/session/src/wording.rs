@@ -8,7 +8,7 @@ use muster_node::Kind;
 
 use crate::failure::{Failure, Reason};
 use crate::hearing::{Loss, LostCarrier, Standing, Why, losses};
-use crate::names::tag;
+use crate::names::{label_of, tag};
 use crate::network::{self, OtherVersion};
 use crate::report::{
     CallState, ChannelPlace, ChannelState, HowEnded, MessageState, PhaseReport, PollReport,
@@ -254,7 +254,9 @@ impl Narrator {
         };
         let several = self.calls.values().filter(|told| told.view.number > 0).count() > 1;
         let title = self.calls.get(call).filter(|told| several && told.view.number > 0);
-        let title = title.map(|told| format!("[{}] ", told.view.call_name)).unwrap_or_default();
+        let names = self.calls.values().map(|told| told.view.call_name.as_str());
+        let title = title.map(|told| format!("[{}] ", label_of(names, &told.view.call_name, call)));
+        let title = title.unwrap_or_default();
         if matches!(report, Report::Ended { .. } | Report::Moved { .. }) {
             self.calls.remove(call);
         }

@@ -50,7 +50,7 @@ fn an_alert_and_a_text_outlive_a_rung_call_and_the_alert_follows_its_sender() {
     drop(bobs);
     let _bobs = bob.up(&[]);
     assert_eq!(card(&bob, "Text from Ann")["detail"], "second floor");
-    card(&bob, "ALERT from Ann");
+    assert!(!card(&bob, "ALERT from Ann")["headline"].to_string().contains(" on "));
     card(&ann, "Your ALERT");
     assert!(bob.words(&["status"]).contains("ALERT from Ann"));
     assert_eq!(bob.ask(&["acknowledge"])["state"], "acknowledged");

@@ -6,7 +6,9 @@ use serde::Serialize;
 
 use super::call_scene::title;
 use super::scene::Mood;
-use crate::report::{CallState, NotesState, StandingState, TextState, TransmissionReport};
+use crate::report::{
+    CallState, NotesState, Somebody, StandingState, TextState, TransmissionReport,
+};
 use crate::session::{Glance, NoteRequest};
 use crate::wording::notes as words;
 
@@ -133,7 +135,10 @@ impl NotesScene {
 /// The cards of one call, each with its rank.
 fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card)> {
     let NotesState { alerts, roll_calls, texts, missed_talk, transmissions, .. } = notes;
-    let on = title.filter(|it| !it.is_empty()).map(|it| format!(" on {it}")).unwrap_or_default();
+    let title = title.unwrap_or_default();
+    let on = if title.is_empty() { String::new() } else { format!(" on {title}") };
+    // A rung call that is over still has the other person's name.
+    let of = |who: &Somebody| who.subject.clone() + if who.name == title { "" } else { &on };
     let mut cards = Vec::new();
     let mut add =
         |rank, id: &str, mood, (headline, detail), choices: Vec<(&'static str, NoteRequest)>| {
@@ -145,9 +150,9 @@ fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card
     for alert in alerts {
         let (id, at) = (Some(alert.id.clone()), words::clock(alert.time));
         let whose = if alert.mine {
-            "Your ALERT".into()
+            format!("Your ALERT{on}")
         } else {
-            format!("ALERT from {}", alert.who.subject)
+            format!("ALERT from {}", of(&alert.who))
         };
         let (rank, choice) = match alert {
             StandingState { mine: true, .. } => {
@@ -158,11 +163,11 @@ fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card
             }
             _ => (3, alert.sender_gone.then_some(("Clear", NoteRequest::Clear(id)))),
         };
-        let text = (format!("{whose}{on}, {at}"), words::alert(alert));
+        let text = (format!("{whose}, {at}"), words::alert(alert));
         add(rank, &alert.id, Mood::Bad, text, Vec::from_iter(choice));
     }
     for roll in roll_calls.iter().filter(|it| !it.mine && !it.answered) {
-        let text = (format!("Roll call by {}{on}", roll.who.subject), words::roll_call(roll));
+        let text = (format!("Roll call by {}", of(&roll.who)), words::roll_call(roll));
         let answer = NoteRequest::AnswerRollCall(Some(roll.id.clone()));
         add(2, &roll.id, Mood::Doubtful, text, vec![("I am here", answer)]);
     }
@@ -170,7 +175,7 @@ fn cards(call: &str, title: Option<String>, notes: &NotesState) -> Vec<(u8, Card
     for (earlier, text) in unread.into_iter().enumerate().rev().take(TEXT_CARDS) {
         let TextState { id, text, who, time, .. } = text;
         let more = if earlier > 0 { format!(" ({earlier} more)") } else { String::new() };
-        let headline = format!("Text from {}{on}, {}{more}", who.subject, words::clock(*time));
+        let headline = format!("Text from {}, {}{more}", of(who), words::clock(*time));
         add(
             TEXT,
             id,

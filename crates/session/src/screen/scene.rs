@@ -8,7 +8,7 @@ use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
 use super::notes::{Card, Choice, NotesScene};
 use crate::failure::Failure;
-use crate::names::sort;
+use crate::names::{label_of, sort};
 use crate::network::OtherVersion;
 use crate::report::{CallState, MotionReport, Report};
 use crate::session::{Glance, NoteRequest};
@@ -172,8 +172,13 @@ fn alarm(calls: &[CallScene], glance: &Glance) -> Option<String> {
 /// It names people and calls as the lists do.
 fn news(report: &Report, glance: &Glance) -> Option<String> {
     match report {
-        Report::Ended { why: Some(why), call_name, .. } => {
-            let call = if call_name.is_empty() { "a call" } else { call_name };
+        Report::Ended { why: Some(why), call, call_name, .. } => {
+            let listed = glance.calls.iter().map(|it| &it.1.view).filter(|it| it.call != *call);
+            let names = listed.map(|it| it.call_name.as_str()).chain([call_name.as_str()]);
+            let call = match call_name.is_empty() {
+                true => "a call".into(),
+                false => label_of(names, call_name, call),
+            };
             Some(format!("Out of {call}: {}.", why.message))
         }
         Report::Poll(poll) => {
