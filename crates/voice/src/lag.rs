@@ -1,42 +1,84 @@
 //! How far a pipe's source has fallen behind real time.
 //!
 //! A source that gives less than real time has either left sound out or is holding it back, and the
-//! pipe looks the same. So it counts as holding it back, unless it was silent for long enough to
-//! have paused. That is forgotten after a minute, or a slow clock would age its sound without end.
+//! pipe looks the same. Only one that is starved counts as holding it back: it falls behind again
+//! and again, and never keeps time in between. A slow clock and a pause leave sound out. A newcomer
+//! misses what counts as held back, so that is bounded, and is forgotten after a minute.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use muster_base::{Time, ms};
 
-/// A source that loses this much at once has paused.
+use crate::intake::earlier;
+
+/// A source keeps time if it loses less than [`SLIP`] in this long, a short word.
+const STEADY: Duration = ms(160);
+const SLIP: Duration = ms(30);
+/// One that loses this much at once has paused, whatever follows.
 const PAUSE: Duration = ms(500);
+/// The most that counts as held back.
+const MOST: Duration = ms(3_000);
 const REMEMBERED: Duration = ms(60_000);
 
 #[derive(Default)]
 pub struct Lag {
-    /// When a block came, and how much sound had come before it. Each was later for its sound than
-    /// the one before, so the first shows the source at its most punctual.
-    arrivals: VecDeque<Arrival>,
+    /// When the source was last judged, and how much sound it had given.
+    mark: Option<(Time, Duration)>,
+    pace: Pace,
+    /// When it fell behind, and by how much that it has not made up.
+    slips: VecDeque<(Time, Duration)>,
 }
 
-#[derive(Clone, Copy)]
-struct Arrival {
-    at: Time,
-    sound: Duration,
+#[derive(Default, PartialEq)]
+enum Pace {
+    Steady,
+    /// Its last slip ended a steady stretch, and was a pause if another follows.
+    Interrupted,
+    #[default]
+    Unsteady,
 }
 
 impl Lag {
     /// Notes that by `at` the source had given this much `sound`, and was not catching up. Gives the
-    /// time up to which that sound is sure to reach.
+    /// time up to which that sound is taken to reach.
     pub fn note(&mut self, at: Time, sound: Duration) -> Time {
-        let due = |earlier: &Arrival| earlier.at + (sound - earlier.sound);
-        if self.arrivals.back().is_some_and(|last| at >= due(last) + PAUSE) {
-            self.arrivals.clear();
+        let (since, had) = *self.mark.get_or_insert((at, sound));
+        let (time, given) = (at - since, sound - had);
+        let unjudged = match self.judge(at, time, given) {
+            Some(pace) => {
+                (self.mark, self.pace) = (Some((at, sound)), pace);
+                Duration::ZERO
+            }
+            None => time.saturating_sub(given),
+        };
+        while self.slips.pop_front_if(|(then, _)| at - *then > REMEMBERED).is_some() {}
+        earlier(at, unjudged + MOST.min(self.slips.iter().map(|(_, lost)| *lost).sum()))
+    }
+
+    /// The pace of a source that has given `sound` in `time`, if that shows yet.
+    fn judge(&mut self, at: Time, time: Duration, sound: Duration) -> Option<Pace> {
+        if time >= sound + PAUSE {
+            self.slips.clear();
+            Some(Pace::Unsteady)
+        } else if time >= sound + SLIP {
+            self.slips.push_back((at, time - sound));
+            Some(if self.pace == Pace::Steady { Pace::Interrupted } else { Pace::Unsteady })
+        } else if sound >= time + SLIP {
+            self.make_up(sound - time);
+            Some(Pace::Unsteady)
+        } else if time >= STEADY {
+            self.slips.pop_back_if(|_| self.pace == Pace::Interrupted);
+            Some(Pace::Steady)
+        } else {
+            None
         }
-        while self.arrivals.pop_back_if(|last| at <= due(last)).is_some() {}
-        while self.arrivals.pop_front_if(|first| at - first.at > REMEMBERED).is_some() {}
-        self.arrivals.push_back(Arrival { at, sound });
-        due(&self.arrivals[0])
+    }
+
+    fn make_up(&mut self, mut gained: Duration) {
+        while let Some((_, lost)) = self.slips.pop_back_if(|(_, lost)| *lost <= gained) {
+            gained -= lost;
+        }
+        self.slips.back_mut().into_iter().for_each(|(_, lost)| *lost -= gained);
     }
 }

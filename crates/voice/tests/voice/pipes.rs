@@ -129,7 +129,7 @@ fn nor_does_that_of_one_which_keeps_to_real_time_for_a_while_before_it_catches_u
 #[test]
 fn a_source_that_falls_behind_and_stays_so_does_not_pass_for_new() {
     // From 3 s on it writes `lump` blocks in every `period`, until it is 2.4 s behind.
-    for (lump, period) in [(2, 50), (1, 11), (1, 300), (20, 500)] {
+    for (lump, period) in [(2, 50), (1, 14), (1, 300), (20, 500)] {
         let (mut written, mut due) = (0, 10);
         let sent = send(50, |now| {
             if now < due {
@@ -156,4 +156,38 @@ fn neither_a_slow_clock_nor_pauses_age_a_source_s_sound_without_end() {
     };
     assert!(age_at_the_end(|now| now % 10_000 != 0) <= 110);
     assert!(age_at_the_end(|now| now % 3_000 >= 600) <= 50);
+}
+
+/// How old the oldest sound after the first 10 s counts as, from a source that writes `lump` blocks
+/// at a time for `on` ms and then nothing for `off`.
+fn worst_age(lump: usize, on: usize, off: usize) -> u128 {
+    let (mut intake, mut worst) = (Intake::new(at(START)), 0);
+    for now in (10..120_000).step_by(10) {
+        let within = (now - 10) % (on + off) + 10;
+        if within <= on && within % (10 * lump) == 0 {
+            (0..lump).for_each(|_| intake.push(at(START + now), [0.5; BLOCK]));
+        }
+        if let Some((dated, _)) = intake.pop().filter(|_| now > 10_000) {
+            worst = worst.max((at(START + now) - dated).as_millis());
+        }
+    }
+    worst
+}
+
+#[test]
+fn the_short_pauses_of_a_squelched_source_do_not_add_up() {
+    for (lump, on) in [(1, 240), (2, 240), (2, 600), (6, 600), (10, 2_000)] {
+        for off in [60, 100, 300, 490] {
+            let age = worst_age(lump, on, off);
+            assert!(age <= off as u128 + 150, "{lump}, {on}, {off}: {age} ms");
+        }
+    }
+}
+
+#[test]
+fn no_source_s_losses_cost_a_newcomer_much_over_three_seconds() {
+    for (lump, on, off) in [(1, 10, 390), (2, 100, 20), (20, 200, 300)] {
+        let age = worst_age(lump, on, off);
+        assert!(age <= (3_050 + on + off) as u128, "{lump}, {on}, {off}: {age} ms");
+    }
 }
