@@ -6,7 +6,7 @@ use muster_node::Channel;
 
 use super::channels::parts;
 use super::columns::{DELIMITERS, is_title_of_channels};
-use super::{Row, SAVE_AS, letters, lines, list, rows};
+use super::{Row, SAVE_AS, is_placeholder, letters, lines, list, rows};
 
 const MAX_DECLARED: usize = 100_000;
 const FEET: [&str; 2] = ["specialinstructions", "preparedby"];
@@ -59,7 +59,8 @@ fn table(rows: impl Iterator<Item = Row>, header: usize, at: usize) -> Vec<(usiz
         {
             is_open = true;
         } else if is_open {
-            cells.push((row.number, row.cell(at).to_owned()));
+            let cell = Some(row.cell(at)).filter(|it| !is_placeholder(it));
+            cells.extend(cell.map(|it| (row.number, it.to_owned())));
         }
     }
     cells
@@ -93,7 +94,9 @@ fn column(text: &str) -> Option<(u8, usize, usize)> {
 /// that "Channel Name/Trunked Radio System Talkgroup", which people shorten.
 fn rank(title: &str) -> Option<u8> {
     let word = letters(title);
-    let is_of_a_form = word.starts_with("ch") && word.trim_end_matches('s').ends_with("talkgroup");
+    let start = word.trim_end_matches('s').strip_suffix("talkgroup");
+    let start = start.map(|it| it.trim_end_matches("or").trim_end_matches("name"));
+    let is_of_a_form = matches!(start, Some("ch" | "chan" | "channel"));
     match &word[..] {
         _ if is_of_a_form || word.starts_with("channelnametrunked") => Some(0),
         "channelname" | "chname" => Some(0),

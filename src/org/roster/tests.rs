@@ -319,6 +319,7 @@ fn a_plan_as_people_save_it_gives_the_same_channels() {
         "Radio plan;;\nZone;Channel;Channel name;Use\n1;1;MED-1;Aid, transport\n1;2;SAR North;\n1;3;;",
         "Name\tNotes\nMED-1\tAid\nSAR North",
         "Ch #,Channel Name / Talkgroup\n1,MED-1\n2,SAR North",
+        "Ch #,Channel/Talkgroup\n1,MED-1\n2,N/A\n3,TBD\n4,SAR North",
         "INCIDENT RADIO COMMUNICATIONS PLAN (ICS 205),,,,\n1. Incident Name:,Flood,Name,Ana,\n\
          4. Basic Radio Channel Use:,,,,\n\
          Zone Grp.,Ch #,Function,\"Channel Name/Trunked Radio\nSystem Talkgroup\",Assignment\n\
@@ -368,6 +369,14 @@ fn channels_that_differ_only_in_marks_are_pointed_out_however_many_are_on_them()
 }
 
 #[test]
+fn a_channel_that_is_called_a_talkgroup_is_no_title() {
+    for head in ["", "Channel\n", "Channel Name/Trunked Radio System Talkgroup\n"] {
+        let listed = plan(&format!("{head}COMMAND\nCharlie Talkgroup\nChiefs Talkgroup\nMED-1"));
+        assert_eq!(listed.map(|it| it.len()), Ok(4), "{head}");
+    }
+}
+
+#[test]
 fn whoever_is_marked_as_gone_is_left_out_and_a_doubtful_mark_is_refused() {
     let read = |title: &str, cell: &str| {
         let text = format!("name,callsign,channels,{title}\nAnn,A1,MED,{cell}");
@@ -385,6 +394,17 @@ fn whoever_is_marked_as_gone_is_left_out_and_a_doubtful_mark_is_refused() {
         ("Suspended", &["", "no", "-"], member),
         ("Resigned", &["x", "✓", "2026-05-01"], former),
         ("First aid status", &["Expired"], member),
+        ("Status", &["Active (no driving)", "Active - not on call", "Active No. 12"], member),
+        ("Status", &["In-active", "InActive", "Formerly active", "No longer active"], former),
+        ("Current Status (2026)", &["Never active", "Not currently active", "Active: no"], former),
+        ("Status", &["Not very active"], other),
+        ("Suspended", &["Never", "0000-00-00"], member),
+        ("Is Suspended", &["Not suspended", "Reinstated"], other),
+        ("Active (Y/N)", &["N"], former),
+        ("IsActive", &["FALSE"], former),
+        ("MEMBERSTATUS", &["Resigned"], former),
+        ("Date Resigned", &["2026-03-01"], former),
+        ("Membership No", &["2041"], member),
     ] {
         for cell in cells {
             assert_eq!(read(title, cell), Ok(counts), "{title}: {cell}");

@@ -155,6 +155,15 @@ fn an_old_backup_says_what_it_cannot_know_and_catches_up_from_a_member() {
 }
 
 #[test]
+fn notices_that_are_pasted_below_a_backup_are_taken_with_it() {
+    let (office, spare) = (Office::new(ROSTER), Office::empty());
+    let both = backup(&office) + &office.revoke("A1");
+    let cut = spare.file("cut", &both[..both.len() - 20]);
+    spare.device.run(&["org", "restore", &cut]).fails(42, "bad_notice");
+    assert_eq!(spare.device.ask(&["org", "restore", &spare.file("both", &both)])["revoked"], 1);
+}
+
+#[test]
 fn a_notice_is_heeded_however_many_other_offices_have_made() {
     let [ann, bob, lost] = enrolled([("Ann", "A1", ""), ("Bob", "B1", ""), ("Lou", "L1", "")]);
     let (office, card) = (Office::empty(), Home::peek_card(&lost.home).unwrap().unwrap());
