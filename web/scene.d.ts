@@ -211,12 +211,14 @@ export type SettingsWord =
   | { scanned: Scanned }
   | { problem: string }
   | { loss: string }
+  | { may_end_shift: true }
   | { pairing: Pairing }
   | { restarting: boolean };
 
 export type SettingsAct =
   | { card: string }
   | { anyway: [SettingsAct, string] }
+  | "may_end_shift"
   | "end_shift"
   | "stop_picking"
   | { add_handset: string }

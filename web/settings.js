@@ -36,6 +36,12 @@ function turnTo(next) {
   if (next) show(next, (scene) => !scene.ending);
 }
 
+/** @param {string} question @param {string} detail @param {string} verb @param {() => void} act */
+function ask(question, detail, verb, act) {
+  turnTo();
+  confirm({ question, detail, grave: { verb, act }, applies: (it) => !it.ending });
+}
+
 /**
  * `isRestarting` tells whether the peer has gone only to start again. Call `reopen` whenever it has
  * been lost: this socket is mostly silent, and would not show that by itself.
@@ -80,6 +86,7 @@ export function wireSettings(sendGesture, tellProblem) {
     else if ("problem" in word) tellProblem(word.problem);
     else if ("pairing" in word) offer(word.pairing);
     else if ("loss" in word) askAgain(word.loss);
+    else if ("may_end_shift" in word) askToEndShift();
     else if (word.restarting) [restartedAt, last] = [performance.now(), undefined];
   }
 
@@ -92,6 +99,12 @@ export function wireSettings(sendGesture, tellProblem) {
       turnTo(dialog);
       tellProblem(`The code for ${code.name} has expired. Pair again gives a new one.`);
     }, PAIRING_MS);
+  }
+
+  function askToEndShift() {
+    if (!dialog.open) return;
+    const detail = "It hangs up, and forgets your card and calls. The log stays, with the texts.";
+    ask("End your shift?", detail, "End shift", () => send("end_shift"));
   }
 
   /** @param {string} loss */
@@ -162,23 +175,10 @@ async function textOf(file) {
 
 /** @param {Settings} settings @param {(act: SettingsAct) => void} send */
 function draw({ shift, handsets, buttons }, send) {
-  /** @param {string} question @param {string} detail @param {string} verb @param {SettingsAct} act */
-  const ask = (question, detail, verb, act) => {
-    turnTo();
-    confirm({
-      question,
-      detail,
-      grave: { verb, act: () => send(act) },
-      applies: (it) => !it.ending,
-    });
-  };
   find(document, "#device").hidden = shift !== "end" && !handsets && !buttons;
   find(document, "#begin").hidden = shift !== "begin";
   find(dialog, ".shift").hidden = shift !== "end";
-  findButton(dialog, ".shift").onclick = () => {
-    const detail = "It hangs up, and forgets your card and calls. The log stays, with the texts.";
-    ask("End your shift?", detail, "End shift", "end_shift");
-  };
+  findButton(dialog, ".shift").onclick = () => send("may_end_shift");
 
   if (handsets?.some(({ id, paired }) => paired && id === pairing.dataset.handset)) pairing.close();
   find(dialog, ".handsets").hidden = !handsets;
@@ -195,7 +195,7 @@ function draw({ shift, handsets, buttons }, send) {
     pair.onclick = () => send({ pair: id });
     remove.onclick = () => {
       const detail = "It hangs up, and its identity, card and log are deleted.";
-      ask(`Remove the handset of ${name}?`, detail, "Remove", { remove_handset: id });
+      ask(`Remove the handset of ${name}?`, detail, "Remove", () => send({ remove_handset: id }));
     };
   });
 

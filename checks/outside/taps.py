@@ -61,10 +61,15 @@ def urgent_and_end_of_shift(scene: Scene) -> None:
     laptop, listeners = desk.laptop, desk.listeners
 
     def end_shift() -> None:
-        for target in ("#device", "#settings .shift", "#confirm button:has-text('End shift')"):
+        """Confirms it, if the page asks."""
+        for target in ("#device", "#settings .shift"):
             time.sleep(1)
             desk.page.locator(target).locator("visible=true").click()
+        time.sleep(3)
+        for button in desk.page.locator("#confirm button:has-text('End shift'):visible").all():
+            button.click()
         time.sleep(2)
+        desk.page.keyboard.press("Escape")
 
     def is_in_touch() -> bool:
         (call,) = (call for call in laptop.status_of_calls() if call["call_name"] == OTHER)

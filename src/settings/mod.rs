@@ -44,6 +44,8 @@ pub struct DeviceSettings {
 enum Act {
     /// Become the device of the card in this text.
     Card(String),
+    /// Refuse now what would be refused once the person has confirmed it.
+    MayEndShift,
     EndShift,
     /// Carry a handset for the person of this name.
     AddHandset(String),
@@ -85,6 +87,17 @@ impl DeviceSettings {
     }
 
     fn change_shift(&self, change: ShiftChange, told: &str) -> Result<Value, Failure> {
+        if let Some(words) = self.allow(&change)?.words().filter(|it| it != told) {
+            return Ok(json!({"loss": words}));
+        }
+        lock(&self.change).get_or_insert(change);
+        self.session.post(|it, cx| drop(it.serve(cx, END_ROLL_CALL, Subscriber::new().0)));
+        self.session.post(Session::hang_up_all);
+        Ok(json!({"restarting": true}))
+    }
+
+    /// What `change` would lose, if it can be made at all.
+    fn allow(&self, change: &ShiftChange) -> Result<Loss, Failure> {
         let loss = Loss::of_running(&self.home)?;
         let problem = match change {
             // Nobody could cancel it afterwards.
@@ -97,15 +110,7 @@ impl DeviceSettings {
             _ if self.handsets.as_ref().is_some_and(|it| !it.is_empty()) => {
                 "the handsets' members know this laptop by its present name: remove them first"
             }
-            _ => {
-                if let Some(words) = loss.words().filter(|it| it != told) {
-                    return Ok(json!({"loss": words}));
-                }
-                lock(&self.change).get_or_insert(change);
-                self.session.post(|it, cx| drop(it.serve(cx, END_ROLL_CALL, Subscriber::new().0)));
-                self.session.post(Session::hang_up_all);
-                return Ok(json!({"restarting": true}));
-            }
+            _ => return Ok(loss),
         };
         Err(Reason::NotPossible.because(problem))
     }
@@ -132,6 +137,9 @@ impl Settings for DeviceSettings {
             Act::Anyway(..) => return Err(refused()),
             Act::Card(text) => {
                 return self.change_shift(ShiftChange::begin(&self.home, &text)?, &told);
+            }
+            Act::MayEndShift => {
+                return self.allow(&ShiftChange::End).map(|_| json!({"may_end_shift": true}));
             }
             Act::EndShift => return self.change_shift(ShiftChange::End, &told),
             Act::AddHandset(name) => {

@@ -121,8 +121,11 @@ test("out of reach, Urgent and Alert raise an alert, and End shift asks before i
     await confirm(page, "End shift");
     await confirm(page, "End shift");
   };
-  await endShift();
+  await button(page, "This device").tap();
+  await confirm(page, "End shift");
   await sees(page, "alert still stands");
+  assert(await page.getByText("End your shift?").isHidden());
+  await page.keyboard.press("Escape");
   await ben.up(ana);
   await sees(page, "Delivered to 1 of 1");
 

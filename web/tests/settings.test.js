@@ -78,9 +78,10 @@ test("a shift does not end while its person's alert stands", async (t) => {
   await button(page, "Take a card").waitFor();
   await page.setInputFiles("#card .file", `${card}.card`);
   await button(page, "MED-1 2 on the air").waitFor();
-  tablet.ask("alert");
   await button(page, "This device").tap();
   await button(page, "End shift").tap();
+  await sees(page, "End your shift?");
+  tablet.ask("alert");
   await confirm(page, "End shift");
   await sees(page, "Your alert still stands");
   tablet.ask("alert", "--cancel");
