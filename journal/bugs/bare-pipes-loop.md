@@ -20,3 +20,6 @@ A longer one would take whole sentences from programs that are used as the manua
 To ask besides that it grows louder: that would pass the marked test, but a radio's limiter can make the first round as loud as the last.
 
 **Test.** `two_peers_on_bare_pipes_do_not_loop_through_radios_that_amplify`, marked.
+
+**Judged by a second developer (a model): no fix exists in the peer.** Take two programs that each say again what they hear, louder, as an echo test does. Their pipes carry the same bytes at the same times as the two radios', and promise 5 owes them every frame.
+So any rule that stops the radios cuts those programs off, and a gap that probes for a loop finds one in both. Only the operator knows which it is, and `muster gateway --mic - --speaker -` is how they say so. The test stays marked.

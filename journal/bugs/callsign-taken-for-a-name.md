@@ -30,10 +30,26 @@ The cost is that a roster with a callsign MIKE and another person named Mike mus
 A tester (a model) then had MIKE issued from a latecomers' roster, while Mike Ross had a card. Every card that is not revoked is now compared too, in both directions:
 `nor_does_a_later_roster_make_namesakes_of_those_who_have_cards`. So a Mike who comes after MIKE must be entered under another form of his name, or that card revoked.
 
-**Still open** for pairs from before 0.6.0, and those of two offices that have not exchanged a backup. A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
-is the same as if the word were only a name. Only giving up rings by one word would end that. `a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name` is marked.
+**It stayed open** for pairs from before 0.6.0, and those of two offices that have not exchanged a backup. A device holds no roster, so it cannot know that a word is the callsign of somebody whom it has never met. With that person out of reach, all that it sees
+is the same as if the word were only a name. Only giving up rings by one word would end that.
 
 Taking a word in capitals only as a callsign was weighed, and not built. It would pass that test, but `ring charlie` would still ring the namesake, and Caps Lock would keep anybody from being rung by name.
 The manual and a test have `ring BEN` ring Bén Okafor, and the caller's device sees the same in both cases.
 
 The office does see such a pair, once it has both cards, and used to pass over it. `enrol` now names each, with the remedy: `a_callsign_that_two_offices_have_made_a_name_too_is_pointed_out`.
+
+## One word rings nobody
+
+A second developer (a model) judged that, and built the one cure that it names. Where nobody can know, the device takes the safe side and tells a person.
+One word of a longer name still finds its person, but ends as `ambiguous`, with their name and callsign. That also ends a commoner slip: `ring Sam` rang whichever Sam was in reach.
+
+| Option | Why not |
+| --- | --- |
+| A mark on the card, that no callsign is a word of this name | Two offices would each sign it in good faith, and every card would have to be given out again |
+| To let the callee's screen show what was typed | The wrong person has been rung by then |
+| To ring if the same word is typed again | A script that tries again would ring the namesake |
+| To ask for every name | It would end the limit below, but nobody could be rung by name at all |
+
+**The cost** is a second step for `ring okafor`, and a script that does so must change. **The limit** is a callsign that is somebody's whole name, or two words of it. That is the case of two people with one name: who is rung is called just what was typed. The manual says so.
+
+`a_callsign_that_the_device_has_never_met_is_not_taken_for_a_name` has lost its mark, and `one_word_of_a_name_finds_its_person_and_rings_nobody` is new.

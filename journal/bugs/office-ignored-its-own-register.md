@@ -20,6 +20,11 @@ What could be mended was:
 Both tests fail on 0.7.0. Two ways to end it were weighed. To refuse until the office has caught up stops every recovery, and an office that has revoked nobody has nothing to show but its word.
 To give a restored office fresh keys leaves two good cards for each person. A remade card lets nobody new in: it is refused wherever the notice is.
 
+**A second developer (a model) agrees that no fix exists.** The harm is to the owner of the lost device, who is given a card that members refuse as revoked, and has to go back to the office. The thief gains nothing: they have that key already, and no notice is ever taken back.
+Fresh keys would do more harm. Everybody's earlier card would stay good, unknown to a backup from before it was made, so a later `revoke` of the callsign would end the wrong card and exit with 0. The manual states the limit.
+
+A tester (a model) pasted a member's notices below a backup, and `restore` dropped them with no word. It now takes the notices of any file: `notices_that_are_pasted_below_a_backup_are_taken_with_it`.
+
 ## Later: the start waited for the office's commands
 
 A tester (a model) left `org enrol` standing in a pager, and `muster up` on that home never started. Reading the register at each start took the lock of the office's commands.

@@ -19,3 +19,11 @@
 - **To refuse a status that is not known.** Rosters use that column for anything, and in any language. So those rows get cards, and each such word is shown with its count. One that says both things is refused.
 
 Of 111 other ways to save a plan and a roster with a status, none was misread.
+
+## What a tester found in those fixes
+
+- Any "no" in a status turned "active" round, so `Active (no driving)` got no card. Only one that stands next to it does now, and a status that neither begins with "active" nor says that somebody has gone is named.
+- Titles were matched whole, so `Current Status` and `Date Resigned` were ignored. They are matched by word.
+- A channel called `Charlie Talkgroup` passed for an ICS 205's title, and was dropped. `N/A` and `TBD` were declared as channels.
+
+The tester's scripts failed before, and pass. The cases are in `src/org/roster/tests.rs`, where they were not run without the fix.

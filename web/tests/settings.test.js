@@ -38,7 +38,7 @@ test("a tablet takes a card as text, a file or a picture, and forgets it at the 
     await button(page, "Take it").tap();
   };
   await paste("hello");
-  await sees(page, /no card/i);
+  await sees(page, "This is not a card");
   await button(page, "Take a card").tap();
   await isUsable(page);
   await shoot(page, "card");
