@@ -164,7 +164,7 @@ fn worst_age(lump: usize, on: usize, off: usize) -> u128 {
     let (mut intake, mut worst) = (Intake::new(at(START)), 0);
     for now in (10..120_000).step_by(10) {
         let within = (now - 10) % (on + off) + 10;
-        if within <= on && within % (10 * lump) == 0 {
+        if within <= on && within.is_multiple_of(10 * lump) {
             (0..lump).for_each(|_| intake.push(at(START + now), [0.5; BLOCK]));
         }
         if let Some((dated, _)) = intake.pop().filter(|_| now > 10_000) {
