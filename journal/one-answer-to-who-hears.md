@@ -45,8 +45,9 @@ A gateway that stalled while talk waited for its radio was taken to have lost it
 
 | Run, with real processes | 0.7.0 | Now |
 | --- | --- | --- |
-| Six in a line: those who missed an order and were not named | 3 to 6, in 3 runs of 3 | None, in 2 runs. Four more never formed one call, which is another bug |
+| Six in a line: those who missed an order and were not named | 3 to 6, in 3 runs of 3 | None, in 5 runs. Four more never formed one call, which is another bug |
 | A frozen call left behind: presses that were heard and said not to be | 4 of 4, in 2 runs | 0 of 4 |
+| 20 members at 15% loss: listeners named after each of six messages | 1 to 4 | 0 to 2 |
 | A site of two is cut off from four | Green throughout | Amber after 4.7 s, with one line for the site on two channels |
 
 **Wrong guesses.**
@@ -54,6 +55,7 @@ A gateway that stalled while talk waited for its radio was taken to have lost it
 - At first each branch's question had to be answered in that branch. After a closing the old one asks a dead life, so a message that was heard whole failed with 12. A receipt from either branch now does.
 - A message that resumed within a second went on in the same recap, for which a listener who had restarted could not vouch. It now begins a new one.
 - After a restart, those whom the view listed as dropped were lost *just now*, and had no callsign. A tester (a model) found that. No time is now given that was not seen, and the callsign comes from the call's record.
+- A slow microphone was first told by its first frame's time of capture. The unit test passed, but with a stand-in sound card that took 0.8 s, 40 frames were lost untold: that time errs early on purpose. The tenth frame's arrival now decides.
 - The button first said *Nobody hears you* before any sound had gone out. Whoever let go at once had then said nothing, and nobody was told of missed talk.
 - The tile first said *3 on the air, 2 lost* in one line, and a tablet cut off the part that mattered. The trouble now takes the last speaker's line.
 - A message first went back to the last receipt for every listener. That also covered talk which a dead gateway had yet to air, and changed an exit status that a test demands. It now goes back only for listeners with no known loss.

@@ -219,14 +219,16 @@ fn the_alarm_sounds_once_and_just_when_a_press_has_gone_unheard_for_a_second() {
 #[test]
 fn a_microphone_that_is_slow_to_start_is_told_of() {
     let input = Input { is_pressed: true, ..Input::default() };
-    for (captured, is_lost) in [(100, false), (700, true)] {
+    // It starts at once, is held up and then comes in a burst, or starts late.
+    for (first, gap, is_lost) in [(100, 20, false), (600, 0, false), (600, 20, true)] {
         let mut watch = Watch::default();
         watch.handle_press(at(0));
         assert_eq!(
             [500, 1_000].map(|it| watch.voice(at(it), input)),
             [Voice::Starting, Voice::Stopped]
         );
-        assert_eq!([captured, 2_000].map(|it| watch.handle_sound(at(it))), [is_lost, false]);
+        let alarms = (0..30).filter(|frame| watch.handle_frame(at(first + gap * frame)));
+        assert_eq!(alarms.count(), usize::from(is_lost));
     }
 }
 

@@ -11,8 +11,9 @@ use super::{Hearing, Voice};
 
 /// How long a microphone may send nothing, or nobody may hear it, before the alarm.
 const GRACE: Duration = Duration::from_secs(1);
-/// A microphone whose first sound is later than this has lost a word.
-const WORD: Duration = Duration::from_millis(400);
+/// A press whose tenth frame is later than this has lost a word of 0.4 s. Sound that was only held up
+/// has caught up by then, and its times of capture cannot tell: they err on the early side.
+const STARTED: (u32, Duration) = (10, Duration::from_millis(700));
 /// How long the last count stays up after the button is let go.
 const RECALL: Duration = Duration::from_secs(10);
 
@@ -42,22 +43,23 @@ struct Pressing {
     ended: Option<Time>,
     /// When sound last went out, or was last held back.
     sent_at: Option<Time>,
-    has_sound: bool,
+    frames: u32,
 }
 
 impl Watch {
     /// The person has opened the microphone, at that time.
     pub fn handle_press(&mut self, began: Time) {
         if self.press.as_ref().is_none_or(|it| it.ended.is_some()) {
-            self.press = Some(Pressing { began, ended: None, sent_at: None, has_sound: false });
+            self.press = Some(Pressing { began, ended: None, sent_at: None, frames: 0 });
         }
     }
 
-    /// Takes the time of capture of a frame's sound. Gives whether words from before it are lost,
-    /// because the microphone was slow to start.
-    pub fn handle_sound(&mut self, captured: Time) -> bool {
-        let mut press = self.press.iter_mut().filter(|it| it.ended.is_none());
-        press.any(|it| !std::mem::replace(&mut it.has_sound, true) && captured > it.began + WORD)
+    /// Takes each frame. Gives whether words from before the first are lost, because the microphone
+    /// was slow to start.
+    pub fn handle_frame(&mut self, now: Time) -> bool {
+        let Some(press) = self.press.as_mut().filter(|it| it.ended.is_none()) else { return false };
+        press.frames = press.frames.saturating_add(1);
+        press.frames == STARTED.0 && now > press.began + STARTED.1
     }
 
     /// Takes each look at the microphone.
@@ -90,7 +92,7 @@ impl Watch {
     pub fn last_press(&self, now: Time) -> Option<RangeInclusive<Time>> {
         let press = self.press.as_ref()?;
         let ended = press.ended.unwrap_or(now);
-        (now < ended + RECALL && (press.has_sound || ended >= press.began + GRACE))
+        (now < ended + RECALL && (press.frames > 0 || ended >= press.began + GRACE))
             .then_some(press.began..=ended)
     }
 

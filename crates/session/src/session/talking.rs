@@ -161,7 +161,7 @@ impl Session {
         self.sound.iter().for_each(|sound| sound.step(frame.sequence, cx.peer.rung(cx.now, id)));
         let spoken = cx.peer.speak(cx.now, id, frame, began);
         let is_on_air = self.calls.get(&id).is_some_and(|call| call.view.is_some() && !call.held);
-        self.keep_own_frame(cx, id, (frame, began), is_on_air);
+        self.keep_own_frame(cx, id, frame, is_on_air);
         if let Err(SpeakError::Stale(stale)) = spoken {
             self.sound.iter().for_each(|sound| sound.cut(stale.first));
         } else if spoken.is_ok() && is_on_air {

@@ -59,7 +59,7 @@ impl Session {
         &mut self,
         cx: &Context,
         call: CallId,
-        (frame, captured): (&Frame, Time),
+        frame: &Frame,
         is_on_air: bool,
     ) {
         if self.sound.is_none() {
@@ -70,7 +70,7 @@ impl Session {
             self.stop_replay();
         }
         let is_urgent = self.calls.get(&call).is_some_and(|call| call.urgent_until.is_some());
-        let is_late = self.heed(call).watch.handle_sound(captured);
+        let is_late = self.heed(call).watch.handle_frame(cx.now);
         let transmission = self.transmissions.keep(cx.now, call, self.device, frame);
         transmission.is_urgent |= is_urgent;
         if transmission.reach.is_none() {
