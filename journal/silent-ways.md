@@ -6,7 +6,7 @@ With real processes in namespaces, 0.7.0 stayed off the air until it was restart
 not even that helped. Three things were each learnt once and kept: the source address toward a peer, the port, and a neighbour's best subnet.
 The simulator cannot see any of them. A carrier came back after up to 17 s, and never carried its own LAN.
 
-All figures are from debug builds, on a machine with four to eight times more work than cores. Links had no delay or loss.
+All figures are from debug builds, on a machine with four to eight times more work than cores. Links had no delay or loss. "Never" means not in the 12 s that a story waits.
 
 ## The rule
 
@@ -29,7 +29,7 @@ The peer's own port is tried again after 4, 8 and up to 64 s: a try keeps a dead
 | Story | 0.7.0 | Now, ms | The part that does it |
 | --- | --- | --- | --- |
 | A phone replaces a dead uplink | Never | 190 to 1,080; once 3,870, not traced | Releasing the source |
-| Only the route moves | Never, in the long trials | 470 to 1,050 | The same, and receipts |
+| Only the route moves | Never, in trials of over a minute | 470 to 1,050 | The same, and receipts |
 | The uplink that has the route fails | Never | 1,140 to 1,470 | A spare on the other interface |
 | A router drops the old port | Never | 880 to 1,740 | A new port |
 | A VPN takes the route to the LAN | Never | 710 to 1,000; portable 870 to 2,890 | A spare on the LAN's interface |
@@ -74,8 +74,16 @@ for each device, so the two would end each other's without end. The second now s
 
 `checks/networks wandering --seed N` plays eight changes. CI plays one seed.
 
-On seeds 101 to 300, everybody was back after each of the 1,600 changes. Eleven took over 2 s that needed no new port, at worst 2,943 ms. A new port took 2,359 ms at worst.
-On the portable host it was ten of 320, at worst 3,340 ms. That was before the last of the wrong guesses was mended.
+Everybody was back after every change. "Over" counts those that took over 2 s and needed no new port. No new port took over 2,380 ms.
+
+| Host | Seeds | Changes | Over | Worst, ms |
+| --- | --- | --- | --- | --- |
+| Linux, while an answer still vouched for 2 s | 101 to 300 | 1,600 | 11 | 2,943 |
+| Portable, likewise | 401 to 440 | 320 | 10 | 3,340 |
+| Linux | 1001 to 1200 | 1,600 | 2 | 2,903 |
+| Portable | 2001 to 2040 | 320 | 2 | 2,405 |
+
+In the worst on Linux the way was back after 2 s, and the seat a second later. On the portable host one in ten moved routes takes nearly 2 s, which is not traced.
 
 ### The one alarm
 
@@ -86,7 +94,8 @@ The judge allowed for such a backlog, but not during a split. [That was changed]
 ## Smaller things
 
 - Multicast DNS kept two records of each peer that said no goodbye for 75 minutes, and walks all at each wake. All now last 2 minutes. The soak was not run again.
-- `doctor` asked from a port of its own. It now tells what the running peer finds, and fails if no carrier or remembered introducer answers.
+- `doctor` asked from a port of its own. It now tells what the running peer finds, and fails if no carrier answers.
+- At first any remembered introducer that was silent counted as a lost carrier. So a teammate whose address had once been typed turned every channel amber by going home. The home now remembers which carried.
 
 ## Still read once, or not mended
 
@@ -94,6 +103,7 @@ The judge allowed for such a backlog, but not during a split. [That was changed]
 - Whoever is dropped just before its way returns can wait another second for a seat.
 - A device that is in no call learns of its carrier's restart only at its next turn, within 20 s.
 - A handset is given its laptop's address as it starts. After a move it relies on multicast DNS. If the announcement of the laptop's name cannot start, it is not tried again.
+- `doctor` cannot see a dead uplink from a carrier, or from its LAN: nothing outside is known to answer. It says so, and exits with 0.
 - A site's label comes from the best interface that has a router, and not from the one in use.
 - A tie is kept for as long as it works, even if a slow VPN starts to work later.
 - Windows and macOS were not run.

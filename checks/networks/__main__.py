@@ -35,6 +35,7 @@ SHARING: list[Story] = [
     ways.dead_uplink,
     ways.carrier_at_the_base,
     ways.route_taken,
+    ways.teammate_is_no_carrier,
     ways.carrier_gains_a_route,
     ways.hub_gains_a_route,
     radio.groups,

@@ -213,6 +213,23 @@ def hub_gains_a_route(scene: Scene) -> None:
     post_gains_a_route(scene, Outpost(scene, 6, is_seated=True, carries=False))
 
 
+def teammate_is_no_carrier(scene: Scene) -> None:
+    """Ana was once given the address of one who only introduces. He has gone home, and she restarts."""
+    world = World(scene, tapped=False)
+    ana, cy = (world.host(name, "lan", f"10.1.0.{n}/24") for n, name in ((1, "ana"), (2, "cy")))
+    enrol(scene, [ana, cy], [])
+    cy.start("up")
+    ana.start("up", "--via", "10.1.0.2")
+    book = ana.home / "neighbours"
+    scene.soon("ways", "she remembers him", lambda: book.exists() and "via " in book.read_text())
+    cy.kill()
+    ana.start("up")
+    time.sleep(7)
+    reply = ana.command("doctor", "--no-sound", "--no-discovery")
+    is_quiet = reply.status == 0 and "carriers" not in reply.out
+    scene.claim("doctor", "no carrier is missed where none has been", is_quiet, reply)
+
+
 def route_taken(scene: Scene) -> None:
     """Two share a Wi-Fi, and a VPN takes Ana's route to it. Then a firewall leaves only link-local."""
     world = World(scene, tapped=False)

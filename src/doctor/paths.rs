@@ -4,8 +4,8 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use muster_node::{
-    DEFAULT_PORT, Interface, Sounding, Ticket, addresses, interfaces, introducers, look_around,
-    remembered, sound_out, try_port,
+    DEFAULT_PORT, Interface, Sounding, Ticket, addresses, interfaces, look_around, remembered,
+    remembered_carriers, sound_out, try_port,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::network::{NetworkState, OtherVersion, Refusals, SAME_VERSION, list};
@@ -43,7 +43,7 @@ impl Examination<'_> {
         let named: Vec<_> = self.ticket.iter().flat_map(Ticket::addresses).collect();
         let typed = self.peer.map(|peer| peer.typed.clone()).unwrap_or_default();
         let met: Vec<_> = remembered(self.home).into_iter().map(|(_, address)| address).collect();
-        let mut relied_on = introducers(self.home);
+        let mut relied_on = remembered_carriers(self.home);
         relied_on.extend(self.peer.iter().flat_map(|peer| way_out::relied_on(peer)));
         let mut all =
             [&named[..], &self.given.concat(), &typed, &nearby, &met, &relied_on].concat();
@@ -84,7 +84,7 @@ impl Examination<'_> {
         size(&found).into_iter().for_each(&mut check);
 
         self.peer.and_then(|peer| way_out::detours(peer, &own)).into_iter().for_each(&mut check);
-        way_out::carriers(self.peer, &of(&relied_on)).into_iter().for_each(&mut check);
+        way_out::carriers(self.peer, &of(&relied_on), &own).into_iter().for_each(&mut check);
 
         let paths = self.peer.map_or(&[][..], |peer| &peer.paths);
         if !paths.is_empty() {

@@ -11,6 +11,8 @@ use super::Check;
 
 const DOWN: &str = "Nobody at another site can be reached that way. This device's way to the internet \
     is down or drops UDP, or Muster does not run there.";
+const LOCAL: &str = "That is on this device's own network, so the way to other sites is not tested. \
+    `muster status` names those who are lost.";
 const IGNORED: &str = "A peer there answers the doctor, and not the running peer. It may hold no card of \
     this organisation, or know this one to be revoked.";
 
@@ -39,8 +41,12 @@ pub fn detours(peer: &NetworkState, own: &[Interface]) -> Option<Check> {
     )
 }
 
-/// `sounded` has the remembered introducers, and those that the peer has [`relied_on`].
-pub fn carriers(peer: Option<&NetworkState>, sounded: &[Sounding]) -> Vec<Check> {
+/// `sounded` has the remembered carriers, and those that the peer has [`relied_on`].
+pub fn carriers(
+    peer: Option<&NetworkState>,
+    sounded: &[Sounding],
+    own: &[Interface],
+) -> Vec<Check> {
     let answers = |at: SocketAddr| {
         let uses = |path: &MemberPath| path.in_touch && path.carrier.or(path.address) == Some(at);
         sounded.iter().any(|one| one.address == at && one.reply.is_some())
@@ -53,7 +59,11 @@ pub fn carriers(peer: Option<&NetworkState>, sounded: &[Sounding]) -> Vec<Check>
     let check = |message: String| Check::ok("carriers", message);
 
     let mut checks = Vec::new();
-    checks.extend((!working.is_empty()).then(|| check(format!("Carriers: {}.", list(&working)))));
+    if !working.is_empty() {
+        let named = check(format!("Carriers: {}.", list(&working)));
+        let is_local = working.iter().all(|at| own.iter().any(|it| it.reaches(at.ip())));
+        checks.push(if is_local { named.note(LOCAL) } else { named });
+    }
     for (address, seconds) in lost {
         let silent = check(format!("{address} has not answered the running peer for {seconds} s."));
         checks.push(match working.is_empty() {
@@ -65,7 +75,7 @@ pub fn carriers(peer: Option<&NetworkState>, sounded: &[Sounding]) -> Vec<Check>
     }
     if lost.is_empty() && !sounded.is_empty() && !sounded.iter().any(|one| answers(one.address)) {
         let all = list(sounded.iter().map(|one| one.address));
-        let silent = check(format!("No introducer or carrier of this device answers: {all}."));
+        let silent = check(format!("No carrier of this device answers: {all}."));
         checks.push(silent.fail(Reason::Unreachable, DOWN));
     }
     checks.extend(peer.and_then(apart));

@@ -113,8 +113,10 @@ impl Introducing {
 
     /// Asks at `address` from now on, and at once.
     pub fn consult(&mut self, address: SocketAddr) {
-        self.clients.retain(|client| client.address != address);
-        self.clients.push(Client::new(address, Reason::Chosen));
+        let old = self.clients.extract_if(.., |client| client.address == address).last();
+        let mut client = Client::new(address, Reason::Chosen);
+        client.carries = old.and_then(|old| old.carries);
+        self.clients.push(client);
     }
 
     /// Starts afresh with every introducer, since each knows us by an address.
@@ -251,6 +253,24 @@ impl Peer {
     pub fn restore_introducer(&mut self, address: SocketAddr) {
         self.neighbours.add_introducer(address);
         self.introducing.iter_mut().for_each(|it| it.consult(address));
+        self.note_whether_it_carries(address, false);
+    }
+
+    /// Takes back one of [`Self::known_carriers`], after [`Self::restore_introducer`].
+    pub fn restore_carrier(&mut self, address: SocketAddr) {
+        self.note_whether_it_carries(address, true);
+    }
+
+    /// Those of [`crate::Neighbours::introducers`] that carried when they last answered.
+    pub fn known_carriers(&self) -> Vec<SocketAddr> {
+        let clients = self.introducing.iter().flat_map(|it| &it.clients);
+        let carriers = clients.filter(|it| it.carries == Some(true)).map(|it| it.address);
+        carriers.filter(|at| self.neighbours.introducers().contains(at)).collect()
+    }
+
+    fn note_whether_it_carries(&mut self, address: SocketAddr, carries: bool) {
+        let clients = self.introducing.iter_mut().flat_map(|it| &mut it.clients);
+        clients.filter(|it| it.address == address).for_each(|it| it.carries = Some(carries));
     }
 
     /// Returns whether the datagram is part of an introduction.
@@ -269,6 +289,7 @@ impl Peer {
         }
         let (card, notices) = (&it.card, &self.notices);
         let notice = if let Some(client) = it.clients.iter_mut().find(|it| it.awaits(&envelope)) {
+            let carried = client.carries;
             let (was_away, was_answered) = (client.is_returning(), client.is_answered());
             let Some(notice) = client.handle_reply(now, &envelope, card, notices, &mut it.random)
             else {
@@ -277,8 +298,8 @@ impl Peer {
             if was_away {
                 it.carriage.prefer(now, client.address);
             }
-            self.upkeep.unsaved |=
-                client.reason == Reason::Chosen && self.neighbours.add_introducer(client.address);
+            self.upkeep.unsaved |= client.reason == Reason::Chosen
+                && (self.neighbours.add_introducer(client.address) || client.carries != carried);
             if it.apart.handle_sightings(now, &client.apart) {
                 client.ask_within(now, SECOND_LOOK);
             }

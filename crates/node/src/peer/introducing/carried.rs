@@ -29,7 +29,7 @@ impl Peer {
     }
 
     /// The carriers that have long been silent, each with since when. If no introducer works, a typed
-    /// or remembered address that has never answered counts too.
+    /// address that has never answered counts too.
     pub fn carriers_lost(&self, now: Time) -> Vec<(SocketAddr, Time)> {
         let Some(it) = self.introducing.as_deref() else { return Vec::new() };
         let awaited = Vec::from_iter(it.awaited(now));

@@ -45,7 +45,7 @@ pub struct Client {
     pub reason: Reason,
     /// Who has last proved itself there, and whether it carried. These outlast a session.
     pub device: Option<DeviceId>,
-    carries: Option<bool>,
+    pub carries: Option<bool>,
     /// How many hails have been answered there since its last reply.
     hails: u8,
     /// When it is next hailed, and whether the last hail has yet to be answered.
