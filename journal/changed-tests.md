@@ -1113,6 +1113,7 @@ Not yet judged by anybody else. [The replays](bugs/five-alarms-of-the-lab.md) ha
 | A yes in any branch that is not the person's is recorded, and counts only if the device then knew of a bar, a notice or a majority | **Stricter** for scouts, whose every yes counted | `a_yes_where_no_person_is_asked_counts_only_from_a_device_that_knew_of_a_cause` |
 | A notice forbids no frame of its own instant whose key was last used before it in the record | One more frame under that key breaks it again. It trusts the peer to record a notice before it seals anything else | `a_frame_that_is_sealed_in_the_instant_of_a_notice_breaks_secrecy_only_if_it_came_second` |
 | A view that a speaker only caught up through parts it from whom that omits | **Stricter** on secrecy. `time` no longer demands the frames that this forbids, and demands them again at the next seat | Both tests of `dropped_in_turn`, and media's `nor_if_it_only_catches_up_…`, which replaces its reverse |
+| A rekey's limit runs only while the peer reaches the quorum of that very call. On seed 4 of `left_call_gains_a_companion` it ran across a split, since a relative was healthy on the peer's side | Nothing could have brought it the view. Without the relative it was always excused | `a_relative_on_its_side_of_a_split_gives_nobody_a_way_to_the_new_key` has the same delay in reach of the quorum |
 | A test of `damage.rs` waits for `needs_ticket` in place of `cancelled` | Nobody cancels a ticket in it | |
 
 ## A backlog behind a one-way cut

@@ -72,7 +72,7 @@ impl ChangeTimer<'_> {
             let lost = without_any_address(self.case, who, before);
             let longest = self.between_faults(who, window).map(|stretch| {
                 let served = world.when(stretch.clone(), |epoch| {
-                    epoch.peers[who].must_rekey() && epoch.healthy_ids.contains(&view.call)
+                    epoch.peers[who].must_rekey() && epoch.reaches_quorum_of(who, view.call)
                 });
                 (served.without(&cast[who].rough).without(&lost).length(), stretch.start)
             });

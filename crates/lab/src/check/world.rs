@@ -34,8 +34,8 @@ pub struct World {
 pub struct Period {
     pub span: Range<Micros>,
     pub healthy: bool,
-    /// Which of the call and its successors are.
-    pub healthy_ids: Vec<CallId>,
+    /// Which of the call and its successors are, each with all who reach its quorum, in order.
+    pub quorums: Vec<(CallId, Vec<CastIndex>)>,
     /// The call has started, and its last member has not hung up.
     pub open: bool,
     /// A running member is in no zone, and so relays between all of them.
@@ -134,6 +134,15 @@ impl Period {
     /// Whether both run, and reach each other both ways, directly or through one running member.
     pub fn reach(&self, a: CastIndex, b: CastIndex) -> bool {
         self.peers[a].is_up() && self.peers[b].is_up() && !self.parts(a, b)
+    }
+
+    pub fn is_healthy(&self, call: CallId) -> bool {
+        self.quorums.iter().any(|(healthy, _)| *healthy == call)
+    }
+
+    /// Whether `who` reaches the quorum of that very call, and not just a relative's.
+    pub fn reaches_quorum_of(&self, who: CastIndex, call: CallId) -> bool {
+        self.quorums.iter().any(|(id, near)| *id == call && near.binary_search(&who).is_ok())
     }
 
     /// Whether a split keeps the two apart, with nobody to relay between them.

@@ -308,3 +308,23 @@ fn nobody_is_owed_a_seat_in_a_call_of_the_barred_alone() {
     };
     assert!(is_owed(false) && !is_owed(true));
 }
+
+/// Peer 4 is cut off and regroups alone. The rest drop it, and peer 3 takes three seconds over that view.
+#[test]
+fn a_relative_on_its_side_of_a_split_gives_nobody_a_way_to_the_new_key() {
+    let is_late = |sides: Deed| {
+        let mut story = Story::new(5, 7000);
+        story.deed(2900, sides);
+        story.regroup(2900, 4);
+        found_relative(&mut story, &[4], &[]);
+        let drop = change(3100, &[0, 1, 2], &[0, 1, 2, 3]);
+        let proof = story.commit(Change { dropped: vec![4], untold: vec![3], ..drop });
+        story.deed(6000, Deed::Heal);
+        story.install(6100, 3, &story.last(), Some(proof));
+        story.check().violations.iter().any(|it| it.detail.contains("peer 3 did not change"))
+    };
+    assert_eq!(
+        [split(&[0, 1, 2, 3], &[4]), split(&[0, 1, 2], &[3, 4])].map(is_late),
+        [true, false]
+    );
+}

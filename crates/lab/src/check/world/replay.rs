@@ -169,7 +169,7 @@ impl<'a> Builder<'a> {
         }
         self.now.open = views.iter().any(|(_, members)| !members.is_empty());
         self.now.healthy = false;
-        self.now.healthy_ids.clear();
+        self.now.quorums.clear();
         let mut news = NEVER;
         for (last, mut members) in views {
             // A call that the barred have opened for themselves is no place for anybody else.
@@ -246,7 +246,7 @@ impl<'a> Builder<'a> {
             state.served |= healthy && room && !state.full;
         }
         if healthy {
-            self.now.healthy_ids.push(last.call);
+            self.now.quorums.push((last.call, near.to_vec()));
             last.seats.keys().for_each(|&who| self.now.peers[who].seated = true);
             for (who, standing) in self.voters(last, near).collect::<Vec<_>>() {
                 self.now.peers[who].vote = Some(standing);
