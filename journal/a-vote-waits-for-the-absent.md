@@ -20,6 +20,9 @@ The same mistake was in two more places.
 | Put the question into the view | Each answer would be a rekey |
 | Count a subject that has not followed a regroup | `the_yeses_count_in_a_regroup_that_most_have_followed` demands that three of six expel it there within 10 s. That takes four people's taps, and is no outage |
 
+**Not covered.** A question that is put after the drop is put to those who are left, and says truly how many it needs. Two of five can then expel 3 s into an outage, as a tester (a model) showed.
+To count whoever was dropped in the 30 s before would mend that, and was not tried.
+
 The 30 s are a guess, and no other length was tried.
 
 **Cost.** With `--ask`, a newcomer can wait 30 s longer if the undecided drop out. An answer carries 32 bytes for each who is awaited.

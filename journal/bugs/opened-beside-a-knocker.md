@@ -22,6 +22,9 @@
 **A wrong guess.** I took it that whoever knocks also answers. A leaver knocks until its leave is recorded, answers nobody, and would have kept a channel shut for two hours.
 `one_tap_opens_it_and_none_is_needed_once_they_have_hung_up` caught that. A leaver's knock on a channel now names no call.
 
+**A second one.** At first each knock opened the question anew. Guests return every knock just behind their answer, so beside two of them no call ever opened. A tester (a model) found that with real processes.
+One answer now holds for as long as that address goes on naming the same call (`those_whom_nobody_can_join_keep_no_call_from_opening`).
+
 **Tests.** `no_call_opens_while_somebody_who_has_knocked_from_one_has_yet_to_answer` failed on 8 seeds of 8. `one_does_once_that_knocker_has_gone_or_a_person_asks` guards the other side.
 
 **Cost.** Whoever knocks from a call over a link that works one way only makes the opening take a tap.

@@ -124,3 +124,14 @@ fn it_finds_guests_who_have_had_a_blackout_by_themselves() {
         assert!(site.hears(1, 3), "it is apart from them");
     });
 }
+
+/// Such guests return each knock, just behind their answer to it.
+#[test]
+fn those_whom_nobody_can_join_keep_no_call_from_opening() {
+    for_seeds(0..8, |seed| {
+        let mut site = with_two_guests(seed);
+        hang_up(&mut site, 0).restart("1", "intact").show_lan("0-5", 0).advance(10_000);
+        site.join_channel("3", MED, WithCompany).advance(5_000);
+        site.join_channel("4", MED, WithCompany).within(3_000, |it| it.all_hear("3,4"));
+    });
+}
