@@ -36,3 +36,5 @@ Each guest asks a card holder for one as it gets its key, or else another guest,
 
 `a_card_holder_finds_guests_whom_it_has_never_met` has lost its mark. Guests who close or regroup by themselves have a new call, which no card holder has signed, and that stays marked.
 A closing could be followed by its trail, which was not tried. The refusal there said that nobody is on the channel, and now says that no card holder is.
+
+**Cost.** A revoked card finds such a call too, as it finds any other. Guests have their hosts' notices and give it no sound, but it keeps a seat until they vote. Guests who have no notice are heard by it.

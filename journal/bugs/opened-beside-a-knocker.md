@@ -27,6 +27,7 @@ One answer now holds for as long as that address goes on naming the same call (`
 
 **Tests.** `no_call_opens_while_somebody_who_has_knocked_from_one_has_yet_to_answer` failed on 8 seeds of 8. `one_does_once_that_knocker_has_gone_or_a_person_asks` guards the other side.
 
-**Cost.** Whoever knocks from a call over a link that works one way only makes the opening take a tap.
+**Cost.** A call that is heard and hears nothing delays the opening by 10 s. I had wanted no timer, and left that to a tap, but the people were then told that the call would open by itself.
+So an answer that takes over 10 s is still too late. The slowest that was seen took 2.2 s.
 
 **Not covered.** If nothing of the frozen call arrives, no design can know of it.

@@ -135,3 +135,13 @@ fn those_whom_nobody_can_join_keep_no_call_from_opening() {
         site.join_channel("4", MED, WithCompany).within(3_000, |it| it.all_hear("3,4"));
     });
 }
+
+#[test]
+fn a_revoked_card_that_finds_them_hears_nothing_if_their_host_had_the_notice() {
+    let mut site = with_two_guests(1);
+    let card = site.operate(3, |peer, _| peer.card().cloned()).unwrap();
+    let notice = site.authority().revoke(card.credential());
+    site.operate(0, |peer, _| peer.take_notices([notice]));
+    hang_up(site.advance(4_000), 0).join_channel("3", MED, WithCompany).advance(10_000);
+    assert_eq!([1, 2].map(|guest| site.last_played_if_any(3, guest)), [None; 2]);
+}

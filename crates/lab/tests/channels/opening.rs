@@ -181,6 +181,8 @@ fn no_call_opens_while_somebody_who_has_knocked_from_one_has_yet_to_answer() {
 
 #[test]
 fn one_does_once_that_knocker_has_gone_or_a_person_asks() {
+    // A link that works one way only counts as none.
+    beside_a_knocker(1).becomes_call_of("3,4", 6_000);
     beside_a_knocker(1).make("0", "kill").becomes_call_of("3,4", 7_000);
     beside_a_knocker(1).join_channel("3", MED, Alone).becomes_call_of("3,4", 3_000);
 }
