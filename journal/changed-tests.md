@@ -1124,3 +1124,5 @@ Not yet judged by anybody else.
 | --- | --- | --- |
 | `only_the_seated_hear` | A late listener's backlog also counts through a split that a story marks `one_way`. Only `ways.py` and `wandering.py` mark any | No older story has the mark. The backlog holds only frames that were spoken while the speaker's view seated the listener. In the new stories it can hide a leak of that many frames, if those were really lost. Seed 174 of `wandering` had 93 frames against 53, and now 123; with 143 forged, the alarm comes. See [silent ways](silent-ways.md#the-one-alarm) |
 | `Rig::start` in the gateway's tests | Waits for an answer to `\chk_vfo`, and not to `t` | It only finds out that `rigctld` is up |
+
+`desk.test.js` rings "ben ókafor" in place of "ókafor", since one word of a longer name now rings nobody. It still demands that case and accents do not matter, so it is as strict.

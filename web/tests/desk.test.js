@@ -24,7 +24,7 @@ test("a ring is heard, answered, talked on and hung up, or else declined or miss
   const [anas, bens] = await Promise.all([ana.page(), ben.page()]);
   await sees(bens, "Standing by");
 
-  await ring(anas, "ókafor");
+  await ring(anas, "ben ókafor");
   await sees(anas, "Ringing Ben Okafor (LOG-2)");
   await bens.getByRole("alertdialog", { name: "<b>Ana Silva (MED-1) is ringing" }).waitFor();
   assert.match(await bens.title(), /is ringing/);
