@@ -45,9 +45,14 @@ function ask(question, detail, verb, act) {
 /**
  * `isRestarting` tells whether the peer has gone only to start again. Call `reopen` whenever it has
  * been lost: this socket is mostly silent, and would not show that by itself.
- * @param {Send} sendGesture @param {(text: string) => void} tellProblem
+ * @param {Send} sendGesture @param {(text: string) => void} showProblem
  */
-export function wireSettings(sendGesture, tellProblem) {
+export function wireSettings(sendGesture, showProblem) {
+  /** @param {string} text */
+  const tellProblem = (text) => {
+    awaitAnswer(false);
+    showProblem(text);
+  };
   let restartedAt = -Infinity;
   /** Takes what the last picture said. @type {(found: Scanned) => void} */
   let scanned = () => {};
@@ -173,12 +178,22 @@ async function textOf(file) {
   return new TextDecoder(encoding).decode(bytes);
 }
 
+/** @param {boolean} isAwaited */
+function awaitAnswer(isAwaited) {
+  find(dialog, ".shift").style.visibility = isAwaited ? "hidden" : "";
+}
+dialog.addEventListener("close", () => awaitAnswer(false));
+
 /** @param {Settings} settings @param {(act: SettingsAct) => void} send */
 function draw({ shift, handsets, buttons }, send) {
   find(document, "#device").hidden = shift !== "end" && !handsets && !buttons;
   find(document, "#begin").hidden = shift !== "begin";
   find(dialog, ".shift").hidden = shift !== "end";
-  findButton(dialog, ".shift").onclick = () => send("may_end_shift");
+  findButton(dialog, ".shift").onclick = () => {
+    // Until the answer, a second tap would seem to confirm a question that is not up yet.
+    awaitAnswer(true);
+    send("may_end_shift");
+  };
 
   if (handsets?.some(({ id, paired }) => paired && id === pairing.dataset.handset)) pairing.close();
   find(dialog, ".handsets").hidden = !handsets;
