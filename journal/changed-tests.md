@@ -1126,3 +1126,5 @@ Not yet judged by anybody else.
 | `Rig::start` in the gateway's tests | Waits for an answer to `\chk_vfo`, and not to `t` | It only finds out that `rigctld` is up |
 
 `desk.test.js` rings "ben ókafor" in place of "ókafor", since one word of a longer name now rings nobody. It still demands that case and accents do not matter, so it is as strict.
+
+`steady.test.js`, on a long line of speakers, takes its first measure only once both pages play. It failed once in six runs, and the cause is a guess: a member is now marked *cannot hear* until its page plays. What it demands of speakers and alarms is unchanged.
