@@ -177,6 +177,7 @@ fn news_of_one_of_two_calls_of_one_name_says_which() {
     dans.next("poll");
     dan.ask(&["vote", "yes"]);
     let out = format!("Out of {tagged}: ");
-    scene(&mut Page::of(&ann).watch(), |it| it.to_string().contains(&out));
+    let mut page = Page::of(&ann).watch();
+    eventually(|| scene(&mut page, |_| true).to_string().contains(&out).then_some(()));
     eventually(|| is_told(&format!("[{tagged}] ")));
 }
