@@ -141,6 +141,7 @@ fn alerts_texts_and_the_roll_call_have_keys_and_a_stale_key_acknowledges_nothing
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_text_that_nobody_has_put_away_hides_no_later_one() {
     let mut window = Window::open("");
     window.devices[0].ask(&["text", "Lunch is at noon"]);
@@ -202,6 +203,7 @@ fn a_stalled_terminal_holds_up_neither_the_button_nor_any_way_to_hang_up() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_hang_up_that_is_typed_twice_on_a_screen_that_lags_ends_one_call() {
     let mut window = Window::open("");
     window.devices[1].ask(&["call", "--add", "--call", "Other"]);
@@ -228,6 +230,7 @@ fn a_hang_up_that_is_typed_again_on_a_stalled_screen_ends_one_call() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_question_that_a_stalled_screen_has_not_shown_takes_no_answer() {
     let mut window = Window::open("");
     let cat = Device::new("Cat");
@@ -283,6 +286,7 @@ fn a_question_that_waits_in_a_terminals_buffer_takes_no_answer() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn a_hang_up_that_is_typed_again_at_a_hung_terminal_ends_one_call() {
     let mut window = Window::open("");
     window.devices[1].ask(&["call", "--add", "--call", "Other"]);
@@ -302,6 +306,7 @@ fn a_hang_up_that_is_typed_again_at_a_hung_terminal_ends_one_call() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "needs ALSA")]
 fn closing_the_window_hangs_up() {
     let mut window = Window::open("");
     drop(window.keys);
