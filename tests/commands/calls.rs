@@ -241,3 +241,26 @@ fn an_answer_is_never_taken_for_the_other_question_about_one_device() {
     bob.ask(&["vote", "yes", "Max", "--to", "expel"]);
     maxs.fails(15, "barred");
 }
+
+#[test]
+fn a_vote_names_those_whom_it_waits_for_and_does_so_after_a_blackout() {
+    let devices = ["Ann", "Bob", "Eve", "Cy", "Di"].map(Device::new);
+    let [mut ann, mut bob, eve, cy, di] = call_of(&devices);
+    devices[0].ask(&["expel", "eve"]);
+    bob.next("poll");
+    devices[1].ask(&["vote", "yes"]);
+    drop((cy, di));
+    let waits = |poll: &serde_json::Value| poll["away"].as_array().unwrap().len() == 2;
+    assert_eq!(ann.until("poll", waits)["needed"], 3);
+    assert!(devices[0].words(&["vote"]).contains("3 needed. Out of reach: "));
+    // Their disks must have the list of three.
+    for device in &devices[..3] {
+        let members = || device.ask(&["status"])["calls"][0]["members"].as_array().unwrap().len();
+        eventually(|| (members() == 3).then_some(()));
+    }
+    drop((ann, bob, eve));
+    for peer in &mut [0, 1, 2].map(|it| devices[it].start(&["join"])) {
+        let poll = peer.until("poll", |poll| poll["needed"] == 3);
+        assert!(waits(&poll), "{poll}");
+    }
+}

@@ -279,7 +279,7 @@ pub struct Poll {
     /// How many must say yes.
     pub needed: usize,
     /// Those who have dropped out, and still count toward that.
-    pub away: Vec<DeviceId>,
+    pub away: Vec<(DeviceId, Name)>,
     /// This peer's answer.
     pub mine: Option<bool>,
     /// `Some(true)` once carried, and `Some(false)` once it has failed or lapsed.

@@ -270,6 +270,7 @@ impl PollTally {
 
     pub fn report(&self, view: &View, me: &DeviceId) -> Poll {
         let Question { id, motion, subject, name, .. } = self.question.clone();
+        let away = self.away(view).into_iter();
         Poll {
             id,
             motion,
@@ -278,7 +279,7 @@ impl PollTally {
             yes: self.said(view, true).count(),
             no: self.said(view, false).count(),
             needed: self.needed(view),
-            away: self.away(view),
+            away: away.filter_map(|it| Some((it, view.absentee(&it)?.name.clone()))).collect(),
             mine: self.answer_of(me),
             outcome: self.closed.map(|(_, carried)| carried),
         }

@@ -131,7 +131,7 @@ impl Questions {
             yes: poll.yes,
             no: poll.no,
             needed: poll.needed,
-            away: view.iter().flat_map(|view| poll.away.iter().map(|it| label(view, it))).collect(),
+            away: poll.away.iter().map(|(device, name)| tag(name, device)).collect(),
             mine: poll.mine,
             unasked: poll.mine.is_some()
                 && !question.is_answered

@@ -25,7 +25,8 @@ fn two_yeses_of_five_expel_nobody_while_the_undecided_are_away() {
     assert_eq!(bars(call.advance(3_000)), 0);
     let (poll, mut away) = (polls(&mut call, 1).remove(0), [call.device(2), call.device(3)]);
     away.sort();
-    assert_eq!((poll.yes, poll.needed, &poll.away[..]), (2, 3, &away[..]));
+    let named = Vec::from_iter(poll.away.iter().map(|(device, _)| *device));
+    assert_eq!((poll.yes, poll.needed, &named[..]), (2, 3, &away[..]));
     assert!(call.heal().advance(40_000).is_call_of("0-4"));
     assert_eq!(polls(&mut call, 1)[0].away, []);
     call.vote("3", true).becomes_call_of("0-3", 3_000);
