@@ -37,3 +37,6 @@ The 30 s are a guess, and no other length was tried.
 ## Tests
 
 The nine of `crates/lab/tests/secrecy/answers/outages.rs`, and `an_answer_about_a_newcomer_outlasts_a_restart_in_a_call_of_two`. Each failed before. No older test changed.
+On 368 fresh seeds with guests and revocations, from 100000081000000, the same 23 failed with and without the change, and none on safety.
+
+At first the names came from the view that the person had been shown, so a vote's first events after a blackout had none. They now come with the count (`a_vote_names_those_whom_it_waits_for_and_does_so_after_a_blackout`).
