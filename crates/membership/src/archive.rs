@@ -73,7 +73,8 @@ impl Archive {
         if first == last || self.held_since(last) <= first {
             return;
         }
-        let encoded = wire::encode(page);
+        let mut encoded = wire::encode(page);
+        encoded.shrink_to_fit();
         self.bytes += encoded.len();
         self.pages.insert((first, last), encoded);
         self.unwritten.push((first, last));

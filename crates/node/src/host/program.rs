@@ -1,4 +1,4 @@
-//! Starting this program again.
+//! This program as a process: its name, its memory, and starting it again.
 
 use std::io;
 use std::process::Command;
@@ -23,5 +23,16 @@ pub fn keep_program_name() {
     let path = std::path::PathBuf::from(std::env::args_os().next().unwrap_or_default());
     if let Some(name) = path.file_name().filter(|_| cfg!(target_os = "linux")) {
         let _ = std::fs::write("/proc/self/comm", name.as_encoded_bytes());
+    }
+}
+
+/// Has large buffers go back to the system once they are freed. The GNU library otherwise keeps as much as
+/// the largest has ever needed, for each thread, and a member's memory doubles under churn.
+pub fn give_back_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code)]
+    // SAFETY: it takes two numbers. This is the library's own first threshold, which it then stops raising.
+    unsafe {
+        nix::libc::mallopt(nix::libc::M_MMAP_THRESHOLD, 128 * 1024);
     }
 }
