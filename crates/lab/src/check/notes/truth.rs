@@ -136,8 +136,7 @@ fn untruth(post: &Post, who: CastIndex, it: &Memoed) -> Option<(&'static str, St
             let saved = |memo: &Memo| matches!(memo, Memo::Synced | Memo::Restored { .. });
             let savers = (0..cast.len()).filter(|&other| other != who && has(other, saved)).count();
             let least = written
-                .readers
-                .difference(&written.left)
+                .sure_readers(it.at + CLOCK_ERROR)
                 .filter(|it| !post.is_accused(**it))
                 .count();
             let most = (0..cast.len()).filter(|&other| written.is_for(other, it.at)).count() - 1;
