@@ -1128,3 +1128,17 @@ Not yet judged by anybody else.
 `desk.test.js` rings "ben ókafor" in place of "ókafor", since one word of a longer name now rings nobody. It still demands that case and accents do not matter, so it is as strict.
 
 `steady.test.js`, on a long line of speakers, takes its first measure only once both pages play. It failed once in six runs, and the cause is a guess: a member is now marked *cannot hear* until its page plays. What it demands of speakers and alarms is unchanged.
+- The calls of homes 5 to 8 now go on as successors, as those of homes 1 to 4 do. Four tests in `saved_homes.rs` waited to be told `cut_off`, and regrouped by hand. They now demand that the same members come together with no act, and then all that they did before.
+- Two marks of expected failure are gone, and their assertions stay: `nor_once_the_signers_of_the_closing_have_lost_their_disks` and `a_scout_that_restarts_has_not_hung_up`. The second also demands that the scout is on the roll call.
+- The pin of the wire also reads `crates/book`. The checker's rules are unchanged.
+
+## Who gets a text from a dead spot
+
+Not yet judged by anybody else. The promise itself has changed: [where nobody can know, the sender is told](who-had-a-seat.md).
+
+- **The checker, stricter.** A named reader who had hung up 3 s before a text was written, and has had no seat in any branch since, may not read it until it is sent again. That used to pass. `a_reader_who_had_hung_up_may_not_read_a_text_that_names_it` forges it.
+- **The checker, looser.** A reader who hangs up, loses its disk or restarts in a later seat is from then on not owed the text, nor need it be among those who are waited for, unless the author counted a majority in the view that it wrote in. Other holders then no longer owe it. The checker does not see that the sender is told: the directed tests do.
+- Four tests in `notes/lost.rs` demanded delivery by a guess: to a newcomer who has since restarted or dropped out, and to somebody who hung up just after the text. Each now demands that the reader lacks it, is named in the count, and gets it when it is sent again. They do not call the checker afterwards, which does not see that sending.
+- `a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text` tested a margin that is gone. Its case is that of `a_restarted_sender_offers_its_text_to_somebody_who_hung_up_after_it_was_written`.
+- `a_text_from_a_dead_spot_misses_a_leaver_who_has_restarted_too` has lost its mark, and also demands that the sender is told.
+- `no_count_is_whole_without_the_dropped_and_the_screens_offer_them_the_text` reads "Out of touch then" for "Dropped out", since that list now has leavers and newcomers too.

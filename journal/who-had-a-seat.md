@@ -1,0 +1,56 @@
+# Who had a seat when a text was written
+
+## The problem
+
+A text names the readers of its author's newest view. From a dead spot that view is old: some readers have hung up, and some members are new.
+0.7.0 asked a senior member to date the text by its age, with margins of 0.3 and 2.5 s, four tries and 128 remembered views. A reader also declined by its own clock.
+That took [five](bugs/text-for-an-old-list.md) [rounds](bugs/text-misplaced-without-memory.md) of [fixes](bugs/text-missed-a-dropped-newcomer.md), and each failure fell on the wrong side: the text went as it was signed.
+With real processes a leaver read it after 128 views, which a busy call makes in 20 s.
+
+## The rule
+
+**A text goes to somebody only on proof of a seat. All others who may have had one are counted as lacking it, and its author can send it again.** There are three proofs.
+
+| Proof | Why it holds | Who can use it |
+| --- | --- | --- |
+| The reader knows that it has not hung up since the seat that the author's view gave it | Its process has seen that seat, or its disk still held it at the start. A hang-up ends both | The reader. Each copy bears the seats, at a bit for each that is unchanged |
+| A majority of a view has answered the text, and the reader has that seat there | They had no later view after the writing. So the reader keeps its claim if it then hangs up | The author, who tells the holders |
+| The member has held its seat for longer than the text is old | See below | Only the process that wrote it, in the same branch |
+
+In a healthy call the second holds after one round trip, and nothing more is sent.
+
+**The third is a measurement with one-sided errors.** The member's time runs from its first key to its reply, so it is a lower bound. The text's age runs from the writing to the reply's arrival, so it is an upper bound.
+Both are read from one process's own clock, which runs on in sleep. A thousandth is taken off for drift. A restart loses the age, and with it the proof.
+
+`courier/dating.rs` and `board/absence.rs` are gone.
+
+## Options that lost
+
+Only the first was built.
+
+| Option | Why |
+| --- | --- |
+| Each seat names a lasting stay, and the giver compares it. It is on the branch `side/notes-stays` | It is better: no copy reaches a leaver's device, and a restart costs a reader nothing. But it needs stays in the view, which were not ready. Take it up with them |
+| No time at all: every newcomer is only offered the text | The simplest. But somebody who has sat in the call for an hour would miss a text from a sender who had been out of range for longer |
+| The first proof alone | Whoever is out of reach for a moment and then hangs up would lose a text from a healthy call, which was promised and can be known |
+| One receipt in place of a majority, as 0.7.0 had | A companion in the same dead spot gives it |
+| The reader saves all its seats | Every peer would write a file at each call, with or without notes |
+| A witness says who had left | It may itself have been behind. Only its word on who had *come* is a bound |
+
+## What it costs
+
+- Somebody who hung up just *after* a text from a dead spot, a newcomer who has since dropped out or restarted, and a reader who has lost its disk or restarted in a later seat used to get it mostly. Now the sender must tap.
+- A sender who has been away counts every newcomer as lacking it, even one who came later: that one may have had an earlier seat.
+- A text that 0.7.0 had saved, and that no receipt had confirmed, names no seats. After the upgrade it is only offered. So is one that is salvaged from a damaged file.
+- A reader can still be wrong about itself: if it comes back on a disk from before its hang-up, or never learnt that its hang-up was recorded and asks again with that record.
+
+## Texts of the expelled
+
+A reader still never gets a text whose author is expelled or revoked before it arrives, unless a holder was with the majority then. That is the same ruling: to the reader, and to a holder
+in a dead spot, it looks exactly like one that was written afterwards, and `what_the_expelled_write_to_a_companion_reaches_nobody_else` shows that case. The author's count stays short.
+
+## What the search said
+
+These runs were of the design with stays. The first raised five alarms in 310 seeds. Three were traced, and were its own. In 30,000,000,070,065 the reader had hung up in the author's old branch, but had a seat in another as the text was written.
+In 30,000,000,070,135 and 242 it took a majority of a closing's successor for one of the closed view. The readers who were struck there had lost a disk, or hung up.
+In 30,000,000,070,400, of the next run, an author woke and sealed a text under its old view, for a seat whose process had long forgotten the call. Voice does the same, so the rule now covers only what is shown.
