@@ -159,9 +159,10 @@ impl<'a> Post<'a> {
                     .get(&reader)
                     .is_some_and(|it| (view.call, it.since) != (call, seat.since))
             };
+            let given = self.case.chain.get(call, seat.since).map_or(known.at, |it| it.at);
+            let others = self.case.chain.commits.iter().filter(|it| it.at >= given && is_other(it));
             let restarts = part.restarts.iter().filter(|(at, disk)| {
-                *at >= known.at
-                    && (!disk.is_whole() || later.clone().any(|it| it.at <= *at && is_other(it)))
+                *at >= given && (!disk.is_whole() || others.clone().any(|it| it.at <= *at))
             });
             let asks = part
                 .deeds

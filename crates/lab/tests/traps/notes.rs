@@ -271,6 +271,7 @@ fn a_count_that_has_been_shown_outlasts_a_power_cut() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "it takes minutes")]
 fn no_text_is_dropped_while_a_member_lacks_it_and_one_too_many_is_refused() {
     let mut call = Incident::by_hand(4);
     let ticket = call.fall_silent().start(0, false);
