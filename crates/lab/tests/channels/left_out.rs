@@ -445,6 +445,7 @@ fn play(text: &str, sabotage: Option<Sabotage>) -> RunReport {
 
 /// `merge_ms` is over its bound: it lasts until all sixty have been heard, and they cannot all talk at once.
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn a_split_of_33_and_27_with_a_restart_on_the_small_side_keeps_every_promise() {
     let report = play(include_str!("../../../../scenarios/split_and_restart.toml"), None);
     assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");

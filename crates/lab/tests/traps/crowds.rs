@@ -23,6 +23,7 @@ fn meter(call: &mut Incident) -> Rc<RefCell<Vec<(usize, usize)>>> {
 
 /// One story, because a crowd takes long to form.
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn a_crowd_shares_the_work_of_a_change_and_outlives_its_leader() {
     let mut call = Incident::with_settings(MEMBERS, TAKING_TURNS);
     let all_list = |call: &mut Incident, first: usize, members: usize| {

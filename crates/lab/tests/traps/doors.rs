@@ -126,6 +126,7 @@ fn a_ticket_still_admits_after_its_issuer_and_the_leader_have_left() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn a_full_call_says_so_and_admits_once_a_seat_is_free() {
     let mut call = Incident::full(128, TAKING_TURNS);
     call.make("128", "join");

@@ -45,6 +45,7 @@ fn nothing_expires_or_piles_up_in_a_day_with_an_idle_member() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn the_record_stays_bounded_through_thousands_of_views() {
     let mut call = Incident::with_members(2);
     call.step("do = 'network', delay_ms = 0").listen();

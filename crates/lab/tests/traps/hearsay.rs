@@ -29,6 +29,7 @@ fn a_queue_that_is_claimed_in_one_call_holds_up_no_join_in_another() {
 /// An entrant has no key, and so reads the radio's queue from such claims. What it loses on the way
 /// in would be sent again only after a multiple of that.
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn a_queue_that_is_claimed_to_an_entrant_does_not_hold_up_its_join() {
     let join = |loss, is_forged| {
         let mut call = call_by_hand(20);

@@ -109,6 +109,7 @@ fn whoever_has_moved_to_a_call_with_a_bar_seals_nothing_under_a_key_of_the_barre
 }
 
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn relatives_that_are_too_large_for_one_call_both_stay_whole() {
     let mut call = Incident::by_hand_with_seats(131, 128);
     let ticket = call.fall_silent().start(0, false);
