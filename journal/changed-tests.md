@@ -1138,6 +1138,8 @@ Not yet judged by anybody else. The promise itself has changed: [where nobody ca
 
 - **The checker, stricter.** A named reader who had hung up 3 s before a text was written, and has had no seat in any branch since, may not read it until it is sent again. That used to pass. `a_reader_who_had_hung_up_may_not_read_a_text_that_names_it` forges it.
 - **The checker, looser.** A reader who hangs up, loses its disk or restarts in a later seat is from then on not owed the text, nor need it be among those who are waited for, unless the author counted a majority in the view that it wrote in. Other holders then no longer owe it. The checker does not see that the sender is told: the directed tests do.
+- That new rule excuses a reader whose disk has been old, empty or full, which is a known issue, and an author's own text. Seeds 30000000071030 and 30000000000232 raised it so.
+- **Looser:** `a_text_from_an_old_view_is_judged_by_the_one_view_in_force` forged the loss, and the omission from the count, of a reader who had hung up and was back before the writing. The checker no longer demands that reader, so both forgeries now take one who stayed.
 - Four tests in `notes/lost.rs` demanded delivery by a guess: to a newcomer who has since restarted or dropped out, and to somebody who hung up just after the text. Each now demands that the reader lacks it, is named in the count, and gets it when it is sent again. They do not call the checker afterwards, which does not see that sending.
 - `a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text` tested a margin that is gone. Its case is that of `a_restarted_sender_offers_its_text_to_somebody_who_hung_up_after_it_was_written`.
 - `a_text_from_a_dead_spot_misses_a_leaver_who_has_restarted_too` has lost its mark, and also demands that the sender is told.

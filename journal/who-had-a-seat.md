@@ -42,7 +42,7 @@ Only the first was built.
 - Somebody who hung up just *after* a text from a dead spot, a newcomer who has since dropped out or restarted, and a reader who has lost its disk or restarted in a later seat used to get it mostly. Now the sender must tap.
 - A sender who has been away counts every newcomer as lacking it, even one who came later: that one may have had an earlier seat.
 - A text that 0.7.0 had saved, and that no receipt had confirmed, names no seats. After the upgrade it is only offered. So is one that is salvaged from a damaged file.
-- A reader can still be wrong about itself: if it comes back on a disk from before its hang-up, or never learnt that its hang-up was recorded and asks again with that record.
+- A reader can still be wrong about itself: if it comes back on a disk from before its hang-up, or never learnt that its hang-up was recorded and asks again with that record. That is a known issue. It has been shown only with a regroup: in a call that knew of the hang-up, the leaver did not take the text.
 
 ## Texts of the expelled
 

@@ -62,7 +62,9 @@ fn leak(
 }
 
 fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
-    let text = post.written.get(&it.id).filter(|it| it.wording.is_text);
+    let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
+    // An old disk may have lost the hang-up, which is a known issue.
+    let text = text.filter(|_| !post.has_forgotten(reader, it.at));
     text.is_some_and(|text| text.long_gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 

@@ -353,13 +353,13 @@ fn a_text_from_an_old_view_is_judged_by_the_one_view_in_force() {
         vec![memo]
     });
     shows(to_the_leaver, Promise::Secrecy, "peer 4 could open it, who had no seat when");
-    let lost = forged_in(&STALE, 5, |_| Vec::new());
-    shows(lost, Promise::Progress, "peer 5 did not get peer 3's text");
+    let lost = forged_in(&STALE, 6, |_| Vec::new());
+    shows(lost, Promise::Progress, "peer 6 did not get peer 3's text");
     let uncounted = forged_in(&STALE, 3, |memo| match memo {
-        Memo::Counted(got, of) => vec![Memo::Counted(got.min(of - 1), of - 1)],
+        Memo::Counted(got, of) => vec![Memo::Counted(got.min(3), of.min(3))],
         other => vec![other],
     });
-    shows(uncounted, Promise::Integrity, "as 4 of 4");
+    shows(uncounted, Promise::Integrity, "as 3 of 3");
     let short = forged_in(&STALE, 3, counted_up_to(3));
     shows(short, Promise::Progress, "only 3 were counted");
 }
