@@ -9,12 +9,14 @@
 //!
 //! `journal/seat-keys.md` says what the model leaves out, and why that hides no fork.
 //! [`Pipeline::check`] does the same for votes ahead, which span several views.
+//! [`standing`] checks who may be in a call, across its branches.
 
 #![cfg(feature = "sabotage")]
 
 mod ahead;
 mod cast;
 mod search;
+pub mod standing;
 mod state;
 
 pub use ahead::{Findings, Flaw, Pipeline};
