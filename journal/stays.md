@@ -2,8 +2,14 @@
 
 This is the second of the six steps of [the book](the-book.md). **It is built on the branch `side/standing-step-2`, and is not in the product.** Paths and tests below are that branch's.
 
-It stayed there because [one test is red](#what-is-usual-takes-no-bytes). To land it: rebase, mend that test's kind, write the wire's pin and the fixture of format 9 again, and run the slices, the crowds and the tests of endurance, which have not run on it.
-If 0.8.0 has been released by then, raise the versions, and freeze its record as well.
+The same commits are in [stays.patch](stays.patch), which applies to `47f7ad0f`. Its first commit, the book and the model, has landed since, without `StayId`'s two constructors and its encoding.
+[stays-for-texts.patch](stays-for-texts.patch) is [the version of texts](who-had-a-seat.md) that goes by stays, on an earlier state of that branch.
+
+It stayed there because three of the lab's tests are red on its last build, none on safety: [`left_call_gains_a_companion`](#what-is-usual-takes-no-bytes); `lab_all_moved_since_a_closing`, with 640 ms lost at a change of address on seed 2; and `site_misses_views`, with 600 ms
+without a key on seed 5. The last two are not traced. Of that run's 1,627 tests, 1,622 passed. Two more failed only because their scenario and README were swapped under them, and were not run again.
+
+To land it: rebase, mend those three, write the wire's pin and the fixture of format 9 again, and run the slices, `eight_camps`, the tests of endurance and the commands' tests. But for the saved homes and the log, none of those has run on it.
+Its new tests have not been seen to fail on the parent, but for the two that were marked. If 0.8.0 has been released by then, raise the versions, and freeze its record as well.
 
 ## The problem
 
@@ -92,6 +98,19 @@ The last [fails on one seed in eight](fixes-that-were-taken-back.md) in earlier 
 
 Those two changes are right in themselves, but each only rolled the dice again. More rolls would find a pass, and show nothing.
 
+## Against the parent
+
+`bench/versus.py` played the last build beside the parent's, both unoptimised: 300 seeds of up to 8 peers from 100,000,058,000,000, and three runs of two scenarios. It marked no difference as more than luck. That is too few seeds to show a change in a rate of failure.
+
+| | Parent | This step |
+| --- | --- | --- |
+| Alarms of safety | 0 | 0 |
+| Seeds that break `time`, `progress` | 2, 12 | 1, 13 |
+| On the air in the search: p99, and a run's median | 3,423 and 191 ms | 3,585 and 186 ms |
+| The same on its wide links alone, and on its capped | 2,493 and 3,884 ms at p99 | 3,585 and 5,340 ms |
+| `two_people`, p99 | 164 ms | 164 ms |
+| `restart_on_500_kbit`: p99, and a run's median | 3,831 and 3,071 ms | 3,544 and 3,361 ms |
+
 ## Saved homes
 
 Views and steps have new layouts, so `muster-frozen` reads a third format, and saved calls go on as successors, as at [the last such upgrade](second-upgrade.md).
@@ -104,6 +123,7 @@ It costs a vote that had no majority, and a device that upgrades alone has a cal
 
 ## Limits
 
+- A member who dies in a regroup that then has blackouts and merges can be told that the call is cut off, beside a live one. `regroup` gets them in. A tester (a model) found that with real processes, on 0.7.0 too.
 - A hang-up is lost if all who hold it go before a senior member has fetched it. That takes a second with no new view and no jam, and 0.2 s for each eight.
 - A device that loses its disk twice between two meetings of the branches leaves a stay that no hang-up ends. It is then listed as missing.
 - A member who hangs up while frozen records nothing, as before.
