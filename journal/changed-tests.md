@@ -1067,7 +1067,7 @@ Seed 100000002001248 still raises its alarm. It also breaks `progress`, as it do
 
 ## Cards for texts
 
-Two browser tests in `web/tests/drafts.test.js` demanded what was wrong. Not yet judged by anybody else.
+Two browser tests in `web/tests/drafts.test.js` demanded what was wrong. [Judged below](#the-changes-for-080).
 
 - Two texts that a crashed peer never took had to come back as the one draft "one two". Now each must be on a card of its own, and must reach the reader whole and in order when it is sent again. That is stricter.
 - Three alerts and 56 unread texts had to count as 4 cards. The three newest texts now have one each, so the count is 6. It is as exact.
@@ -1075,11 +1075,11 @@ Two browser tests in `web/tests/drafts.test.js` demanded what was wrong. Not yet
 ## An old fix on the map
 
 `an_old_fix_is_dated_and_said_to_be_old` demanded that an alert's `start` go back 20 minutes, [which kept its marker fresh](bugs/old-fix-stayed-fresh.md). It now demands one minute, as exactly.
-It also demands the fix's own time for a young alert, and for a person together with `stale`. Not yet judged by anybody else.
+It also demands the fix's own time for a young alert, and for a person together with `stale`. [Judged below](#the-changes-for-080).
 
 ## The log of version 5
 
-Not yet judged by anybody else.
+[Judged below](#the-changes-for-080).
 
 - `a_file_that_is_lost_from_an_earlier_release_s_log_is_noticed` let the oldest file go from a log of three. Now that must fail with 50, and only a full log may lack it. That is stricter.
 - `one_cancel_is_one_row_for_somebody_who_joined_after_the_first_alert` and `one_of_many_who_hangs_up_straight_after_a_jump_has_every_step` have lost their marks, and demand what they did. The second's case on a shared radio is new, and marked.
@@ -1098,12 +1098,13 @@ Not yet judged by anybody else.
 
 ## Counts that wait for the disk
 
-Not yet judged by anybody else.
+[Judged below](#the-changes-for-080).
 
 - Two forgeries of a short count, in `what_never_comes_is_lost` and `a_text_from_an_old_view_is_judged_by_the_one_view_in_force`, left out the last count and relied on the one before it. Counts now rise a write at a time, so the forgeries cap every count instead. They demand the same alarms, in the same words.
+
 ## The lab's own alarms, and companions
 
-Not yet judged by anybody else. [The replays](bugs/five-alarms-of-the-lab.md) have the reasons.
+[Judged below](#the-changes-for-080). [The replays](bugs/five-alarms-of-the-lab.md) have the reasons.
 
 | Change | Why it is as strict | The sabotage that is still caught |
 | --- | --- | --- |
@@ -1118,7 +1119,7 @@ Not yet judged by anybody else. [The replays](bugs/five-alarms-of-the-lab.md) ha
 
 ## A backlog behind a one-way cut
 
-Not yet judged by anybody else.
+[Judged below](#the-changes-for-080).
 
 | Test | Change | Why it is as strict |
 | --- | --- | --- |
@@ -1128,13 +1129,10 @@ Not yet judged by anybody else.
 `desk.test.js` rings "ben ókafor" in place of "ókafor", since one word of a longer name now rings nobody. It still demands that case and accents do not matter, so it is as strict.
 
 `steady.test.js`, on a long line of speakers, takes its first measure only once both pages play. It failed once in six runs, and the cause is a guess: a member is now marked *cannot hear* until its page plays. What it demands of speakers and alarms is unchanged.
-- The calls of homes 5 to 8 now go on as successors, as those of homes 1 to 4 do. Four tests in `saved_homes.rs` waited to be told `cut_off`, and regrouped by hand. They now demand that the same members come together with no act, and then all that they did before.
-- Two marks of expected failure are gone, and their assertions stay: `nor_once_the_signers_of_the_closing_have_lost_their_disks` and `a_scout_that_restarts_has_not_hung_up`. The second also demands that the scout is on the roll call.
-- The pin of the wire also reads `crates/book`. The checker's rules are unchanged.
 
 ## Who gets a text from a dead spot
 
-Not yet judged by anybody else. The promise itself has changed: [where nobody can know, the sender is told](who-had-a-seat.md).
+[Judged below](#the-changes-for-080). The promise itself has changed: [where nobody can know, the sender is told](who-had-a-seat.md).
 
 - **The checker, stricter.** A named reader who had hung up 3 s before a text was written, and has had no seat in any branch since, may not read it until it is sent again. That used to pass. `a_reader_who_had_hung_up_may_not_read_a_text_that_names_it` forges it.
 - **The checker, looser.** A reader who hangs up, loses its disk or restarts in a later seat is from then on not owed the text, nor need it be among those who are waited for, unless the author counted a majority in the view that it wrote in. Other holders then no longer owe it. The checker does not see that the sender is told: the directed tests do.
@@ -1144,3 +1142,57 @@ Not yet judged by anybody else. The promise itself has changed: [where nobody ca
 - `a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text` tested a margin that is gone. Its case is that of `a_restarted_sender_offers_its_text_to_somebody_who_hung_up_after_it_was_written`.
 - `a_text_from_a_dead_spot_misses_a_leaver_who_has_restarted_too` has lost its mark, and also demands that the sender is told.
 - `no_count_is_whole_without_the_dropped_and_the_screens_offer_them_the_text` reads "Out of touch then" for "Dropped out", since that list now has leavers and newcomers too.
+
+## The changes for 0.8.0
+
+The judge was a model. It read each change to an existing test, mark, checker or lane of CI from `f05c4af6` to `1ad8e50d`. It wrote none of them but [those listed last](#the-judges-own).
+It ran the checker's forged records, in their author's build from just before `746c8528`: all 162 pass. It sabotaged no product code itself.
+
+**None is refused, but one is looser than its reason needs.** No test that used to pass has a mark. No older scenario or saved home changed.
+The new marks are all on new tests: a leaver on a shared radio, guests after a blackout of their own, a channel that is opened afresh, and a leaver's old disk.
+
+### Looser than it need be
+
+**The checker no longer owes a text to a reader who has hung up, lost its disk or restarted in a later seat,** unless the author counted a majority. That much follows from the new promise, since nobody can know.
+At first such a reader was excused for the whole run. On the judge's word that now begins only when its stay ends.
+
+But the promise's other half, that the sender is told, is not checked. A count may leave that reader out, even one who was back before the writing, and two older forgeries had to take another reader.
+Nor is it demanded that such a reader gets the text when it is sent again. Only the directed tests of `notes/lost.rs` hold both, so **the search cannot find a text that is lost to a returner with no word.** The record should carry whom a count names.
+
+### Looser, with a reason that holds
+
+| Change | Why | Does it still catch the fault? |
+| --- | --- | --- |
+| Five tests of texts from a dead spot demand an offer in place of delivery, or are gone, and N303 says so | They demanded a guess, which also gave texts to leavers | They demand that the sender is told, and that sending again works. A leaver who reads such a text is now an alarm, unless its disk was old |
+| A rekey's limit runs only in reach of that very call's quorum | A relative's quorum cannot bring the view. The set is the one that `served` is made from | Yes. The same delay in reach of the quorum is caught |
+| `time` demands no frames behind a view that a speaker only caught up through. Media's test of that is reversed | Promise 2, read literally, forbids them | Yes, from the next seat on. Secrecy is stricter by as much |
+| A yes that no person was asked for is recorded in any branch | It was signed | It counts only with a known cause, which closes the gap that the judge of 0.7.0 named |
+| A notice forbids no frame that the record has before it in the same instant | The peer did not know yet | Yes, by one more frame under that key |
+| A leaver whose old disk listed it alone has no vote. An ended call has a view again once any phase of it is shown | Both alarms were false | Yes. Each has its forgery |
+| The lab's people hand a ticket to a stray whose old disk knows only dead addresses | It is their old rule, with the right list. **They do act in more runs,** so figures with old disks and moves are a little kinder than 0.7.0's | A stray with one good address gets none |
+| A listener's backlog counts through a one-way cut, in the new stories of `checks/networks` only | See below | Yes. With 143 frames forged into that record, the alarm comes |
+
+**The one-way alarm was false, as far as its record can show.** The listener played 93 frames. Two views had seated it, for 1.39 s and 0.81 s, which is 110 frames, and it had played none of them.
+The view between them lasted 32 frames, and the listener never reported it. The record has no frame numbers, so that is a bound and no proof.
+
+### As strict, or stricter
+
+- **`thorough` loses no test or seed from CI.** The judge listed the tests of CI's own build, at `6a475e61`, against the 2,490 of 0.7.0, and compared the sources since.
+  Three unit tests of the screens are gone, whose cases `hearing/tests.rs` lists in full, besides the two above. The two doc tests run in the bare lane. The same six are ignored, and one new measurement.
+  Only `for_seeds` and `found` drop seeds, and only without the feature. CI had not yet run to its end when this was written.
+- **The slices** keep their seeds and their bound of 8. They now also bound stuck runs, and excuse no lost note. The slice with guests had no bound at all.
+- **`--safety`** excuses `time` alone, where it used to heed six topics. **A log's date** is believed for a second, unless the peer was stopped or its disk was full or slow. Two new forgeries show it.
+- **The rest of `PROMISES.md`** is as strong, but for N85 below.
+- Cards for texts, the old fix, the log of version 5, who hears, counts that wait for the disk, `needs_ticket`, `Rig::start` and the raised version numbers are as their authors say. *Nobody heard that* is now demanded by a unit test alone.
+- `steady.test.js` waits for both pages to play before it measures. It demands what it did, but **why it failed is a guess.**
+
+### The judge's own
+
+Nobody else has judged these.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `a_part_of_a_name_rings_the_one_person_whom_it_fits`, `a_name_rings_again_…`, `desk.test.js`, and N85 | One word of a longer name no longer rings | **A promise is taken back,** [on purpose](bugs/callsign-taken-for-a-name.md#one-word-rings-nobody). The same words must still find their person, in a new test |
+| `a_source_that_falls_behind_and_stays_so_does_not_pass_for_new`, new in this release | Its case that is 9% slow is now 29% slow | **Looser.** A test of 0.7.0 demands the opposite of the same bytes, and [had failed since](late-sources.md#the-cost-was-far-higher) |
+| End shift under an alert, in `settings.test.js`, `drafts.test.js` and `taps.py` | One demands the refusal before the question, and one raises the alert after it | **Stricter** |
+| `settings.test.js`, a paste that is no card | Waits for the refusal's own words | **Stricter.** "no card" stood on the page anyway |
