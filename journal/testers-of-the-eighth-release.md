@@ -1,7 +1,8 @@
 # What a tester found in 0.8.0
 
 The tester was a model that had written none of the code. It used real processes, each in a network namespace, through the commands, their JSON, the page in Chromium and the terminal.
-The machine was overloaded, so it judged answers and not times. It tried builds from along the way, some of them a developer's own. **It did not try the release's last build.** The control was 0.7.0.
+The machine was overloaded, so it judged answers and not times. It tried builds from along the way, some of them a developer's own. The control was 0.7.0.
+On the release's last build it repeated only the finds (but for that of 1,000 texts), the dead spots, and two recorded rounds.
 
 **Of 13 finds, 8 came with this release's own changes.** Ten are mended, and their scripts then passed. For one the manual was narrowed, and two are open.
 Three of the eight stopped people hearing or reaching each other, and each was a safe rule with no bound: a lag that grew, a wait for an answer, and a backlog.
@@ -22,12 +23,12 @@ Three of the eight stopped people hearing or reaching each other, and each was a
 | Paste a notice below a backup, and `restore` that | Status 0, and the notice was dropped | The same | Mended |
 | Two of five go out of reach. Three seconds later, ask to expel a third | Two yeses expel, though the two may have said no 5 s earlier. The screens truly say that two are needed | The same | The manual now speaks only of outages that begin during a vote |
 | One is in a dead spot. Another hangs up, and the rest restart. The first returns | It alone shows the leaver as lost, until cleared | No such line | [Open](one-answer-to-who-hears.md) |
-| Two of six regroup out of range. Another's device dies, the other three have blackouts, and the calls merge. That device starts | It stays out, and is told that the call is cut off. `regroup` takes it in at once. Always after three blackouts, and in one of two tries after one | The same | Open, with no test |
+| Two of six regroup out of range. Another's device dies, the other three have blackouts, and the calls merge. That device starts | It stays out, and is told that the call is cut off. `regroup` takes it in at once. Always after three blackouts, and in one of three tries after one | The same | Open, with no test |
 
 ## Leads, not traced
 
 - **A leaver read a text from a dead spot, once.** The sender was cut off. A member hung up, the text was written, and the leaver and one other member came back on disks from before the hang-up. A newcomer joined too. Nobody regrouped.
-  That was 1 of 25 runs with the new rule for such texts, on an overloaded machine, and 0 of 4 on 0.7.0. Thirty tries at forcing it, by whom the sender reached first, showed nothing.
+  That was 1 of 38 runs with the new rule for such texts (0 of 13 on the last build), on an overloaded machine, and 0 of 4 on 0.7.0. Thirty tries at forcing it, by whom the sender reached first, showed nothing.
   That run did not record whether the hang-up was confirmed. By reading, an old disk vouches for its old seat, so only the sender's knowledge keeps the text from it.
 - In one recorded round, a text that was written within 0.1 s of a reader's return on an old disk never reached it. The sender's count named that reader as dropped.
 - A revoked card now finds a channel's call of guests, and is seated there, though the card holders who had left that call held its notice. On 0.7.0 it found nothing. One run.
@@ -46,12 +47,12 @@ Three of the eight stopped people hearing or reaching each other, and each was a
 | Who hears | `say` and `talk` under short cuts, pauses, mutes, restarts, loss of 30% and 70%, and filters that drop only voice or only multicast. No status of 0 where all had lost words |
 | Who is missing | Hang-ups, expulsions, revocations, rings, regroups, blackouts and spare devices |
 | Texts and alerts | 42 random runs of five devices and 45 steps, some in a line and some with old or empty disks. No wrong reader, no count too high, and no row twice. Two lines ended frozen, and one alert that nobody else had got went with its sender's disk |
-| A dead spot | 13 ways to hang up and come back meanwhile. Before the new rule, 6 gave the leaver the text. With it none did, but for the lead above |
+| A dead spot | 13 ways to hang up and come back meanwhile. Before the new rule, 6 gave the leaver the text. With it none did, but for the lead above. A reader who had only crashed can now lack the text after a blackout, and the sender is told |
 | The log | Each saved log of formats 1 to 8 reads as it did on 0.7.0. Exports that were cut or edited fail, and those with CRLF or a BOM verify. A full disk lost no text |
 | An upgrade | From 0.7.0 in mid-call, with standing alerts, a cancel that one had missed, a roll call and owed texts |
 | The way out | A phone with a worse metric, a blocked port, a route taken by a bridge on every host, a new IPv6 prefix, another agency's carrier, and a carrier that moves, pauses or comes back empty |
 | The page | Drafts and doubtful texts through a pause, a crash, a reload and a second tab |
-| Recorded rounds | Eight, with about 129,000 checks of the promises, and the one miss above. In the first two the check of repeated packets was blind. The checker missed 4 of 124 forgeries |
+| Recorded rounds | Ten, with about 149,000 checks of the promises, and the one miss above. In the first two the check of repeated packets was blind. The checker missed 4 of 155 forgeries |
 
 Merges still misplace hang-ups, as the README says. That showed in 2 of 8 random runs of splits, blackouts and hang-ups: a leaver was counted as dropped.
 The same eight had none with [the step that names stays](the-book.md), which is not in this release.
