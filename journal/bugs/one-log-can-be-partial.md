@@ -46,4 +46,8 @@ A first version never asked while room had lately been short. On a radio or a th
 On 600 seeds from 3633907804, 15 failed with the first version, against 13 on a build that lacked some other changes too. None broke safety.
 Seeds 3633907953 and 3633908484 got gaps of 640 and 520 ms from it, which were not traced. They pass on a later build, which shows nothing.
 
-**Still open.** The rows stay missing if the returner hangs up, or its call moves, before the pages have come, or if nobody has kept them. Since [0.8.0](../log-of-facts.md) a leaver of any call on good links stays for them. `and_so_does_one_on_a_shared_radio` is marked.
+**Still open.** The rows stay missing if the returner hangs up, or its call moves, before the pages have come, or if nobody has kept them. Since [0.8.0](../log-of-facts.md) a leaver of a call of up to 128 on good links stays for them. `and_so_does_one_on_a_shared_radio` is marked.
+
+**A wrong guess.** At first the size of the call was left out, since a leaver is only one asker. `eight_camps`, whose 256 are all on radios, should then have played as before, and did not: it had gaps of 600 ms behind a queue of control.
+So somebody there took its links for good. Who, and why, was not traced. With that one change taken back the run was the same as in 0.7.0, frame for frame, and with another suspect taken back it was not.
+Crowds now keep the old rule. That takes away new traffic, and mends no old fault: `eight_camps` still holds by luck. Cut to 9 s, with churn until 8 s, it leaves peer 57 deaf for 19 s, in 0.7.0 too. That is not traced either.
