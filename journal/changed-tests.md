@@ -1196,3 +1196,6 @@ Nobody else has judged these.
 | `a_source_that_falls_behind_and_stays_so_does_not_pass_for_new`, new in this release | Its case that is 9% slow is now 29% slow | **Looser.** A test of 0.7.0 demands the opposite of the same bytes, and [had failed since](late-sources.md#the-cost-was-far-higher) |
 | End shift under an alert, in `settings.test.js`, `drafts.test.js` and `taps.py` | One demands the refusal before the question, and one raises the alert after it | **Stricter** |
 | `settings.test.js`, a paste that is no card | Waits for the refusal's own words | **Stricter.** "no card" stood on the page anyway |
+
+**Taken back since:** the changes of checker and tests that came with [a text's seats](who-had-a-seat.md#why-it-was-taken-back). Those files are as they were before, the one looser rule included, and the old mark is back with its bug.
+**Not judged by anybody else:** that, and the homes of format 9, which were written again.

@@ -1,5 +1,7 @@
 # Who had a seat when a text was written
 
+**This design was built and tested, and then taken back.** [The last section](#why-it-was-taken-back) says why. Receipts along a chain, which [came with it](notes-along-a-chain.md), went with it.
+
 ## The problem
 
 A text names the readers of its author's newest view. From a dead spot that view is old: some readers have hung up, and some members are new.
@@ -54,3 +56,26 @@ in a dead spot, it looks exactly like one that was written afterwards, and `what
 These runs were of the design with stays. The first raised five alarms in 310 seeds. Three were traced, and were its own. In 30,000,000,070,065 the reader had hung up in the author's old branch, but had a seat in another as the text was written.
 In 30,000,000,070,135 and 242 it took a majority of a closing's successor for one of the closed view. The readers who were struck there had lost a disk, or hung up.
 In 30,000,000,070,400, of the next run, an author woke and sealed a text under its old view, for a seat whose process had long forgotten the call. Voice does the same, so the rule now covers only what is shown.
+
+## Why it was taken back
+
+With it, `left_call_gains_a_companion` fails on two of its nine seeds: gaps of up to 1,760 ms behind a full backhaul on seed 6, and a wait of 10,061 ms on seed 7.
+That scenario sends texts, so any change to their bytes deals it anew. It failed for [stays](stays.md) too.
+
+| Seeds 1 to 40 | 0.7.0 | With this design |
+| --- | --- | --- |
+| Fail beyond the test's marks | 5 | 5 |
+| Break a promise at all | 17 | 24 |
+
+So the test passes on about three rolls in ten, whatever the change. The second row may be a cost of the receipts, or luck.
+
+| Option | Why not |
+| --- | --- |
+| Widen the mark, or drop the seeds | It changes a fault test to make it pass |
+| Try small changes until nine seeds hold | The same, by another road |
+| Mend the gaps behind the backhaul | Right, but it is a change of protocol, and there was no time left to search one |
+
+**The wrong guess** was that a change to texts could not disturb the tests of voice, so the whole lab was not run before it landed.
+
+**What to do first.** Mend that scenario's kind: it now holds back two fixes of wrong answers. Then apply [the patch](who-had-a-seat.patch), which has the code, tests, checker and manual,
+or cherry-pick `fb8f8da8`, `e03704f0`, `82156e7d` and `746c8528`. Write the homes of format 9 again after it.

@@ -9,16 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_node::{CallId, NoteId};
 
-use super::chain::{Commit, SeatFacts};
+use super::chain::Commit;
 use super::findings::Findings;
-use super::witness::{CastIndex, Memoed, Witness};
-use super::{Case, MS, Micros, NEVER};
-use crate::record::Deed;
+use super::witness::{CastIndex, Memoed};
+use super::{Case, Micros};
 use crate::record::entry::Note;
 use crate::record::memo::{Memo, Wording};
-
-/// No majority is ignorant of a view for so long after its commit, and still answers a text.
-const SPREADING: Micros = 3_000 * MS;
 
 /// All that the people of one call wrote.
 struct Post<'a> {
@@ -40,12 +36,6 @@ struct Written {
     /// If that view was out of date: those who really had a seat, and the readers who had really hung up.
     seated: BTreeSet<CastIndex>,
     left: BTreeSet<CastIndex>,
-    /// Those of the latter who had hung up long before, and when it was first sent again while each was seated.
-    long_gone: BTreeMap<CastIndex, Micros>,
-    /// The readers who come to be unable to vouch for their seats in that view, and when.
-    outstayed: BTreeMap<CastIndex, Micros>,
-    /// Whether a majority of that view was counted while it was still the author's newest.
-    is_sure: bool,
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -65,10 +55,6 @@ impl<'a> Post<'a> {
                     Memo::Wrote(call, wording) => {
                         let (readers, added) = (post.others(author, it, call), BTreeMap::new());
                         let (seated, left) = post.unbeknown(author, it, call);
-                        let long_gone = left.iter().filter(|who| post.is_long_gone(**who, it.at));
-                        let long_gone = long_gone.map(|it| (*it, NEVER)).collect();
-                        let (outstayed, is_sure) =
-                            (post.outstayed(author, it, call), post.is_sure(author, it, call));
                         let written = Written {
                             author,
                             at: it.at,
@@ -78,20 +64,12 @@ impl<'a> Post<'a> {
                             added,
                             seated,
                             left,
-                            long_gone,
-                            outstayed,
-                            is_sure,
                         };
                         post.written.entry(it.id).or_insert(written);
                     }
                     Memo::Resent(call) => {
                         let others = post.others(author, it, call);
                         let Some(written) = post.written.get_mut(&it.id) else { continue };
-                        for (_, at) in
-                            written.long_gone.iter_mut().filter(|it| others.contains(it.0))
-                        {
-                            *at = it.at.min(*at);
-                        }
                         for who in others.difference(&written.readers) {
                             written.added.entry(*who).or_insert(it.at);
                         }
@@ -142,66 +120,6 @@ impl<'a> Post<'a> {
         (views.flat_map(|it| it.seats.keys().copied()).collect(), left)
     }
 
-    /// Those in the peer's view at this `memo` who cannot vouch for their seats there: they hang up, lose
-    /// their disks, or restart once they have had another seat.
-    fn outstayed(
-        &self,
-        who: CastIndex,
-        memo: &Memoed,
-        call: CallId,
-    ) -> BTreeMap<CastIndex, Micros> {
-        let Some(known) = self.newest(who, memo, call) else { return BTreeMap::new() };
-        let later = self.case.chain.commits.iter().filter(|it| it.at >= known.at);
-        let ends = |(&reader, seat): (&CastIndex, &SeatFacts)| {
-            let Witness { device, part, .. } = &self.case.cast[reader];
-            let is_other = |view: &Commit| {
-                view.seats
-                    .get(&reader)
-                    .is_some_and(|it| (view.call, it.since) != (call, seat.since))
-            };
-            let given = self.case.chain.get(call, seat.since).map_or(known.at, |it| it.at);
-            let others = self.case.chain.commits.iter().filter(|it| it.at >= given && is_other(it));
-            let restarts = part.restarts.iter().filter(|(at, disk)| {
-                *at >= given && (!disk.is_whole() || others.clone().any(|it| it.at <= *at))
-            });
-            let asks = part
-                .deeds
-                .iter()
-                .filter(|it| it.0 >= known.proposed && matches!(it.1, Deed::Leave(..)));
-            let leaves =
-                later.clone().filter(|it| it.view.absentee(device).is_some_and(|it| !it.dropped));
-            let ends =
-                restarts.map(|it| it.0).chain(asks.map(|it| it.0)).chain(leaves.map(|it| it.at));
-            Some((reader, ends.min()?))
-        };
-        known.seats.iter().filter_map(ends).collect()
-    }
-
-    /// Whether the peer had long hung up at `time`, and no branch had seated it since.
-    fn is_long_gone(&self, who: CastIndex, time: Micros) -> bool {
-        let (commits, device) = (&self.case.chain.commits, self.case.cast[who].device);
-        let earlier = commits.iter().rev().filter(|it| it.at <= time);
-        earlier.take_while(|it| !it.seats.contains_key(&who)).any(|it| {
-            it.at + SPREADING <= time && it.view.absentee(&device).is_some_and(|it| !it.dropped)
-        })
-    }
-
-    fn is_sure(&self, who: CastIndex, memo: &Memoed, call: CallId) -> bool {
-        let Some(known) = self.newest(who, memo, call) else { return false };
-        let mut counts = self.memos(who, memo.id).filter(|it| it.life == memo.life);
-        let others =
-            self.case.chain.commits.iter().filter(|it| it.call != call && it.at > known.at);
-        let own = usize::from(known.seats.contains_key(&who));
-        let has_moved =
-            |time| others.clone().any(|it| it.at <= time && it.seats.contains_key(&who));
-        !self.has_forgotten(who, NEVER - 1)
-            && counts.any(|it| {
-                matches!(it.memo, Memo::Counted(got, _) if got + own >= known.view.majority())
-                    && self.newest(who, it, call).is_some_and(|it| it.id == known.id)
-                    && !has_moved(it.at)
-            })
-    }
-
     /// What a peer has recorded of one note.
     fn memos(&self, who: CastIndex, id: NoteId) -> impl Iterator<Item = &'a Memoed> + use<'a> {
         self.case.cast[who].memos.iter().filter(move |it| it.id == id)
@@ -234,17 +152,6 @@ impl<'a> Post<'a> {
 }
 
 impl Written {
-    fn stays_until(&self, reader: CastIndex) -> Micros {
-        self.outstayed.get(&reader).copied().unwrap_or(NEVER)
-    }
-
-    /// The readers who are known to have had a seat, or at `time` can vouch for the one that it was written for.
-    fn sure_readers(&self, time: Micros) -> impl Iterator<Item = &CastIndex> {
-        self.readers
-            .difference(&self.left)
-            .filter(move |it| self.is_sure || time < self.stays_until(**it))
-    }
-
     /// Whether its author has named that peer by `time`, or it had a seat at the writing.
     fn is_for(&self, who: CastIndex, time: Micros) -> bool {
         who == self.author

@@ -27,8 +27,7 @@ impl Courier {
     pub(super) fn tally(&self, cx: &Scope, view: &View, id: NoteId) -> Option<Word> {
         let held = cx.board.get(id).filter(|it| cx.board.passes(&it.note))?;
         let (lacking, holders) = (Packed::new(view, held.owed()), self.holders(view, held));
-        let doubted = Packed::new(view, &held.marks.doubts.stays.keys().copied().collect());
-        Some(Word::Tally(id, Tally { lacking, holders, doubted }))
+        Some(Word::Tally(id, Tally { lacking, holders }))
     }
 
     /// An author counts only receipts, so it takes none.
@@ -54,11 +53,7 @@ impl Courier {
         for device in held.owed().difference(&lacking) {
             self.contacts.entry(*device).and_modify(|it| it.served_at = cx.now);
         }
-        let doubted = tally.doubted.unpack(view);
-        cx.board.mark(cx.now, id, |marks| {
-            marks.owed.retain(|it| lacking.contains(it));
-            marks.doubts.stays.retain(|it, _| doubted.contains(it));
-        });
+        cx.board.mark(cx.now, id, |marks| marks.owed.retain(|it| lacking.contains(it)));
         cx.board.get_mut(id).into_iter().for_each(|it| it.is_tallied = true);
     }
 

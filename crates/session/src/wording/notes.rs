@@ -180,7 +180,7 @@ pub fn receipts(text: &TextState) -> String {
     format!(
         "{got} of {of}{}{}{}{}",
         part("Not yet", &text.waiting),
-        part("Out of touch then", &dropped),
+        part("Dropped out", &dropped),
         part("Away when it was sent", &text.away),
         uncounted(count)
     )
@@ -271,7 +271,7 @@ fn delivered(count: &Count) -> String {
         "Nothing proves who is in this call, so it waits until you press to talk. Withheld from",
         withheld,
     );
-    let (not_yet, dropped) = (part("Not yet", not_yet), part("Out of touch then", dropped));
+    let (not_yet, dropped) = (part("Not yet", not_yet), part("Dropped out", dropped));
     format!("Delivered to {got} of {of}{not_yet}{more}{dropped}{withheld}{}", uncounted(count))
 }
 

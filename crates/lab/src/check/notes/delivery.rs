@@ -64,8 +64,7 @@ impl Round<'_> {
         let came = self.has(reader, id).iter().next().map_or(NEVER, |span| span.start);
         // The author's choice to send it again lasts only as its disk does.
         let is_void = !is_named && !self.keeps_choice(text.author, since);
-        let until = if is_named && !text.is_sure { text.stays_until(reader) } else { NEVER };
-        let lacks: Spans = std::iter::once(since..came.min(until).max(since)).collect();
+        let lacks: Spans = std::iter::once(since..came).collect();
         if is_void || self.overdue(&lacks).is_none() {
             return;
         }
@@ -77,9 +76,7 @@ impl Round<'_> {
         });
         let from_reader = |holder: CastIndex| {
             let able = self.has(holder, id).intersect(&self.together(holder, reader));
-            let able = Spans::from_iter(
-                able.within(0..self.vouches_until(holder, text).min(text.stays_until(reader))),
-            );
+            let able = Spans::from_iter(able.within(0..self.vouches_until(holder, text)));
             earlier.clone().fold(able, |able, (id, _)| {
                 let either = self.has(holder, *id).into_iter().chain(self.has(reader, *id));
                 able.intersect(&either.collect())
@@ -282,7 +279,7 @@ impl Round<'_> {
             let both = self.after(**reader, id, saved).intersect(&has).without(&self.traffic);
             self.overdue(&both.intersect(&self.together(text.author, **reader))).is_some()
         };
-        let readers = text.sure_readers(NEVER - 1);
+        let readers = text.readers.difference(&text.left);
         if got < text.readers.len() && got < readers.filter(is_due).count() {
             let detail = format!("only {got} were counted for {}", self.post.name(id));
             findings.violate(Promise::Progress, detail);

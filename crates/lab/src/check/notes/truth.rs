@@ -136,7 +136,8 @@ fn untruth(post: &Post, who: CastIndex, it: &Memoed) -> Option<(&'static str, St
             let saved = |memo: &Memo| matches!(memo, Memo::Synced | Memo::Restored { .. });
             let savers = (0..cast.len()).filter(|&other| other != who && has(other, saved)).count();
             let least = written
-                .sure_readers(it.at + CLOCK_ERROR)
+                .readers
+                .difference(&written.left)
                 .filter(|it| !post.is_accused(**it))
                 .count();
             let most = (0..cast.len()).filter(|&other| written.is_for(other, it.at)).count() - 1;

@@ -353,13 +353,13 @@ fn a_text_from_an_old_view_is_judged_by_the_one_view_in_force() {
         vec![memo]
     });
     shows(to_the_leaver, Promise::Secrecy, "peer 4 could open it, who had no seat when");
-    let lost = forged_in(&STALE, 6, |_| Vec::new());
-    shows(lost, Promise::Progress, "peer 6 did not get peer 3's text");
+    let lost = forged_in(&STALE, 5, |_| Vec::new());
+    shows(lost, Promise::Progress, "peer 5 did not get peer 3's text");
     let uncounted = forged_in(&STALE, 3, |memo| match memo {
-        Memo::Counted(got, of) => vec![Memo::Counted(got.min(3), of.min(3))],
+        Memo::Counted(got, of) => vec![Memo::Counted(got.min(of - 1), of - 1)],
         other => vec![other],
     });
-    shows(uncounted, Promise::Integrity, "as 3 of 3");
+    shows(uncounted, Promise::Integrity, "as 4 of 4");
     let short = forged_in(&STALE, 3, counted_up_to(3));
     shows(short, Promise::Progress, "only 3 were counted");
 }
@@ -388,24 +388,4 @@ fn only_its_authors_act_gives_a_text_to_a_newcomer_of_a_call_that_is_shown_again
     let is_kept = |it: &Memo| !matches!(it, Memo::Resent(_));
     let unasked = forged_in(&played, 0, |memo| Vec::from_iter(Some(memo).filter(is_kept)));
     assert!(unasked.broke(Promise::Secrecy) && unasked.broke(Promise::Integrity), "{unasked}");
-}
-
-#[test]
-fn a_reader_who_had_hung_up_may_not_read_a_text_that_names_it() {
-    let played = run("
-        duration_s = 30
-        peers = 5
-        call = [{ name = 'ops', members = '0-4' }]
-        step = [
-            { at_s = 0.1, do = 'split', sides = ['3', '0-2,4'] },
-            { at_s = 4.0, do = 'leave', who = 4 },
-            { at_s = 9.0, do = 'text', who = 3 },
-            { at_s = 11.0, do = 'join', who = 4 },
-            { at_s = 13.0, do = 'heal' },
-            { at_s = 18.0, do = 'resend', who = 3 },
-        ]");
-    assert_eq!(forged_in(&played, 3, |memo| vec![memo]).exit_status(), 0);
-    let is_kept = |it: &Memo| !matches!(it, Memo::Resent(_));
-    let unasked = forged_in(&played, 3, |memo| Vec::from_iter(Some(memo).filter(is_kept)));
-    shows(unasked, Promise::Secrecy, "though it had hung up");
 }
