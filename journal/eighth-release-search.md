@@ -1,0 +1,15 @@
+# The search of 0.8.0
+
+Fresh seeds, by first violation, on the commit that [took back the rule for texts](who-had-a-seat.md#why-it-was-taken-back).
+
+| Seeds from | Peers | Played | `time` | `progress` | Unchecked | Safety |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1000081000000 | Up to 12 | 1,767 | 26 | 5 | 0 | 0 |
+| 30000081000000, with roll calls | Up to 12 | 804 | 7 | 1 | 0 | 0 |
+| 100000081000000 and 100000082000000, with guests, revocations and noes | Up to 12 | 2,171 | 43 | 66 | 7 | 0 |
+| 1000082000000 | 13 to 30 | 122 | 9 | 7 | 0 | 0 |
+
+**No gain is shown.** Without guests 1.8% fail, against 1.6% in [0.7.0](seventh-release-search.md). With guests 3.0% are stuck, as before, and 2.0% break `time`, against 0.8 to 2.3% in that release's four searches.
+The lab's people now [hand out tickets in more runs](bugs/five-alarms-of-the-lab.md), which can only flatter these figures. The two builds did not play the same seeds.
+
+No failure here is traced, and no call of over 30 was searched. Each unchecked run stopped while somebody waited to be dropped.
