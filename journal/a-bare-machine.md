@@ -19,7 +19,7 @@ Three more came to need ALSA within the hour, once a screen stopped saying *On t
 | For the demo | |
 | --- | --- |
 | A profile of its own | Not tried. It is a third build for whoever goes on to the tests |
-| **The profile of the tests** | Chosen. It already optimises, the demo holds in it, and `cargo test` then finds most libraries built |
+| **The profile of the tests** | Chosen. It already optimises, and the demo holds in it |
 
 `.ci/bare` makes the bare machine with a `PATH` of allowed programs, and an empty `libasound.so.2` ahead of the real one. It needs no root or container.
 
@@ -29,6 +29,18 @@ A plain run plays each story's first seed, and leaves out the slices of the sear
 
 Of the tests that `cargo test -- --list` gave at `f05c4af6`, a thorough list lacks four. One [demanded a bug](bugs/unseated-speaker-went-back.md), and three went with [the code that they tested](one-answer-to-who-hears.md).
 With the feature on, each range of seeds is as it was.
+
+## On four cores, both aims are missed
+
+From a clean folder at `a872a455`, three copies side by side on an idle AMD EPYC, each on four cores:
+
+| | Aim | Took |
+| --- | --- | --- |
+| `cargo run -- demo` | 5 minutes | 368, 370 and 370 s, and it held |
+| Then `cargo test` | 15 minutes | **Stopped at 19 minutes,** with about 1,600 tests passed and none failed. Its build took 7.5, and the folder 12 GB |
+
+**The wrong guess** was that the tests would reuse most of the demo's build. They turn on other features, so the workspace is built again, and each crate once more for its own tests.
+Not tried: no debug data and no incremental cache, as in CI; and no optimisation for macro crates and test programs.
 
 ## CI is no quicker to speak of
 

@@ -13,3 +13,14 @@ Fresh seeds, by first violation, on the commit that [took back the rule for text
 The lab's people now [hand out tickets in more runs](bugs/five-alarms-of-the-lab.md), which can only flatter these figures. The two builds did not play the same seeds.
 
 No failure here is traced, and no call of over 30 was searched. Each unchecked run stopped while somebody waited to be dropped.
+
+## Time to be on the air
+
+`bench/on_air.py --seed 8101 busy_call,leader_lost`, with real processes on 32 cores, in three alternate runs of each commit. The figures are p99, in ms.
+
+| | `f05c4af6` | `a872a455` |
+| --- | --- | --- |
+| `busy_call` | 322, 346, 711 | 306, 430, 289 |
+| `leader_lost` | 277, 328, 285 | 302, 309, 334 |
+
+The ranges overlap, and no promise broke. The run of 711 ms waited longest for the host's processors. `leader_lost` missed its bound in all three new runs, and in one old one.
