@@ -25,6 +25,8 @@ macro_rules! found {
 }
 
 mod apart;
+#[path = "../seeds/asked.rs"]
+mod asked;
 mod crowds;
 mod gaps;
 mod lab;
@@ -41,7 +43,8 @@ fn holds_on_nine_seeds(name: &str, marks: &[Mark]) {
         assert!(titles.iter().any(|it| it == title), "the README has no known issue {title:?}");
     }
     let others = (1..=8).filter(|_| cfg!(feature = "thorough"));
-    let seeds: BTreeSet<_> = others.chain([load(name, None).seed]).collect();
+    let usual = others.chain([load(name, None).seed]).collect();
+    let seeds: BTreeSet<_> = asked::seeds().map_or(usual, Iterator::collect);
     let faults: Vec<_> = (seeds.into_par_iter())
         .filter_map(|seed| {
             let report = play(load(name, Some(seed)));
