@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-pub use air::{KindLoad, RadioUse};
+pub use air::{KindLoad, RadioUse, Sent};
 pub use figure::Figure;
 pub(crate) use figure::Histogram;
 
@@ -64,6 +64,9 @@ pub struct RunReport {
     pub last_held_s: f64,
     /// What was sent, by kind.
     pub traffic: Vec<KindLoad>,
+    /// The same by the longest thing in each datagram. Empty unless a simulation takes a census.
+    #[serde(default)]
+    pub census: BTreeMap<String, Sent>,
     /// The use of each radio, the busiest first.
     pub radios: Vec<RadioUse>,
     /// Memory of each peer at the end. Null in a simulation.

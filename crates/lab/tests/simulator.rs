@@ -310,3 +310,17 @@ fn a_peer_that_is_told_to_get_a_relatives_ticket_is_handed_one() {
     call.advance(1_000).heal().becomes_call_of("0,1,3", 3_000);
     call.finish();
 }
+
+#[test]
+fn a_census_names_what_is_sealed_and_changes_nothing() {
+    let plain = play(EVENTFUL, 1, None).check();
+    let scenario = Scenario::parse(EVENTFUL, Some(1)).unwrap();
+    let counted = Sim::new(scenario, Options { census: true, ..Options::default() }).run().check();
+    assert!(plain.census.is_empty() && plain.traffic == counted.traffic);
+    for kind in ["Own", "Knock", "Probe", "Bulletin", "Propose", "Welcome"] {
+        assert!(counted.census.contains_key(kind), "no {kind} in {:?}", counted.census);
+    }
+    let sent: u64 = counted.traffic.iter().map(|it| it.packets).sum();
+    let named: u64 = counted.census.values().map(|it| it.datagrams).sum();
+    assert!(named.abs_diff(sent) * 20 < sent, "{named} of {sent}");
+}

@@ -44,6 +44,7 @@ pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use keepsake::Keepsakes;
 pub use membership::{Bars, Estate, Liar, Membership, Newborn, Opening, Post, Regrouping, Who};
+pub use message::name_message;
 pub use muster_base::{Name, NameError};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{

@@ -46,6 +46,15 @@ pub struct KindLoad {
     pub dropped: u64,
 }
 
+/// The datagrams that hold one kind of thing. A multicast counts once, and each hop of a relay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sent {
+    /// How many there were.
+    pub datagrams: u64,
+    /// Their size, headers included.
+    pub bytes: u64,
+}
+
 impl KindLoad {
     /// The sum for this kind, which starts at nothing.
     pub(crate) fn among(
