@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::thread;
 
-use muster_session::control::converse;
+use muster_host::control::converse;
 use muster_session::failure::Failure;
 use muster_session::session::ControlRequest;
 

@@ -1,13 +1,13 @@
 //! What a command for a peer comes to, and who carries it out: a new peer, or the running one.
 
-use muster_session::network::Via;
 use std::path::{Path, PathBuf};
 
+use muster_host::control;
 use muster_session::failure::{Failure, Reason};
+use muster_session::names;
+use muster_session::network::Via;
 use muster_session::report::Report;
 use muster_session::session::{CallRequest, ControlRequest, Dial};
-use muster_session::sound::Message;
-use muster_session::{control, names, screen};
 
 use crate::args::{PeerCommand, Start, Target, YesOrNo};
 use crate::destination::join_request;
@@ -35,7 +35,7 @@ impl PeerCommand {
         let opens_page = matches!(self, Self::Page { open: true, .. });
         let Plan { home, request, via, start } = self.plan()?;
         if opens_page {
-            return screen::open_page_of(&home);
+            return muster_screen::open_page_of(&home);
         }
         if !via.is_empty() {
             // With no peer running, the one that is about to start takes them.
@@ -104,7 +104,10 @@ impl PeerCommand {
             Self::Talk { named, .. } => order(named.into(), CallRequest::Talk),
             Self::Say { file, rate, target } => {
                 let call = addressee(&home, target.call)?;
-                (ControlRequest::Say { call, message: Message::read(&file, rate)? }, None)
+                (
+                    ControlRequest::Say { call, message: muster_sound::read_message(&file, rate)? },
+                    None,
+                )
             }
             Self::Listen(listen) => (listen.request(), None),
             Self::Note(note) => (note.request(), None),

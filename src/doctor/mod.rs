@@ -7,11 +7,12 @@ mod way_out;
 use std::net::SocketAddr;
 
 use clap::Args;
+use muster_host::control;
+use muster_host::network::{self, NetworkOptions};
 use muster_node::{Ticket, TicketError};
 use muster_session::check::Check;
-use muster_session::control;
 use muster_session::failure::{Failure, Reason};
-use muster_session::network::{NetworkOptions, Via};
+use muster_session::network::Via;
 use muster_session::report::Report;
 use muster_session::session::ControlRequest;
 
@@ -69,7 +70,7 @@ impl Doctor {
         }
         let mut given = Vec::from_iter(address);
         for via in self.network.via() {
-            match via.addresses() {
+            match network::addresses(&via) {
                 Ok(addresses) => given.push(addresses),
                 Err(why) => tell(Report::Check(
                     Check::ok("address", muster_session::wording::sentence(&why))
@@ -102,7 +103,7 @@ impl Doctor {
             Err(TicketError::Missing) => text
                 .parse::<Via>()
                 .map_err(String::from)
-                .and_then(|via| via.addresses())
+                .and_then(|via| network::addresses(&via))
                 .map(|address| (None, Some(address)))
                 .map_err(|why| Reason::BadAddress.because(format!("this is no ticket: {why}"))),
             Err(error) => Err(Reason::DamagedTicket.because(error)),

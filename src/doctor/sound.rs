@@ -4,9 +4,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
 
+use muster_host::Host;
 use muster_node::System;
 use muster_session::failure::Reason;
-use muster_session::host::Host;
 use muster_session::report::{Condition, SoundPart, SoundState};
 use muster_voice::{BLOCK, RATE};
 

@@ -140,7 +140,7 @@ pub fn take_card(path: &Path, card: &Card, replace: bool) -> Result<(), Failure>
         Err(error) => return Err(error.into()),
     };
     // A peer cannot start without it, and the disk may be full by then.
-    muster_node::Folder::open(path.join(muster_session::control::FOLDER))?;
+    muster_node::Folder::open(path.join(muster_host::control::FOLDER))?;
     Home::hand_over(path, card, clearance)?;
     Ok(())
 }

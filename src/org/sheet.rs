@@ -1,8 +1,8 @@
 //! A card as a file, as a QR code and on paper. What the roster says stays text in all three.
 
 use muster_node::{Card, Digest};
+use muster_screen::qr;
 use muster_session::failure::Failure;
-use muster_session::qr;
 
 /// Pixels to a module. With a whole byte, a row of modules is a row of the image.
 const SCALE: usize = 8;

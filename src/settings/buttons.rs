@@ -13,11 +13,11 @@ use std::sync::{Arc, Mutex, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use muster_host::lock;
 use muster_node::{read_setting, save_setting};
+use muster_screen::{Gesture, Screens};
 use muster_session::failure::Failure;
-use muster_session::screen::{Gesture, Screens};
 use muster_session::session::NoteRequest;
-use muster_session::sound::lock;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

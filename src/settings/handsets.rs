@@ -14,14 +14,14 @@ use std::time::{Duration, Instant};
 
 use data_encoding::HEXLOWER;
 use muster_handset::{Announcement, Root};
+use muster_host::control::{DISK_PATIENCE, converse};
+use muster_host::lock;
 use muster_node::{Name, addresses, fresh_random, read_setting, save_setting};
-use muster_session::control::{DISK_PATIENCE, converse};
+use muster_screen::qr::{Medium, modules};
+use muster_screen::{CERTIFICATE, is_paired};
 use muster_session::failure::{Failure, Reason};
-use muster_session::qr::{Medium, modules};
 use muster_session::report::Report;
-use muster_session::screen::{CERTIFICATE, is_paired};
 use muster_session::session::ControlRequest;
-use muster_session::sound::lock;
 use serde_json::{Value, json};
 
 use super::{END_ROLL_CALL, unsaved};

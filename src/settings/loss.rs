@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use muster_session::control::converse;
+use muster_host::control::converse;
 use muster_session::failure::Failure;
 use muster_session::report::{Report, Unsent};
 use muster_session::session::ControlRequest;

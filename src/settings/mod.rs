@@ -9,11 +9,11 @@ mod shift;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use muster_host::lock;
 use muster_node::{Handle, Home, Name};
+use muster_screen::{Screens, Settings};
 use muster_session::failure::{Failure, Reason};
-use muster_session::screen::{Screens, Settings};
 use muster_session::session::{ControlRequest, NoteRequest, Session, Subscriber};
-use muster_session::sound::lock;
 use serde::Deserialize;
 use serde_json::{Value, json};
 

@@ -2,7 +2,7 @@
 //! old screen up, and nothing tells the program so. But no number is used twice, so what is typed
 //! there fits the question that it was meant for, or none.
 
-use muster_session::screen::Gesture;
+use muster_screen::Gesture;
 
 /// One that is being typed. It takes every digit, so that none is taken for a channel's.
 pub struct Answer {

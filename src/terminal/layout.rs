@@ -5,10 +5,10 @@ mod notes;
 use crossterm::style::{Color, ContentStyle, Stylize};
 use crossterm::terminal::{Clear, ClearType};
 use crossterm::{cursor::MoveTo, style::StyledContent};
-use muster_session::screen::Invitation;
-use muster_session::screen::call_scene::{Ask, CallScene, MemberRow};
-use muster_session::screen::desk::{Desk, Tile};
-use muster_session::screen::scene::{Banner, Mood, Scene};
+use muster_screen::Invitation;
+use muster_screen::call_scene::{Ask, CallScene, MemberRow};
+use muster_screen::desk::{Desk, Tile};
+use muster_screen::scene::{Banner, Mood, Scene};
 use textwrap::core::display_width;
 
 use super::view::{Sheet, TerminalView};

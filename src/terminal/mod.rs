@@ -23,8 +23,8 @@ use crossterm::event::{
 };
 use crossterm::terminal::{self, EnterAlternateScreen, LeaveAlternateScreen};
 use crossterm::{SynchronizedUpdate, cursor, execute};
-use muster_session::screen::{REFRESH, Screens};
-use muster_session::sound::lock;
+use muster_host::lock;
+use muster_screen::{REFRESH, Screens};
 
 use self::system::{give_up_input, is_hung_up};
 pub use self::system::{is_attended, watch_size};

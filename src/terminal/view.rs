@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use crossterm::event::KeyCode;
 use muster_node::RingId;
+use muster_screen::button::Switch;
+use muster_screen::call_scene::{Ask, CallScene, MemberRow};
+use muster_screen::desk::RingScene;
+use muster_screen::scene::Scene;
+use muster_screen::{Backlog, Gesture, Invitation, Screens};
 use muster_session::report::ChannelPlace;
-use muster_session::screen::button::Switch;
-use muster_session::screen::call_scene::{Ask, CallScene, MemberRow};
-use muster_session::screen::desk::RingScene;
-use muster_session::screen::scene::Scene;
-use muster_session::screen::{Backlog, Gesture, Invitation, Screens};
 use muster_session::session::{CallRequest, Dial, NoteRequest};
 use muster_session::wording::sentence;
 

@@ -4,8 +4,6 @@
 //! of that, in [`words`], so no two can disagree. Nothing here does I/O or reads a clock.
 
 mod missing;
-#[cfg(test)]
-mod tests;
 mod watch;
 pub mod words;
 

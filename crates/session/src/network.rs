@@ -2,14 +2,12 @@
 
 mod via;
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 
-use clap::Args;
-use clap::builder::FalseyValueParser;
 use muster_node::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
 
-pub use self::via::Via;
+pub use self::via::{Via, of_one_device, split};
 use crate::report::SoundState;
 
 /// What to try when nobody answers.
@@ -19,36 +17,6 @@ pub const NO_PATH: &str = "check that you are on a member's network, or ask for 
 pub const APART: &str = "Others are on this channel elsewhere, out of reach. They cannot hear you.";
 
 pub const SAME_VERSION: &str = "The two cannot talk until both have the same version.";
-
-/// Where a peer listens, and how it finds others.
-#[derive(Args)]
-pub struct NetworkOptions {
-    /// The address and UDP port; port 0 picks one [default: every interface, and the port used
-    /// last, else 7460]
-    #[arg(long, value_name = "ADDR", value_parser = parse_listen)]
-    pub listen: Option<SocketAddr>,
-    /// Also look for others at this address; may be repeated
-    #[arg(long, value_name = "HOST[:PORT]", env = "MUSTER_VIA", value_delimiter = ',')]
-    #[arg(value_parser = parse_listed_via)]
-    via: Vec<Option<Via>>,
-    // Gains silence: the LAN is not told that this device is there. Off, because peers then find
-    // each other only by tickets and known or typed addresses. Turn it on where multicast DNS is
-    // unwanted. The gain was not measured. See journal/finding-each-other.md.
-    /// Neither announce this device on the LAN, nor search it
-    #[arg(long, env = "MUSTER_NO_DISCOVERY", value_parser = FalseyValueParser::new())]
-    pub no_discovery: bool,
-    // Gains one call for sites that are each behind a NAT. Off, because their audio then uses this
-    // device's link. Turn it on where all can reach it. See journal/carriers.md.
-    /// Pass datagrams between the card holders who give this device's address with --via
-    #[arg(long, env = "MUSTER_CARRY", value_parser = FalseyValueParser::new())]
-    pub carry: bool,
-}
-
-impl NetworkOptions {
-    pub fn via(&self) -> Vec<Via> {
-        self.via.iter().flatten().cloned().collect()
-    }
-}
 
 /// The network as a running peer sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,15 +122,4 @@ impl OtherVersion {
 
 pub fn list(addresses: impl IntoIterator<Item = impl ToString>) -> String {
     addresses.into_iter().map(|address| address.to_string()).collect::<Vec<_>>().join(", ")
-}
-
-fn parse_listen(text: &str) -> Result<SocketAddr, &'static str> {
-    let found = via::split(text, 0)
-        .and_then(|it| it.to_socket_addrs().ok()?.min_by_key(SocketAddr::is_ipv6));
-    found.ok_or("expected an address and a port, such as 0.0.0.0:7460 or [::1]:0")
-}
-
-/// An empty variable, or a comma at the end of a list, names nobody.
-fn parse_listed_via(text: &str) -> Result<Option<Via>, &'static str> {
-    (!text.trim().is_empty()).then(|| text.parse()).transpose()
 }

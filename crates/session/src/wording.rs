@@ -1,11 +1,13 @@
 //! Reports in plain words.
 
+mod banner;
 pub mod notes;
 
 use std::collections::BTreeMap;
 
 use muster_node::Kind;
 
+pub use self::banner::{Banner, Mood};
 use crate::failure::{Failure, Reason};
 use crate::hearing::{Loss, LostCarrier, Standing, Why, losses};
 use crate::names::{label_of, tag};
@@ -15,7 +17,6 @@ use crate::report::{
     RadioState, Report, SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
-use crate::screen::scene::Banner;
 
 /// A longer list of names is cut short.
 pub const MAX_NAMES: usize = 8;
@@ -451,7 +452,7 @@ pub fn without_commands(text: &str) -> String {
     String::from_iter(kept.map(|(_, sentence)| sentence)).trim_end().to_owned()
 }
 
-pub(crate) fn state(call: &CallState) -> String {
+pub fn state(call: &CallState) -> String {
     let view = &call.view;
     let Banner { headline, detail, .. } = call.hearing.banner("");
     let mut lines = vec![match &call.refusal {

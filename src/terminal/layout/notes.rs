@@ -1,8 +1,8 @@
 //! The rows of alerts, texts, transmissions and the roll call.
 
 use crossterm::style::ContentStyle;
-use muster_session::screen::notes::{BoardScene, Card, Row, TextRow};
-use muster_session::screen::scene::{Banner, Scene};
+use muster_screen::notes::{BoardScene, Card, Row, TextRow};
+use muster_screen::scene::{Banner, Scene};
 use muster_session::session::NoteRequest;
 use muster_session::wording::notes::printable;
 

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use crossterm::event::KeyCode;
 use muster_node::MAX_TEXT;
-use muster_session::screen::Gesture;
-use muster_session::screen::button::Switch;
-use muster_session::screen::notes::{BoardScene, Card};
+use muster_screen::Gesture;
+use muster_screen::button::Switch;
+use muster_screen::notes::{BoardScene, Card};
 use muster_session::session::{NoteRequest, Sharing};
 
 use super::{Sheet, TerminalView};

@@ -2,8 +2,7 @@
 //! words about joining from the standing.
 
 use super::{Got, Hearing, Press, Standing, Voice, Why};
-use crate::screen::scene::{Banner, Mood};
-use crate::wording::VOTED_OUT;
+use crate::wording::{Banner, Mood, VOTED_OUT};
 
 const FROZEN: &str = "Nobody can join or be removed.";
 const NO_CARRIER: &str = "No carrier";

@@ -1,10 +1,10 @@
 //! Where a person says that another device is.
 
 use std::fmt;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
-use muster_node::{DEFAULT_PORT, Neighbours};
+use muster_node::DEFAULT_PORT;
 use serde::{Deserialize, Serialize};
 
 const EXPECTED: &str = "expected a device's address, such as 192.168.1.20, 192.168.1.20:7460 or \
@@ -18,32 +18,6 @@ const MAX_NAME: usize = 254;
 pub enum Via {
     Address(SocketAddr),
     Name { host: String, port: u16 },
-}
-
-impl Via {
-    /// Its first addresses of each version, since nothing here tells which lead to it. This takes as
-    /// long as the system's resolver does.
-    pub fn look_up(&self) -> Vec<SocketAddr> {
-        let found = match self {
-            Self::Address(address) => return vec![*address],
-            Self::Name { host, port } => (host.as_str(), *port).to_socket_addrs(),
-        };
-        let (old, new): (Vec<_>, _) =
-            found.into_iter().flatten().filter_map(of_one_device).partition(SocketAddr::is_ipv4);
-        let first = |mut all: Vec<SocketAddr>| {
-            // Some servers give the same addresses in another order each time.
-            all.sort();
-            all.dedup();
-            all.into_iter().take(Neighbours::OF_A_NAME / 2)
-        };
-        first(old).chain(first(new)).collect()
-    }
-
-    /// At least one of those, for a command that can wait.
-    pub fn addresses(&self) -> Result<Vec<SocketAddr>, String> {
-        let found = Some(self.look_up()).filter(|it| !it.is_empty());
-        found.ok_or_else(|| format!("cannot look up {self}"))
-    }
 }
 
 impl FromStr for Via {
@@ -83,7 +57,8 @@ pub fn split(text: &str, port: u16) -> Option<(&str, u16)> {
     Some((host.trim_matches(['[', ']']), port))
 }
 
-fn of_one_device(address: SocketAddr) -> Option<SocketAddr> {
+/// The address in its plain form, unless it is nobody's or a group's.
+pub fn of_one_device(address: SocketAddr) -> Option<SocketAddr> {
     let ip = address.ip().to_canonical();
     (!ip.is_unspecified() && !ip.is_multicast()).then_some((ip, address.port()).into())
 }

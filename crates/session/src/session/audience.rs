@@ -7,9 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use muster_node::{CallId, DeviceId, Time};
-use socket2::Socket;
 
-use crate::control::has_gone;
 use crate::failure::{Failure, Reason};
 use crate::report::{HowEnded, Report};
 
@@ -28,8 +26,8 @@ pub struct Readers {
     answered: Vec<Subscriber>,
     /// See [`Self::deciders`].
     deciders: Vec<Waiter>,
-    /// For the screens, which may open only after it has happened.
-    news: VecDeque<(Time, Arc<Report>)>,
+    /// For the screens, which may open only after it has happened. The next review dates each.
+    news: VecDeque<(Option<Time>, Arc<Report>)>,
 }
 
 /// A command that has not finished.
@@ -64,8 +62,8 @@ pub struct Subscriber {
     missed: u64,
     /// A channel tells that its reader has gone only by refusing a report, and there may be none.
     reader: Weak<()>,
-    /// The way on to the command that reads, if one does.
-    client: Option<Weak<Socket>>,
+    /// Tells whether the command that reads has ended, if one reads.
+    client: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 /// The reader's end.
@@ -133,7 +131,7 @@ impl Readers {
         let report = report.into();
         self.news.retain(|(_, old)| !outdates(&report, old));
         if is_news(&report) {
-            self.news.push_front((muster_node::now(), report.clone()));
+            self.news.push_front((None, report.clone()));
             self.news.truncate(MAX_NEWS);
         }
         self.followers.retain_mut(|sink| sink.send(report.clone()));
@@ -146,8 +144,8 @@ impl Readers {
     }
 
     /// The latest reports of things that a call's state does not show.
-    pub fn news(&self) -> Vec<Arc<Report>> {
-        let fresh = self.news.iter().filter(|(at, _)| muster_node::now() < *at + NEWS_LIFE);
+    pub fn news(&self, now: Time) -> Vec<Arc<Report>> {
+        let fresh = self.news.iter().filter(|(at, _)| at.is_none_or(|at| now < at + NEWS_LIFE));
         fresh.map(|(_, report)| report.clone()).collect()
     }
 
@@ -241,6 +239,7 @@ impl Readers {
         let overdue = |waiter: &Waiter| matches!(waiter.until, Until::Ticket(due) | Until::Counted(_, due) | Until::Moved(due) if due <= now);
         self.fail(overdue, &Reason::CutOff.because("the members have not agreed to it yet"));
         self.answered.clear();
+        self.news.iter_mut().for_each(|(at, _)| *at = at.or(Some(now)));
     }
 
     fn fail(&mut self, which: impl Fn(&Waiter) -> bool, failure: &Failure) {
@@ -258,13 +257,13 @@ impl Subscriber {
         (sink, Subscription { reports: receiver, _alive: alive })
     }
 
-    pub fn for_client(self, client: &Arc<Socket>) -> Self {
-        Self { client: Some(Arc::downgrade(client)), ..self }
+    pub fn for_client(self, has_gone: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { client: Some(Arc::new(has_gone)), ..self }
     }
 
     /// Whether it is a command's, and that has ended.
     fn is_abandoned(&self) -> bool {
-        self.client.as_ref().is_some_and(|client| client.upgrade().is_none_or(|it| has_gone(&it)))
+        self.client.as_ref().is_some_and(|has_gone| has_gone())
     }
 
     fn is_read(&self) -> bool {

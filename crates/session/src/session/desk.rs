@@ -2,25 +2,18 @@
 //! heard, and who was missed.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::path::{Path, PathBuf};
 
 use jiff::Timestamp;
-use muster_node::{
-    CallId, Channel, Context, Credential, DamagedSetting, Time, read_setting, reserve_setting,
-    save_setting,
-};
+use muster_node::{CallId, Channel, Context, Credential, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Level, Session};
+use super::{Level, Moment, Session};
+use crate::ports::{HostPort, Saved, Setting};
 use crate::ring_news::MissedRing;
 
-/// The setting, which holds [`Notes`] as JSON.
-const DESK: &str = "desk";
 const MAX_MISSED: usize = 8;
 
 pub struct KeptDesk {
-    home: PathBuf,
     notes: Notes,
     /// What the disk has been given.
     saved: Notes,
@@ -52,9 +45,9 @@ struct Caller {
 }
 
 impl Caller {
-    fn new(now: Time, who: &Credential) -> Self {
+    fn new((now, time): Moment, who: &Credential) -> Self {
         let (name, callsign) = (who.name.to_string(), who.callsign.to_string());
-        Self { name, callsign, time: Timestamp::now(), at: Some(now) }
+        Self { name, callsign, time, at: Some(now) }
     }
 }
 
@@ -70,21 +63,16 @@ impl Notes {
 }
 
 impl KeptDesk {
-    pub fn new(home: &Path, damaged: &mut Vec<DamagedSetting>) -> Self {
-        let text = read_setting(home, DESK).map_err(|damage| damaged.push(damage)).ok().flatten();
-        let notes: Notes = text.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default();
+    pub fn new(saved: &Saved) -> Self {
+        let notes: Notes = saved.parse();
         let (saved, mut notes) = (notes.clone(), notes);
         notes.ringing.take().into_iter().for_each(|caller| notes.end_ring(caller, true));
-        Self { home: home.to_owned(), saved, notes, placed: None }
+        Self { saved, notes, placed: None }
     }
 
-    pub fn forget(home: &Path) -> io::Result<()> {
-        save_setting(home, DESK, "{}")
-    }
-
-    pub fn missed(&self, now: Time) -> Vec<MissedRing> {
+    pub fn missed(&self, (now, date): Moment) -> Vec<MissedRing> {
         let ring = |Caller { name, callsign, time, at }: Caller| {
-            let by_wall = Timestamp::now().duration_since(time).as_secs().try_into().unwrap_or(0);
+            let by_wall = date.duration_since(time).as_secs().try_into().unwrap_or(0);
             MissedRing {
                 name,
                 callsign,
@@ -95,11 +83,11 @@ impl KeptDesk {
     }
 
     /// Notes how the latest ring with `who` has ended.
-    pub fn note_ring(&mut self, now: Time, who: &Credential, is_missed: bool) {
+    pub fn note_ring(&mut self, now: Moment, who: &Credential, is_missed: bool) {
         self.notes.end_ring(Caller::new(now, who), is_missed);
     }
 
-    pub fn note_caller(&mut self, now: Time, who: &Credential) {
+    pub fn note_caller(&mut self, now: Moment, who: &Credential) {
         self.notes.ringing = Some(Caller::new(now, who));
     }
 
@@ -116,14 +104,11 @@ impl KeptDesk {
         self.notes.missed.clear();
     }
 
-    pub fn save(&mut self, cx: &mut Context) {
+    pub fn save(&mut self, cx: &mut Context, host: &dyn HostPort) {
         if self.saved != self.notes {
             self.saved.clone_from(&self.notes);
             let text = serde_json::to_string(&self.notes).expect("it is only text");
-            let home = self.home.clone();
-            cx.keep(DESK, move || {
-                save_setting(&home, DESK, &text).inspect(|()| _ = reserve_setting(&home, DESK))
-            });
+            host.save(cx, Setting::Desk, text);
         }
     }
 }
@@ -134,7 +119,7 @@ impl Session {
             self.keep_button(cx);
         }
         self.unmute_for_help(cx);
-        self.standby.desk.save(cx);
+        self.standby.desk.save(cx, &*self.host);
     }
 
     /// Notes that the button is to stay on the channel of call `id`. A rung call only borrows it.

@@ -11,7 +11,7 @@ use crate::report::{HowEnded, Report};
 
 impl Session {
     pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
-        self.log.handle_event(cx.peer, id, &event);
+        self.log.iter_mut().for_each(|log| log.handle_event(cx.peer, id, &event));
         self.next_review = Some(cx.now);
         let entry = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Wanted));
         let call = id.to_string();

@@ -103,7 +103,9 @@ impl Session {
         }
         if self.view_of(id, &speaker).is_some() && !self.has_logged_press(cx.now, id, speaker) {
             let seated_in = self.logged_call(cx, id, speaker);
-            self.log.handle_urgent(seated_in, speaker, cx.peer.voice_of(id, &speaker).zip(first));
+            self.log.iter_mut().for_each(|log| {
+                log.handle_urgent(seated_in, speaker, cx.peer.voice_of(id, &speaker).zip(first))
+            });
         }
         self.report_urgent(cx, id, speaker);
     }

@@ -50,7 +50,7 @@ impl Session {
                 && people.callsign(who).is_none()
                 && cx.peer.verified(status.call).iter().any(|it| it.device == *who)
             {
-                people.follow(cx, status);
+                people.follow(cx, status, self.host.date().as_second());
             }
         }
         let state = |status: &CallStatus| {
@@ -83,9 +83,9 @@ impl Session {
             lost_carriers: self.lost_carriers(cx),
             put_out: Vec::from_iter(self.put_out.clone()),
             ring: cx.peer.current_ring().map(RingNews::new),
-            missed: self.standby.desk.missed(cx.now),
+            missed: self.standby.desk.missed(self.moment(cx)),
             sharing: self.standby.positions.report(cx.now),
-            news: self.audience.news(),
+            news: self.audience.news(cx.now),
         }
         .with_calls_named_apart()
     }
@@ -115,7 +115,7 @@ impl Session {
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
             channels: self.channels(cx).unwrap_or_default(),
             ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
-            missed: self.standby.desk.missed(cx.now),
+            missed: self.standby.desk.missed(self.moment(cx)),
             ended_calls: self.notes_besides(cx, &open),
             unsent: Unsent::of(cx.peer.board().unsent()),
             calls: calls

@@ -87,7 +87,7 @@ impl Session {
             ear: change.ear.unwrap_or(old.ear),
         };
         self.standby.desk.set_level(channel.clone(), level);
-        self.standby.desk.save(cx);
+        self.standby.desk.save(cx, &*self.host);
         Ok(Report::Level { channel: channel.to_string(), level })
     }
 

@@ -16,9 +16,9 @@ use super::audience::{Subscriber, Until};
 use super::serving::ControlReply;
 use super::transmissions::LOOK;
 use crate::failure::{Failure, Reason};
+use crate::message::{Message, Turn};
 use crate::names::tag;
 use crate::report::{MessageState, Report};
-use crate::sound::{Message, Turn};
 
 /// The most messages that wait.
 const MAX_QUEUED: usize = 16;
@@ -114,7 +114,7 @@ impl Session {
         sink.send(queued.report(call));
         queue.push_back(queued);
         if !std::mem::replace(is_played, true) {
-            self.sound.iter().for_each(|sound| sound.play_messages());
+            self.sound.iter().for_each(|sound| sound.clone().play_messages());
         }
         Ok(ControlReply::Later(call, until))
     }

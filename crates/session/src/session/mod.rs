@@ -40,7 +40,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use muster_node::{Action, App, CallId, Context, DeviceId, Event, Metronome, Name, Time, View};
+use jiff::Timestamp;
+use muster_node::{
+    Action, App, CallId, Card, Context, DeviceId, Event, Metronome, Name, Time, View,
+};
 
 use self::audience::Readers;
 pub use self::audience::Subscriber;
@@ -55,13 +58,15 @@ pub use self::request::{CallRequest, ControlRequest};
 pub use self::rings::Dial;
 use self::rings::Rings;
 pub use self::safety::digits as safety_code;
-pub use self::standby::Standby;
+use self::standby::Standby;
 use crate::failure::Failure;
-use crate::log::LogKeeper;
+use crate::ports::{HostPort, LogPort, Saved, Setting, SoundPort};
 use crate::report::Report;
-use crate::sound::Sound;
 
 const SECOND: Duration = Duration::from_secs(1);
+
+/// The time by the peer's clock, and the date.
+type Moment = (Time, Timestamp);
 
 pub struct Session {
     name: Name,
@@ -73,7 +78,7 @@ pub struct Session {
     /// Only with synthetic audio.
     metronome: Option<Metronome>,
     /// Only with real sound.
-    sound: Option<Arc<Sound>>,
+    sound: Option<Arc<dyn SoundPort>>,
     /// When the `talk` that was last typed for each call ends by itself.
     talk_limits: BTreeMap<muster_node::Origin, Time>,
     heeds: BTreeMap<muster_node::Origin, hearing::Heed>,
@@ -108,8 +113,24 @@ pub struct Session {
     put_out: BTreeMap<String, Failure>,
     /// How the call that ended last went wrong.
     failure: Option<Failure>,
-    log: LogKeeper,
+    log: Option<Box<dyn LogPort>>,
+    host: Arc<dyn HostPort>,
     finished: Sender<Farewell>,
+}
+
+/// What a session starts with.
+pub struct Setup<'a> {
+    pub name: Name,
+    pub device: DeviceId,
+    pub card: Option<&'a Card>,
+    pub audio: Audio,
+    pub settings: BTreeMap<Setting, Saved>,
+    /// Only with real sound.
+    pub sound: Option<Arc<dyn SoundPort>>,
+    /// None where no log is kept, as in the lab.
+    pub log: Option<Box<dyn LogPort>>,
+    pub host: Arc<dyn HostPort>,
+    pub finished: Sender<Farewell>,
 }
 
 /// What a peer sends.
@@ -131,16 +152,8 @@ pub struct Farewell {
 }
 
 impl Session {
-    pub fn new(
-        name: Name,
-        device: DeviceId,
-        audio: Audio,
-        sound: Option<Arc<Sound>>,
-        log: LogKeeper,
-        standby: Standby,
-        finished: Sender<Farewell>,
-    ) -> Self {
-        let now = muster_node::now();
+    pub fn new(now: Time, setup: Setup) -> Self {
+        let Setup { name, device, card, audio, settings, sound, log, host, finished } = setup;
         Self {
             name,
             device,
@@ -165,13 +178,14 @@ impl Session {
             stays_up: false,
             must_ask: false,
             is_stopping: false,
-            standby,
+            standby: Standby::new((device, card), &settings, &*host),
             rings: Rings::default(),
             questions: Questions::default(),
             is_disowned: false,
             put_out: BTreeMap::new(),
             failure: None,
             log,
+            host,
             finished,
         }
     }
@@ -232,13 +246,14 @@ impl Session {
     /// merge that may be one which the person has yet to be moved to.
     fn logged_call(&mut self, cx: &Context, id: CallId, speaker: DeviceId) -> CallId {
         let seats = self.view_of(id, &speaker).filter(|it| it.seat(&speaker).is_some()).cloned();
+        let Some(log) = &mut self.log else { return id };
         // At a move, a view is shown before the log is told of it.
-        if let Some(call) = seats.as_ref().map(|it| it.call()).filter(|it| self.log.knows(*it)) {
+        if let Some(call) = seats.as_ref().map(|it| it.call()).filter(|it| log.knows(*it)) {
             return call;
         }
         let view = seats.as_deref().or_else(|| cx.peer.heard_through(id, &speaker));
         let Some(view) = view else { return id };
-        self.log.introduce(view, speaker);
+        log.introduce(view, speaker);
         view.call()
     }
 
@@ -248,6 +263,15 @@ impl Session {
             || self.notes.is_flushing
             || self.rings.is_awaited()
             || (cx.peer.current_ring().is_some() && !self.is_stopping)
+    }
+
+    fn moment(&self, cx: &Context) -> Moment {
+        (cx.now, self.host.date())
+    }
+
+    /// The date, as a note bears it.
+    fn stamp(&self) -> i64 {
+        self.host.date().as_second()
     }
 
     fn restage(&mut self, from: CallStage, to: CallStage) {
@@ -274,7 +298,7 @@ impl App for Session {
                 let sound = self.sound.as_ref().filter(|_| call.is_played());
                 let (sequence, mut is_passed_over) = (frame.sequence, sound.is_some());
                 if let Some(sound) = sound
-                    && let Some(gain) = sound.gain_for(kind)
+                    && let Some(gain) = sound.gain_for(&kind)
                 {
                     route.gains = route.gains.map(|it| it * gain);
                     let is_pressed = call.hearing.urgent(cx.now).any(|(it, _)| it == speaker);
@@ -282,7 +306,7 @@ impl App for Session {
                         sound.handle_urgent(speaker);
                     }
                     is_passed_over = !is_pressed && route.gains == [0.0; 2];
-                    self.transmissions.hear(cx.now, id, speaker, &frame, is_pressed);
+                    self.transmissions.hear((cx.now, &*self.host), id, speaker, &frame, is_pressed);
                     sound.handle_frame(speaker, frame, route);
                 }
                 if is_passed_over && !self.is_silenced(cx, id) {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use muster_node::{Alias, Context, Handle, Peer, Route, SocketFault, View};
+use muster_node::{Alias, Context, Peer, Route, SocketFault, View};
 
 use super::Session;
 use super::typed::Typed;
@@ -13,8 +13,6 @@ use crate::report::Report;
 #[derive(Default)]
 pub struct NetworkWatch {
     pub discovery: bool,
-    /// The way back for the answers to look-ups. Without it, no name is looked up.
-    pub handle: Option<Handle<Session>>,
     /// Newest first.
     pub(super) typed: Vec<Typed>,
     /// The peer's best address, when last looked at.

@@ -78,7 +78,11 @@ impl Session {
         for status in
             statuses.iter().filter(|it| self.calls.get(&it.call).is_some_and(|it| it.is_shown()))
         {
-            self.notes.people.entry(status.call.origin()).or_default().follow(cx, status);
+            self.notes.people.entry(status.call.origin()).or_default().follow(
+                cx,
+                status,
+                self.host.date().as_second(),
+            );
             self.keep_title(cx, status.call);
         }
         self.notes.people.retain(|origin, _| statuses.iter().any(|it| it.call.origin() == *origin));
@@ -170,11 +174,6 @@ impl Session {
         let ours = self.calls.iter().filter(|(id, _)| id.origin() == origin);
         ours.max_by_key(|(_, call)| (call.is_shown(), call.successor.is_none())).map(|(id, _)| *id)
     }
-}
-
-/// The date, as a note bears it.
-pub(super) fn stamp() -> i64 {
-    Timestamp::now().as_second()
 }
 
 pub(super) fn time_of(note: &Note) -> Timestamp {

@@ -2,33 +2,25 @@
 //! passes everybody's to a map only at an address that its person has given.
 
 mod cot;
-mod gpsd;
-mod map;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use jiff::Timestamp;
 use muster_node::{
-    Body, CallId, CallStatus, Context, DamagedSetting, DeviceId, Held, Name, Note, NoteId, Origin,
-    Position, Time, read_setting, save_setting,
+    Body, CallId, CallStatus, Context, DeviceId, Held, Name, Note, NoteId, Origin, Position, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use self::cot::{LIFE, Marker};
-use self::gpsd::Receiver;
-use self::map::Map;
-use super::notes::{stamp, time_of};
+use super::notes::time_of;
 use super::serving::fail_unless_kept;
 use super::{Session, Subscriber};
 use crate::failure::{Failure, Reason};
+use crate::ports::{
+    GpsPort, HostPort, MARKER_LIFE, MapAddress, MapEvent, MapPort, Marker, Setting, check_host,
+};
 use crate::report::{AlertChange, PositionReport, Report, SharingReport, Somebody};
 
-/// The setting, which holds [`Sharing`] as JSON.
-const SETTING: &str = "position";
 /// A fix that is older is sent only with an alert, which says how old it is.
 const FRESH: Duration = Duration::from_secs(120);
 /// How often it is sent at most, and for each member of a large call; and at least.
@@ -50,11 +42,11 @@ pub struct Sharing {
     pub cot: Option<String>,
 }
 
+#[derive(Default)]
 pub struct Positions {
-    home: PathBuf,
     sharing: Sharing,
-    receiver: Option<Receiver>,
-    map: Option<Map>,
+    receiver: Option<Box<dyn GpsPort>>,
+    map: Option<Box<dyn MapPort>>,
     /// Our own, and when it was taken.
     fix: Option<(Position, Time)>,
     sent: BTreeMap<Origin, Sent>,
@@ -87,37 +79,15 @@ struct Known {
 }
 
 impl Positions {
-    pub fn new(home: &Path, damaged: &mut Vec<DamagedSetting>) -> Self {
-        let text =
-            read_setting(home, SETTING).map_err(|damage| damaged.push(damage)).ok().flatten();
-        let sharing = text.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default();
-        let (receiver, map, fix, sent, known, reminded_at, trouble) = Default::default();
-        let (home, ending_since) = (home.to_owned(), BTreeMap::new());
-        let mut positions = Self {
-            home,
-            sharing,
-            receiver,
-            map,
-            fix,
-            sent,
-            known,
-            labels: BTreeMap::new(),
-            reminded_at,
-            ending_since,
-            trouble,
-        };
-        positions.connect();
+    pub fn new(sharing: Sharing, host: &dyn HostPort) -> Self {
+        let mut positions = Self { sharing, ..Self::default() };
+        positions.connect(host);
         positions
-    }
-
-    /// The next person at this device has turned nothing on.
-    pub fn forget(home: &Path) -> io::Result<()> {
-        save_setting(home, SETTING, "{}")
     }
 
     /// This device's last, however old, if its person has turned that on.
     pub fn own(&self, now: Time) -> Option<Position> {
-        let polled = self.receiver.as_ref().and_then(Receiver::fix);
+        let polled = self.receiver.as_ref().and_then(|it| it.fix());
         let (position, at) = [self.fix, polled].into_iter().flatten().max_by_key(|(_, at)| *at)?;
         self.is_on().then_some(older(position, (now - at).as_secs()))
     }
@@ -134,12 +104,12 @@ impl Positions {
     }
 
     /// Where the author of an alert last was.
-    pub fn of_alert(&self, cx: &Context, note: &Note) -> Option<Position> {
+    pub fn of_alert(&self, cx: &Context, note: &Note, today: i64) -> Option<Position> {
         let is_later =
             self.known.get(&(note.origin, note.author)).is_some_and(|it| it.note.follows(note));
         let seen = cx.peer.board().get(note.id()).and_then(Held::last_seen);
-        let seen = seen.map(|(position, date)| aged_since(position, date));
-        let borne = seen.or_else(|| borne_by(cx, note));
+        let seen = seen.map(|(position, date)| aged_since(position, date, today));
+        let borne = seen.or_else(|| borne_by(cx, note, today));
         // Where somebody was before an alert that has no position may be anywhere.
         self.of(cx.now, note.origin, &note.author).filter(|_| is_later || borne.is_some()).or(borne)
     }
@@ -160,8 +130,8 @@ impl Positions {
     pub fn report(&self, now: Time) -> SharingReport {
         let Sharing { gpsd, cot, .. } = self.sharing.clone();
         let troubles = [
-            self.receiver.as_ref().and_then(Receiver::trouble),
-            self.map.as_ref().and_then(Map::trouble),
+            self.receiver.as_ref().and_then(|it| it.trouble()),
+            self.map.as_ref().and_then(|it| it.trouble()),
         ];
         let trouble = troubles.into_iter().flatten().collect();
         SharingReport { on: self.is_on(), gpsd, cot, position: self.fresh(now), trouble }
@@ -175,9 +145,15 @@ impl Positions {
         self.own(now).filter(|it| u64::from(it.age) < FRESH.as_secs())
     }
 
-    fn connect(&mut self) {
-        self.receiver = self.sharing.gpsd.clone().filter(|_| self.is_on()).map(Receiver::start);
-        self.map = self.sharing.cot.as_deref().and_then(|it| it.parse().ok()).map(Map::start);
+    fn connect(&mut self, host: &dyn HostPort) {
+        self.receiver =
+            self.sharing.gpsd.clone().filter(|_| self.is_on()).and_then(|it| host.open_gps(it));
+        self.map = self
+            .sharing
+            .cot
+            .as_deref()
+            .and_then(|it| it.parse().ok())
+            .and_then(|it| host.open_map(it));
         (self.reminded_at, self.ending_since) = Default::default();
     }
 }
@@ -197,21 +173,16 @@ impl Session {
             cot: address(asked.cot, cot),
         };
         let wrong = |problem| Reason::BadAddress.because(problem);
-        sharing.gpsd.iter().try_for_each(|it| map::check_host(it)).map_err(wrong)?;
-        sharing
-            .cot
-            .iter()
-            .try_for_each(|it| it.parse::<map::Address>().map(drop))
-            .map_err(wrong)?;
+        sharing.gpsd.iter().try_for_each(|it| check_host(it)).map_err(wrong)?;
+        sharing.cot.iter().try_for_each(|it| it.parse::<MapAddress>().map(drop)).map_err(wrong)?;
         let positions = &mut self.standby.positions;
         if sharing != positions.sharing {
-            let (home, text) =
-                (positions.home.clone(), serde_json::to_string(&sharing).expect("it is only text"));
-            cx.keep(SETTING, move || save_setting(&home, SETTING, &text));
+            let text = serde_json::to_string(&sharing).expect("it is only text");
+            self.host.save(cx, Setting::Position, text);
             positions.sharing = sharing;
             positions.fix = positions.own(cx.now).map(|last| (last, cx.now));
             positions.sent.clear();
-            positions.connect();
+            positions.connect(&*self.host);
             self.audience.announce(Report::Sharing(self.standby.positions.report(cx.now)));
         }
         sink.send(Report::Sharing(self.standby.positions.report(cx.now)));
@@ -261,7 +232,7 @@ impl Session {
                     let least = MOVING[0].max(MOVING[1] * view.seats.len() as u32);
                     cx.now - last.at >= if is_news { least } else { STILL.max(least) }
                 });
-            let note = (Body::Position(position), stamp());
+            let note = (Body::Position(position), self.stamp());
             if is_due && cx.peer.write_note(cx.now, status.call, note, None).is_ok() {
                 self.standby
                     .positions
@@ -293,7 +264,7 @@ impl Session {
                     self.mark(cx, &note, Marker::Alert);
                 }
             } else if cx.peer.board().has_standing_like(&note)
-                || cx.now - *endings.entry(id).or_insert(cx.now) >= LIFE.unsigned_abs()
+                || cx.now - *endings.entry(id).or_insert(cx.now) >= MARKER_LIFE.unsigned_abs()
             {
                 endings.remove(&id);
                 cx.peer.board_mut().set_on_map(cx.now, id, false);
@@ -316,9 +287,9 @@ impl Session {
         let known = self.standby.positions.known.get(&(note.origin, note.author));
         let is_outdated = marker == Marker::Alert && known.is_some_and(|it| it.note.follows(note));
         if let Some(position) =
-            borne_by(cx, note).filter(|_| marker != Marker::Cancelled && !is_outdated)
+            borne_by(cx, note, self.stamp()).filter(|_| marker != Marker::Cancelled && !is_outdated)
         {
-            let date = stamp() - i64::from(position.age);
+            let date = self.stamp() - i64::from(position.age);
             let known = Known { position, came_at: cx.now, date, note: note.clone() };
             self.standby.positions.known.insert((note.origin, note.author), known);
         }
@@ -338,7 +309,7 @@ impl Session {
         let callsign = people.and_then(|people| people.callsign(&note.author)).map(Name::to_string);
         let callsign = callsign
             .unwrap_or_else(|| self.somebody(note.origin, &note.author, Some(&note.name)).subject);
-        let position = self.standby.positions.of_alert(cx, note);
+        let position = self.standby.positions.of_alert(cx, note, self.stamp());
         let title = self.call_of(note.origin).map_or("", |call| self.calls[&call].title());
         let (key, label) = ((note.origin, note.author), (callsign, title.to_owned()));
         let labels = &mut self.standby.positions.labels;
@@ -352,26 +323,26 @@ impl Session {
             callsign,
             title,
             position,
-            Timestamp::now(),
+            self.host.date(),
         );
         let own =
             self.listen.parse().map_or(Ipv6Addr::UNSPECIFIED.into(), |it: SocketAddr| it.ip());
-        map.show(map::Event { device: note.author, origin: note.origin, marker, xml, own });
+        map.show(MapEvent { device: note.author, origin: note.origin, marker, xml, own });
     }
 }
 
 /// The position in a note, as old as it is now. Only an alert can have waited on its way.
 /// Two clocks are compared only if a restart has lost how long.
-fn borne_by(cx: &Context, note: &Note) -> Option<Position> {
-    let by_dates = if note.body.can_stand() { stamp().saturating_sub(note.stamp) } else { 0 };
+fn borne_by(cx: &Context, note: &Note, today: i64) -> Option<Position> {
+    let by_dates = if note.body.can_stand() { today.saturating_sub(note.stamp) } else { 0 };
     let age = cx.peer.board().get(note.id()).and_then(|it| it.age(cx.now));
     let waited = age.map_or(by_dates.try_into().unwrap_or(0), |it| it.as_secs());
     Some(older(note.body.position()?, waited))
 }
 
-/// A fix of this `date`, as old as it is now.
-pub(super) fn aged_since(position: Position, date: i64) -> Position {
-    Position { age: u32::try_from(stamp().saturating_sub(date)).unwrap_or(0), ..position }
+/// A fix of this `date`, as old as it is `today`.
+pub(super) fn aged_since(position: Position, date: i64, today: i64) -> Position {
+    Position { age: u32::try_from(today.saturating_sub(date)).unwrap_or(0), ..position }
 }
 
 fn older(position: Position, seconds: u64) -> Position {

@@ -5,7 +5,7 @@ use muster_voice::Reel;
 
 use super::Session;
 use crate::names::{label, tag};
-use crate::sound::Label;
+use crate::ports::Label;
 
 impl Session {
     /// Takes a frame of call `id`, whose speaker is `seated_in` that or a relative.
@@ -16,15 +16,15 @@ impl Session {
         speaker: DeviceId,
         frame: &Frame,
     ) {
-        let recorder = self.sound.as_ref().and_then(|sound| sound.recorder());
-        let Some(call) = self.calls.get(&id) else { return };
+        let recorder = self.sound.as_ref().filter(|sound| sound.records());
+        let view = recorder.and_then(|_| self.view_of(id, &speaker).cloned());
+        let (Some(call), Some(log)) = (self.calls.get(&id), &mut self.log) else { return };
         let (talker, voice) = ((seated_in, speaker), || cx.peer.voice_of(id, &speaker));
         let Some(recorder) = recorder.filter(|_| call.is_played() && Reel::takes(frame)) else {
-            self.log.handle_frame(cx.now, talker, frame.sequence, voice);
+            log.handle_frame(cx.now, talker, frame.sequence, &voice);
             return;
         };
-        let view = self.view_of(id, &speaker).cloned();
-        let (time, take) = self.log.handle_frame(cx.now, talker, frame.sequence, voice);
+        let (time, take) = log.handle_frame(cx.now, talker, frame.sequence, &voice);
         let describe = || {
             let seats = view.as_deref().filter(|view| view.seat(&speaker).is_some());
             let view = seats.or_else(|| cx.peer.heard_through(id, &speaker));
@@ -36,15 +36,15 @@ impl Session {
                 device: speaker,
                 name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),
                 callsign: card.map(|it| it.callsign.to_string()),
-                nonce: Label::fresh_nonce(),
+                nonce: 0,
             }
         };
         let is_new = take.is_none();
         if is_new {
-            *take = recorder.begin(cx.now, describe);
+            *take = recorder.record(cx.now, &describe);
         }
-        if take.as_ref().is_some_and(|take| take.add(cx.now, frame, describe) || is_new) {
-            self.log.handle_recording();
+        if take.as_ref().is_some_and(|take| take.add(cx.now, frame, &describe) || is_new) {
+            log.handle_recording();
         }
     }
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Dial, NoteRequest};
 use crate::failure::Failure;
+use crate::message::Message;
 use crate::report::MotionReport;
-use crate::sound::Message;
 
 #[derive(Serialize, Deserialize)]
 pub enum ControlRequest {

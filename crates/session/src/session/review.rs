@@ -39,8 +39,8 @@ impl Session {
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();
-            self.log.recover_notes(cx.now, cx.peer);
-            if let Some(state) = self.log.review(cx.now) {
+            self.log.iter_mut().for_each(|log| log.recover_notes(cx.now, cx.peer));
+            if let Some(state) = self.log.as_mut().and_then(|log| log.review(cx.now)) {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }
         }
@@ -95,10 +95,11 @@ impl Session {
         if let Some(view) = status.view.as_ref().filter(|_| !status.saved && call.is_open()) {
             call.install(view.clone());
         }
-        call.view
-            .iter()
-            .filter(|_| call.is_open())
-            .for_each(|view| self.log.vet(cx.peer, id, view));
+        if let Some((log, view)) =
+            self.log.as_mut().zip(call.view.as_ref()).filter(|_| call.is_open())
+        {
+            log.vet(cx.peer, id, view);
+        }
         let synthetic = self.metronome.is_some();
         let has_speaker = self.sound.as_ref().map_or(synthetic, |it| it.has_speaker());
         cx.peer.set_listening(id, has_speaker && !call.is_unasked && !is_silenced);
@@ -138,7 +139,7 @@ impl Session {
             self.hang_up(cx, id);
             self.end(id, HowEnded::Refused, Some(refusal));
         } else if matches!(call.stage, CallStage::Leaving(since) if cx.now - since >= HANG_UP) {
-            self.log.end(id);
+            self.log.iter_mut().for_each(|log| log.end(id));
             self.end(id, HowEnded::LeftUnrecorded, None);
         }
     }

@@ -104,7 +104,7 @@ impl Session {
             }
             Dial::Ring(name) => {
                 // Missed rings outlast a restart, and the peer's memory of callers does not.
-                let missed = self.standby.desk.missed(cx.now).into_iter();
+                let missed = self.standby.desk.missed(self.moment(cx)).into_iter();
                 missed.flat_map(|it| it.callsign.parse()).for_each(|it| cx.peer.know_callsign(it));
                 (cx.peer.ring(cx.now, name)?, true)
             }
@@ -129,7 +129,7 @@ impl Session {
 
     pub(super) fn handle_ring(&mut self, cx: &mut Context, ring: Ring) {
         self.next_review = self.next_review.map(|_| cx.now);
-        let mut news = RingNews::new(&ring);
+        let (mut news, moment) = (RingNews::new(&ring), self.moment(cx));
         if matches!(ring.state, RingState::Missed(Miss::Unreachable { .. })) {
             let revoked = self.rings.find_revoked(cx.peer, &ring.name);
             revoked.iter().for_each(|it| news.blame_revocation(it));
@@ -148,7 +148,7 @@ impl Session {
             RingState::Ringing => {
                 self.rings.tone_at = cx.now;
                 let caller = ring.who.iter().filter(|_| ring.direction == Direction::Incoming);
-                caller.for_each(|who| self.standby.desk.note_caller(cx.now, who));
+                caller.for_each(|who| self.standby.desk.note_caller(moment, who));
             }
             RingState::Connecting(call) => {
                 let new = ShownCall::new(CallStage::Wanted);
@@ -181,7 +181,7 @@ impl Session {
         let has_rung = !matches!(ring.state, RingState::Missed(Miss::Ambiguous(_)));
         if let Some(who) = ring.who.as_ref().filter(|_| ring.state.is_final() && has_rung) {
             let is_missed = news.is_miss() && !news.is_failure() && !news.is_own_doing();
-            self.standby.desk.note_ring(cx.now, who, is_missed);
+            self.standby.desk.note_ring(moment, who, is_missed);
         }
         let news = Report::Ring(news);
         self.rings.waiters.retain_mut(|(id, wants_call, sink)| {

@@ -126,7 +126,7 @@ impl Session {
                     Err(failure) if is_urgent => Err(self.alert_instead(cx, call, failure)),
                     reply => reply,
                 }?;
-                self.standby.save(cx);
+                self.standby.save(cx, &*self.host);
                 reply
             }
         };

@@ -1,31 +1,23 @@
 //! Keeping a peer that is up on every channel of its card, except those that the person has left.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use muster_node::{
-    CallId, Channel, Context, DamagedSetting, DeviceId, Home, Opening, Time, View, read_setting,
-    reserve_setting, save_setting,
-};
+use muster_node::{CallId, Card, Channel, Context, DeviceId, Opening, Time, View};
 
 use super::Session;
 use super::call::{CallStage, ShownCall};
 use super::desk::KeptDesk;
 use super::positions::Positions;
 use crate::failure::Failure;
+use crate::ports::{HostPort, Saved, Setting};
 use crate::report::{ChannelPlace, ChannelState, Report};
 
-/// The setting that lists the channels that were left, one a line. Where a twin put the device out, a
-/// tab and its id follow: a new card has no twin.
-const LEFT: &str = "left-channels";
 /// How long a channel that has refused this peer is let be. It doubles each time.
 const FIRST_REST: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_secs(600);
 
 pub struct Standby {
-    home: PathBuf,
     left: BTreeMap<Channel, Option<DeviceId>>,
     /// When each channel was last asked, and how long it is then let be.
     asked: BTreeMap<Channel, (Time, Duration)>,
@@ -37,66 +29,39 @@ pub struct Standby {
 
 impl Standby {
     /// If the list is damaged, it stays out of every channel: any of them may have been left.
-    pub fn new(home: &Home, damaged: &mut Vec<DamagedSetting>) -> Self {
-        let list = read_setting(home.path(), LEFT);
-        // Even an empty list takes room, which it gives to the draft after next. If the disk is full
-        // already, that must not keep anybody from talking.
-        let _ = home.card().map(|_| match list {
-            Ok(None) => keep(home.path(), ""),
-            _ => reserve_setting(home.path(), LEFT),
-        });
-        let me = home.identity().device();
+    pub fn new(
+        (me, card): (DeviceId, Option<&Card>),
+        settings: &BTreeMap<Setting, Saved>,
+        host: &dyn HostPort,
+    ) -> Self {
+        let saved = |setting| settings.get(&setting).cloned().unwrap_or_default();
         let read = |line: &str| match line.split_once('\t') {
             Some((channel, twin)) => {
                 Some((channel.parse().ok()?, Some(me))).filter(|_| twin == me.to_string())
             }
             None => Some((line.parse().ok()?, None)),
         };
-        let left = match list {
-            Ok(list) => list.iter().flat_map(|it| it.lines()).filter_map(read).collect(),
-            Err(damage) => {
-                damaged.push(damage);
-                home.card()
-                    .iter()
-                    .flat_map(|card| card.channels())
-                    .map(|it| (it.clone(), None))
-                    .collect()
-            }
+        let channels = card.iter().flat_map(|card| card.channels());
+        let left = match saved(Setting::Left) {
+            Saved::Never => BTreeMap::new(),
+            Saved::Text(list) => list.lines().filter_map(read).collect(),
+            Saved::Damaged => channels.map(|it| (it.clone(), None)).collect(),
         };
-        let (desk, positions) =
-            (KeptDesk::new(home.path(), damaged), Positions::new(home.path(), damaged));
-        Self {
-            home: home.path().to_owned(),
-            left,
-            asked: BTreeMap::new(),
-            changed: false,
-            desk,
-            positions,
-        }
-    }
-
-    /// Empties the list and the desk of a home that passes to somebody else.
-    pub fn forget(home: &Path) -> io::Result<()> {
-        keep(home, "").and_then(|()| KeptDesk::forget(home)).and_then(|()| Positions::forget(home))
+        let desk = KeptDesk::new(&saved(Setting::Desk));
+        let positions = Positions::new(saved(Setting::Position).parse(), host);
+        Self { left, asked: BTreeMap::new(), changed: false, desk, positions }
     }
 
     /// Has the list saved, if it has changed.
-    pub(super) fn save(&mut self, cx: &mut Context) {
+    pub(super) fn save(&mut self, cx: &mut Context, host: &dyn HostPort) {
         if std::mem::take(&mut self.changed) {
             let line = |(channel, twin): (&Channel, &Option<DeviceId>)| match twin {
                 Some(device) => format!("{channel}\t{device}\n"),
                 None => format!("{channel}\n"),
             };
-            let lines: String = self.left.iter().map(line).collect();
-            let home = self.home.clone();
-            cx.keep(LEFT, move || keep(&home, &lines));
+            host.save(cx, Setting::Left, self.left.iter().map(line).collect());
         }
     }
-}
-
-/// Saves the list, and sets room aside for the next if there is any.
-fn keep(home: &Path, lines: &str) -> io::Result<()> {
-    save_setting(home, LEFT, lines).inspect(|()| _ = reserve_setting(home, LEFT))
 }
 
 impl Session {
@@ -141,7 +106,7 @@ impl Session {
     }
 
     pub(super) fn review_channels(&mut self, cx: &mut Context) {
-        self.standby.save(cx);
+        self.standby.save(cx, &*self.host);
         let card = cx.peer.card().filter(|_| self.stays_up).cloned();
         for channel in card.iter().flat_map(|card| card.channels()) {
             let asked = self.standby.asked.get(channel).copied();

@@ -44,7 +44,8 @@ impl Session {
         self.notes.resumed_at = (!self.calls.is_empty()).then_some(cx.now);
         // The end of a call that was hung up has been logged.
         let is_over = |id| self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Over);
-        self.log.resume(cx.peer, cx.peer.newest_views().filter(|view| !is_over(view.call())));
+        let saved = || cx.peer.newest_views().filter(|view| !is_over(view.call()));
+        self.log.iter_mut().for_each(|log| log.resume(cx.peer, saved().collect()));
         self.must_ask = matches!(request, ControlRequest::Call { ask: true, .. });
         let resumes = match request {
             ControlRequest::Up => {

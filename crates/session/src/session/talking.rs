@@ -142,7 +142,7 @@ impl Session {
                 self.sound.iter().for_each(|sound| sound.sound(Tone::Unheard));
             }
             if self.review_urgent(cx, id) {
-                self.sound.iter().for_each(|sound| sound.carry_urgent());
+                self.sound.iter().for_each(|sound| sound.clone().carry_urgent());
             }
             if !self.is_live(id) {
                 self.audience.tell(id, Report::Microphone { open: false, call: id.to_string() });

@@ -1,6 +1,8 @@
 //! Events that no test of the commands can bring about at will.
 
-use std::sync::mpsc;
+#![expect(clippy::disallowed_methods, reason = "they run a real peer")]
+
+use std::sync::{Arc, mpsc};
 
 use muster_node::{
     Action, App, Authority, Channel, Context, Event, FRAME_PERIOD, Home, Metronome, Name, Node,
@@ -8,8 +10,8 @@ use muster_node::{
 };
 
 use super::call::{CallStage, ShownCall};
-use super::{Audio, Session, Standby, Subscriber};
-use crate::log::LogKeeper;
+use super::{Audio, Session, Setup, Subscriber};
+use crate::ports::Bare;
 use crate::report::{HowEnded, Report};
 
 fn start(home: Home) -> Node<Session> {
@@ -18,11 +20,18 @@ fn start(home: Home) -> Node<Session> {
 
 fn start_within<A: App + Send>(home: Home, app: fn(Session) -> A) -> Node<A> {
     let name = "Ann".parse::<Name>().unwrap();
-    let (log, standby) =
-        (LogKeeper::start(home.path()).unwrap(), Standby::new(&home, &mut Vec::new()));
-    let (device, (finished, _farewell)) = (home.identity().device(), mpsc::channel());
-    let session =
-        Session::new(name.clone(), device, Audio::Synthetic, None, log, standby, finished);
+    let setup = Setup {
+        name: name.clone(),
+        device: home.identity().device(),
+        card: home.card(),
+        audio: Audio::Synthetic,
+        settings: Default::default(),
+        sound: None,
+        log: None,
+        host: Arc::new(Bare),
+        finished: mpsc::channel().0,
+    };
+    let session = Session::new(muster_node::now(), setup);
     Node::start(home, name, "127.0.0.1:0".parse().ok(), app(session)).unwrap()
 }
 
@@ -103,26 +112,6 @@ fn an_urgent_press_that_is_heard_before_the_first_view_is_reported_with_it() {
     heard.unwrap();
     let next = || reports.recv_timeout(std::time::Duration::from_secs(45)).ok();
     assert!(std::iter::from_fn(next).take(20).any(|it| matches!(*it, Report::Urgent { .. })));
-}
-
-/// As at a move, where the view is shown at once, and the steps that led to it come next.
-#[test]
-fn what_is_heard_before_the_log_is_told_of_its_call_has_a_row() {
-    let folder = tempfile::tempdir().unwrap();
-    let node = start(Home::open(folder.path()).unwrap());
-    let heard = node.handle().call(|session, cx| {
-        let call = session.start_call(cx, None, false);
-        let view = cx.peer.newest_views().next().unwrap();
-        session.handle_event(cx, call, Event::View(view));
-        session.handle_event(cx, call, Event::Urgent(session.device, 1));
-    });
-    heard.unwrap();
-    let log = (0..4_500).find_map(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(10));
-        let log = std::fs::read_to_string(folder.path().join("log/00000001.jsonl"));
-        log.ok().filter(|it| it.contains(r#""entry":"link""#))
-    });
-    assert!(log.unwrap().contains(r#""entry":"urgent""#));
 }
 
 /// A speaker on a starved machine, who wakes to a newcomer's seat and to 50 overdue frames.

@@ -19,6 +19,7 @@ use self::missed::Debts;
 pub(super) use self::reach::{LOOK, Lapse, Reach};
 use super::{Session, Subscriber};
 use crate::failure::{Failure, Reason};
+use crate::ports::HostPort;
 use crate::report::{ReplayState, Report, Somebody, TransmissionReport};
 
 const KEPT_FOR: Duration = Duration::from_secs(15 * 60);
@@ -69,14 +70,14 @@ impl Transmissions {
     /// Takes a frame that is played.
     pub fn hear(
         &mut self,
-        now: Time,
+        (now, host): (Time, &dyn HostPort),
         call: CallId,
         speaker: DeviceId,
         frame: &Frame,
         is_urgent: bool,
     ) {
         self.urgent_at = self.urgent_at.max(is_urgent.then_some(now));
-        self.keep(now, call, speaker, frame).is_urgent |= is_urgent;
+        self.keep((now, host), call, speaker, frame).is_urgent |= is_urgent;
     }
 
     /// Whether an urgent voice is being played.
@@ -107,7 +108,7 @@ impl Transmissions {
 
     fn keep(
         &mut self,
-        now: Time,
+        (now, host): (Time, &dyn HostPort),
         call: CallId,
         speaker: DeviceId,
         frame: &Frame,
@@ -124,7 +125,7 @@ impl Transmissions {
         let transmission = self.all.entry(*last).or_insert_with(|| Transmission {
             origin,
             speaker,
-            time: Timestamp::now(),
+            time: host.date(),
             began: now,
             last: now,
             is_urgent: false,

@@ -1,20 +1,12 @@
-//! Typed addresses and names. Each name is looked up again and again on a thread of its own, so a slow
-//! resolver holds up neither the peer nor another name.
+//! Typed addresses and names. The host looks each name up again and again, and none waits for another.
 
 use std::net::SocketAddr;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::Duration;
 
-use muster_node::{Context, Handle, Neighbours};
+use muster_node::{Context, Neighbours};
 
 use super::Session;
 use crate::network::Via;
 use crate::report::Report;
-
-/// The pause between two look-ups of a name: after an answer, and after none.
-const AFTER_ANSWER: Duration = Duration::from_secs(15);
-const AFTER_FAILURE: Duration = Duration::from_secs(3);
 
 pub struct Typed {
     via: Via,
@@ -22,24 +14,23 @@ pub struct Typed {
     addresses: Vec<SocketAddr>,
     /// Whether the person has been told that it has no address.
     is_missed: bool,
-    /// Its thread ends when this is dropped.
-    _watch: mpsc::Sender<()>,
+    /// The look-ups of a name end when this is dropped.
+    _watch: Option<Box<dyn Send>>,
 }
 
 impl Session {
     pub fn add_typed(&mut self, cx: &mut Context, all: Vec<Via>) -> Report {
         let mut given = Vec::new();
         for via in all {
-            let (_watch, stopped) = mpsc::channel();
+            let mut _watch = None;
             let typed = &mut self.whereabouts.typed;
             let known = typed.extract_if(.., |it| it.via == via).flat_map(|it| it.addresses);
             let mut addresses = Vec::from_iter(known);
             if let Via::Address(address) = via {
                 given.push(address);
                 addresses = vec![address];
-            } else if let Some(session) = self.whereabouts.handle.clone() {
-                let via = via.clone();
-                thread::spawn(move || watch(&via, &session, &stopped));
+            } else {
+                _watch = Some(self.host.watch_name(via.clone()));
             }
             addresses.iter().for_each(|it| cx.peer.add_typed(*it));
             typed.insert(0, Typed { via, addresses, is_missed: false, _watch });
@@ -55,7 +46,8 @@ impl Session {
         addresses.into_iter().for_each(|old| cx.peer.remove_typed(old));
     }
 
-    fn handle_look_up(&mut self, cx: &mut Context, via: &Via, found: &[SocketAddr]) {
+    /// Takes the addresses that a name has been `found` to have.
+    pub fn handle_look_up(&mut self, cx: &mut Context, via: &Via, found: &[SocketAddr]) {
         let Some(typed) = self.whereabouts.typed.iter_mut().find(|it| it.via == *via) else {
             return;
         };
@@ -72,16 +64,5 @@ impl Session {
             host: via.to_string(),
             address: found.first().copied(),
         });
-    }
-}
-
-fn watch(via: &Via, session: &Handle<Session>, stopped: &mpsc::Receiver<()>) {
-    loop {
-        let (found, via) = (via.look_up(), via.clone());
-        let pause = if found.is_empty() { AFTER_FAILURE } else { AFTER_ANSWER };
-        session.post(move |session, cx| session.handle_look_up(cx, &via, &found));
-        if stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
-            return;
-        }
     }
 }

@@ -229,6 +229,7 @@ pub fn printable(text: &str) -> String {
 }
 
 /// With its date, unless that is today.
+#[expect(clippy::disallowed_methods, reason = "those who show a report word it, and no session")]
 pub fn clock(time: Timestamp) -> String {
     let [then, now] = [time, Timestamp::now()].map(|it| it.to_zoned_datetime(TimeZone::system()));
     then.strftime(if then.date() == now.date() { "%H:%M" } else { "%H:%M on %Y-%m-%d" }).to_string()

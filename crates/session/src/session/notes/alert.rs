@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use muster_node::{Body, CallId, Context, DeviceId, Held, Note, NoteError, Origin};
 
-use super::stamp;
 use crate::failure::Failure;
-pub(super) use crate::log::NOWHERE;
+pub(super) use crate::ports::NOWHERE;
 use crate::session::Session;
 
 /// How long an unacknowledged alert may be out of every person's reach before it goes to all calls.
@@ -27,13 +26,14 @@ impl Session {
         let first = first.into();
         let earlier = Vec::from_iter(self.own_alerts(cx).iter().map(|it| it.note.clone()));
         let raise = |call| {
-            Some((call, cx.peer.write_note(now, call, (alert.clone(), stamp()), None).ok()?))
+            Some((call, cx.peer.write_note(now, call, (alert.clone(), self.stamp()), None).ok()?))
         };
         let Some((call, note)) = first.into_iter().chain(self.calls_to_alert()).find_map(raise)
         else {
             cx.peer.board_mut().set_title(NOWHERE, String::new());
-            let kept =
-                cx.peer.write_outside(NOWHERE, stamp(), |board, by| board.write(now, by, alert));
+            let kept = cx
+                .peer
+                .write_outside(NOWHERE, self.stamp(), |board, by| board.write(now, by, alert));
             return Ok(vec![(NOWHERE, kept?)]);
         };
         let is_in_reach = first == Some(call)
@@ -102,14 +102,15 @@ impl Session {
 
     /// Ends this device's alert or roll call there, even if the call has ended.
     pub(super) fn withdraw_in(
+        &self,
         cx: &mut Context,
         call: CallId,
         like: &Body,
     ) -> Result<Arc<Note>, NoteError> {
         let now = cx.now;
-        match cx.peer.withdraw_note(now, call, (like.clone(), stamp())) {
+        match cx.peer.withdraw_note(now, call, (like.clone(), self.stamp())) {
             Err(NoteError::NoSuchCall) => {
-                cx.peer.write_outside(call, stamp(), |board, by| board.withdraw(now, by, like))
+                cx.peer.write_outside(call, self.stamp(), |board, by| board.withdraw(now, by, like))
             }
             result => result,
         }

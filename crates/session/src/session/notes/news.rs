@@ -38,7 +38,11 @@ impl Session {
         if matches!(news, NoteNews::Came(_))
             && let Some(status) = cx.peer.status(cx.now).iter().find(|it| it.call == call)
         {
-            self.notes.people.entry(origin).or_default().follow(cx, status);
+            self.notes.people.entry(origin).or_default().follow(
+                cx,
+                status,
+                self.host.date().as_second(),
+            );
         }
         let (note, change) = match &news {
             NoteNews::Came(note) | NoteNews::Recalled(note) => (note, Change::Came),
@@ -66,7 +70,7 @@ impl Session {
             self.tell_presses(cx, |_, it| (it.origin, it.author) == (origin, note.author));
         }
         let seated_in = self.logged_call(cx, call, note.author);
-        self.log.handle_note(cx.peer, seated_in, &news);
+        self.log.iter_mut().for_each(|log| log.handle_note(cx.peer, seated_in, &news));
         if let (Body::Alert(alert), Change::Came) = (&note.body, change)
             && alert.is_pressed
             && note.author != self.device
@@ -92,7 +96,7 @@ impl Session {
 
     fn log_press(&mut self, cx: &Context, call: CallId, alert: &Note, is_late: bool) {
         let seated_in = self.logged_call(cx, call, alert.author);
-        self.log.handle_press(cx.peer, seated_in, alert, is_late);
+        self.log.iter_mut().for_each(|log| log.handle_press(cx.peer, seated_in, alert, is_late));
     }
 
     /// Tells of each urgent press of which only the alert has come. Gives when the next is due.

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::NOWHERE;
 use super::news::Change;
-use super::stamp;
 use crate::failure::{Failure, Reason};
 use crate::session::positions::Sharing;
 use crate::session::{Session, Subscriber};
@@ -172,7 +171,7 @@ impl Session {
         sink: &Subscriber,
     ) -> Result<(), Failure> {
         let call = self.pick(cx, name, None)?.call;
-        let note = cx.peer.write_note(cx.now, call, (body, stamp()), None)?;
+        let note = cx.peer.write_note(cx.now, call, (body, self.stamp()), None)?;
         self.wait_for(call, &note, note.id(), Change::Came, sink);
         Ok(())
     }
@@ -202,7 +201,7 @@ impl Session {
             let last = cx.peer.board().title(twin.origin).map(|it| it.0);
             Some((self.shown_call(twin.origin).or(last)?, twin))
         }) {
-            let end = Self::withdraw_in(cx, call, &like)?;
+            let end = self.withdraw_in(cx, call, &like)?;
             self.wait_for(call, &note, end.id(), Change::Over, sink);
         }
         Ok(())

@@ -49,7 +49,7 @@ impl Person {
 }
 
 impl People {
-    pub fn follow(&mut self, cx: &Context, status: &CallStatus) {
+    pub fn follow(&mut self, cx: &Context, status: &CallStatus, date: i64) {
         self.is_enrolled = cx.peer.card().is_some();
         let view = status.view.as_ref().filter(|view| self.view.as_ref() != Some(view));
         for seat in view.iter().flat_map(|view| &view.seats) {
@@ -91,7 +91,7 @@ impl People {
             let listeners = cx.peer.listeners(cx.now, status.call);
             phoneless.retain(|it| !listeners.contains_key(it));
         }
-        let contact = (cx.now >= self.dazed_until).then(|| (cx.now, super::stamp()));
+        let contact = (cx.now >= self.dazed_until).then_some((cx.now, date));
         for (device, person) in &mut self.known {
             let is_in_touch = in_touch.binary_search(device).is_ok();
             person.is_present = is_in_touch && !phoneless.contains(device);

@@ -27,7 +27,7 @@ impl Session {
     /// well after the event, so that life may have died before either.
     pub(super) fn retell_alerts(&mut self, cx: &Context) {
         let board = cx.peer.board();
-        for id in self.log.poll_unlogged_alerts() {
+        for id in self.log.as_mut().map(|log| log.poll_unlogged_alerts()).unwrap_or_default() {
             let Some(held) = board.all().find(|it| it.note.id().to_string() == id) else {
                 continue;
             };

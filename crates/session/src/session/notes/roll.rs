@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use muster_node::{Context, DeviceId, Held, Origin, RollLine, Sighting};
 
-use super::stamp;
 use super::state::Namer;
 use crate::report::Unanswered;
 use crate::session::Session;
@@ -34,13 +33,13 @@ impl Session {
         let all = BTreeMap::from_iter(
             seated.chain(held.roll().iter().map(|(device, line)| (device, Some(line)))),
         );
-        let age = |then: i64| u32::try_from(stamp().saturating_sub(then)).unwrap_or(0);
+        let age = |then: i64| u32::try_from(self.stamp().saturating_sub(then)).unwrap_or(0);
         let line = |(device, line): (&DeviceId, Option<&RollLine>)| {
             let Sighting { callsign, contact, position } = self.sighting(origin, device, line);
             let mut who = name(device, line.map(|it| &it.name));
             let callsign = callsign.filter(|_| !cx.peer.notices().revokes(device));
             callsign.iter().for_each(|callsign| who.subject = format!("{} ({callsign})", who.name));
-            let kept = position.map(|(position, then)| aged_since(position, then));
+            let kept = position.map(|(position, then)| aged_since(position, then, self.stamp()));
             Unanswered {
                 who,
                 callsign: callsign.map(|it| it.to_string()),

@@ -144,7 +144,7 @@ impl Session {
     fn standing(&self, cx: &Context, held: &Held, name: Namer) -> StandingState {
         let (note, mine) = (&held.note, held.note.author == self.device);
         let position = match note.body {
-            Body::Alert(_) => self.standby.positions.of_alert(cx, note),
+            Body::Alert(_) => self.standby.positions.of_alert(cx, note, self.stamp()),
             _ => None,
         };
         StandingState {

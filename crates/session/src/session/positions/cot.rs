@@ -4,21 +4,14 @@ use html_escape::{encode_double_quoted_attribute as attribute, encode_text};
 use jiff::{SignedDuration, Timestamp};
 use muster_node::{DeviceId, Origin, Position};
 
+use crate::ports::{MARKER_LIFE, Marker};
+
 /// What CoT gives for a height or an error that is not known.
 const UNKNOWN: f32 = 9_999_999.0;
-/// How long the map keeps a marker that is not renewed.
-pub const LIFE: SignedDuration = SignedDuration::from_mins(5);
 /// The most by which an alert's `start` is in the past.
 const BACKDATED: SignedDuration = SignedDuration::from_mins(1);
 /// A fix of so many seconds is said to be old, and its accuracy no longer tells where its person is.
 const OLD: u32 = 10;
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Marker {
-    Person,
-    Alert,
-    Cancelled,
-}
 
 pub fn event(
     marker: Marker,
@@ -62,8 +55,8 @@ pub fn event(
     // ATAK counts the span from `start` to `stale` from an event's arrival, so no age may lengthen it
     // by much. A person's marker is as stale as its fix. An alert stands, however old that is.
     let (start, stale) = match marker {
-        Marker::Person => (now - age, now - age + LIFE),
-        Marker::Alert | Marker::Cancelled => (now - age.min(BACKDATED), now + LIFE),
+        Marker::Person => (now - age, now - age + MARKER_LIFE),
+        Marker::Alert | Marker::Cancelled => (now - age.min(BACKDATED), now + MARKER_LIFE),
     };
     let [time, start, stale] = [now, start, stale].map(|it| format!("{it:.3}"));
     format!(

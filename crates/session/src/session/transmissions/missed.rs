@@ -14,7 +14,6 @@ use super::{KEPT_FOR, Transmissions};
 use crate::failure::Failure;
 use crate::hearing::{Got, Press};
 use crate::report::Report;
-use crate::session::notes::stamp;
 use crate::session::{ControlRequest, Session, Subscriber};
 
 /// A loss of older words says nothing of who hears now. Nor does one that a listener is asked about.
@@ -71,7 +70,7 @@ impl Session {
         }
         let is_urgent = self.calls.get(&call).is_some_and(|call| call.urgent_until.is_some());
         let is_late = self.heed(call).watch.handle_frame(cx.now);
-        let transmission = self.transmissions.keep(cx.now, call, self.device, frame);
+        let transmission = self.transmissions.keep((cx.now, &*self.host), call, self.device, frame);
         transmission.is_urgent |= is_urgent;
         if transmission.reach.is_none() {
             self.next_review = self.next_review.map(|_| cx.now);
@@ -175,7 +174,7 @@ impl Session {
             groups.entry((*times, length.as_secs_f32().ceil() as u32)).or_default().push(key.1);
         }
         for ((times, seconds), devices) in groups {
-            let note = (Body::Missed { times, seconds }, stamp());
+            let note = (Body::Missed { times, seconds }, self.stamp());
             if cx.peer.write_note(cx.now, call, note, Some(&devices)).is_ok() {
                 devices
                     .iter()
@@ -208,7 +207,7 @@ impl Session {
                 sink.send(Report::Error(failure));
             }
         };
-        self.sound.as_ref().inspect(|sound| sound.decode(clip, say));
+        self.sound.as_ref().inspect(|sound| sound.decode(clip, Box::new(say)));
         Ok(())
     }
 }

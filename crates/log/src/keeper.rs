@@ -1,0 +1,429 @@
+//! Keeping the log of a running peer. A thread of its own writes it, so audio never waits.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use muster_host::lock;
+use muster_node::{
+    CallId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Peer, Phase, Time, View,
+};
+use muster_session::ports::{LogPort, Recording};
+use muster_session::report::AlertChange;
+
+use super::facts::{self, Facts};
+use super::progress::Progress;
+use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
+use super::{Frames, LogEntry, Moment, Speaker, call_name};
+
+/// A silence this long ends a stretch of talk.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Longer talk is written in parts.
+const LONGEST_TALK: Duration = Duration::from_secs(60);
+/// So long without a review means that the peer slept. It is then given as long to catch up.
+const SLEEP: Duration = Duration::from_secs(3);
+/// The frames that waited for it have been handled this long after it woke.
+const BACKLOG: Duration = Duration::from_millis(300);
+/// After so many notes, the writer is told again which the peer holds, and forgets the others.
+const RECOUNT: usize = 500;
+/// What may wait for a stalled disk. More is lost.
+const QUEUE: usize = 4_096;
+
+/// The log, as the peer's thread sees it.
+pub struct LogKeeper {
+    talking: BTreeMap<(CallId, DeviceId), Stretch>,
+    /// Those who have been [introduced](Self::introduce) since the last review.
+    introduced: BTreeMap<(CallId, DeviceId), Speaker>,
+    /// Whether the writer was last told that there is any talk.
+    told_of_talk: bool,
+    cut_off: BTreeSet<CallId>,
+    /// The calls of which the writer has been given a view, and no end.
+    known: BTreeSet<CallId>,
+    /// The calls whose views it learns of as they are made.
+    live: BTreeSet<CallId>,
+    /// The last review, and the last that ended a sleep.
+    reviewed_at: Time,
+    woke_at: Option<Time>,
+    /// The papers that the writer has been given, and need not be given again.
+    vetted: BTreeSet<(CallId, DeviceId, Paper)>,
+    /// Calls whose end found the queue full. The writer would repeat them in every file.
+    unended: Vec<CallId>,
+    /// Whether anything has found it full since the last review.
+    overflowed: bool,
+    /// Whether a row has, and the writer has yet to be told.
+    has_lost: bool,
+    /// How many more notes may come before [`Self::recover_notes`] is due.
+    recount_in: usize,
+    trouble: Arc<Mutex<Option<String>>>,
+    was_writable: bool,
+    progress: Progress,
+    unlogged: Receiver<BTreeSet<String>>,
+    writer: Option<(SyncSender<ToWriter>, JoinHandle<()>)>,
+}
+
+/// Talk with no pause.
+struct Stretch {
+    /// When it began, as the log has it.
+    time: Moment,
+    began: Time,
+    last: Time,
+    frames: Frames,
+    late: bool,
+    speaker: Option<Speaker>,
+    take: Option<Box<dyn Recording>>,
+}
+
+impl LogPort for LogKeeper {
+    fn resume(&mut self, peer: &Peer, saved: Vec<Arc<View>>) {
+        let with_steps = |view: Arc<View>| (peer.recent_passages(view.call()), view);
+        self.send(ToWriter::Saved(saved.into_iter().map(with_steps).collect()));
+    }
+
+    fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event) {
+        match event {
+            Event::Phase(Phase::Live) => _ = self.live.insert(call),
+            Event::Phase(Phase::Leaving) => {}
+            Event::Phase(_) => _ = self.live.remove(&call),
+            _ => {}
+        }
+        let news = match event {
+            Event::Committed(passage) => {
+                let view = &passage.view;
+                self.vet(peer, call, view);
+                // Whoever comes back has their papers written again.
+                self.vetted.retain(|(of, device, kind)| {
+                    *of != call
+                        || view.seat(device).is_some()
+                        || *kind == Paper::Notice && view.barred.contains(device)
+                });
+                let time = Moment::ago(passage.age);
+                let late = !peer.is_seated_by(view)
+                    && (!self.live.contains(&call) || self.has_slept(muster_node::now(), SLEEP));
+                let told = self.note(time, call, LogNews::View { passage: passage.clone(), late });
+                self.known.extend(told.then_some(call));
+                return;
+            }
+            Event::FilledIn(passages) => {
+                // A trail leads through calls that the device was never in.
+                let of = passages.first().map_or(call, |it| it.view.call());
+                self.note(Moment::now(), of, LogNews::Earlier(passages.clone()));
+                return;
+            }
+            Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
+                LogNews::Entry(LogEntry::CutOff)
+            }
+            Event::Phase(Phase::Live) if self.cut_off.remove(&call) => {
+                LogNews::Entry(LogEntry::InTouch)
+            }
+            Event::Moved { successor } => {
+                LogNews::Entry(LogEntry::Moved { successor: successor.to_string() })
+            }
+            Event::Poll(poll) if poll.outcome == Some(false) => {
+                LogNews::Entry(LogEntry::VoteFailed {
+                    device: poll.subject.to_string(),
+                    name: poll.name.clone(),
+                    motion: poll.motion.into(),
+                })
+            }
+            Event::TurnedAway(name) => LogNews::Entry(LogEntry::TurnedAway { name: name.clone() }),
+            Event::Ended(_) => return self.end(call),
+            _ => return,
+        };
+        self.note(Moment::now(), call, news);
+    }
+
+    fn vet(&mut self, peer: &Peer, call: CallId, view: &View) {
+        for device in peer.guests(view.call()) {
+            self.show(call, device, Paper::Guest, LogEntry::Guest { device: device.to_string() });
+        }
+        for credential in peer.verified(view.call()) {
+            self.show(call, credential.device, Paper::Card, LogEntry::Card { credential });
+        }
+        let people = view.seats.iter().map(|seat| &seat.device).chain(view.barred.iter());
+        for notice in people.filter_map(|device| peer.notices().get(device)) {
+            self.show(
+                call,
+                notice.device,
+                Paper::Notice,
+                LogEntry::Revoked { notice: notice.clone() },
+            );
+        }
+    }
+
+    fn end(&mut self, call: CallId) {
+        self.cut_off.remove(&call);
+        self.known.remove(&call);
+        self.live.remove(&call);
+        self.vetted.retain(|(of, ..)| *of != call);
+        self.end_talk(|(of, _), _| of == call);
+        if !self.note(Moment::now(), call, LogNews::Entry(LogEntry::Ended)) {
+            self.unended.push(call);
+        }
+    }
+
+    fn knows(&self, call: CallId) -> bool {
+        self.known.contains(&call)
+    }
+
+    fn introduce(&mut self, view: &View, device: DeviceId) {
+        if let Entry::Vacant(place) = self.introduced.entry((view.call(), device))
+            && let Some(speaker) = Speaker::of(view, &device)
+        {
+            place.insert(speaker);
+        }
+    }
+
+    fn handle_frame(
+        &mut self,
+        now: Time,
+        talker: (CallId, DeviceId),
+        sequence: u32,
+        incarnation: &dyn Fn() -> Option<Incarnation>,
+    ) -> (jiff::Timestamp, &mut Option<Box<dyn Recording>>) {
+        let frame = Frames { voice: None, first: sequence, last: sequence };
+        let voice = || incarnation().map(voice);
+        let has_restarted = |it: &Frames| sequence <= it.last && voice() != it.voice;
+        // After a sleep, frames come before the review that would have ended it, and all at once.
+        let ends = |it: &Stretch| {
+            it.is_over(now) || it.frames.distance(&frame) > PAUSE || has_restarted(&it.frames)
+        };
+        if self.talking.get(&talker).is_some_and(ends) {
+            self.end_talk(|of, _| of == talker);
+        }
+        let late = self.has_slept(now, BACKLOG);
+        let fresh = || Stretch {
+            time: Moment::now(),
+            began: now,
+            last: now,
+            frames: Frames { voice: voice(), ..frame },
+            late,
+            speaker: self.introduced.get(&talker).cloned(),
+            take: None,
+        };
+        let stretch = self.talking.entry(talker).or_insert_with(fresh);
+        (stretch.last, stretch.frames) = (now, stretch.frames.with(&frame));
+        // A returner is on the air before the view that seats it is chosen.
+        stretch.frames.voice = stretch.frames.voice.or_else(voice);
+        (stretch.time.time, &mut stretch.take)
+    }
+
+    fn handle_recording(&mut self) {
+        self.tell_of_talk();
+        self.send(ToWriter::Hurry);
+    }
+
+    fn handle_urgent(
+        &mut self,
+        call: CallId,
+        speaker: DeviceId,
+        first: Option<(Incarnation, u32)>,
+    ) {
+        let urgent = LogEntry::Urgent {
+            late: false,
+            alert: None,
+            frames: first.map(|(by, first)| Frames { voice: Some(voice(by)), first, last: first }),
+            device: speaker.to_string(),
+            speaker: self.introduced.get(&(call, speaker)).cloned(),
+        };
+        self.note(Moment::now(), call, LogNews::Entry(urgent));
+    }
+
+    fn handle_press(&mut self, peer: &Peer, call: CallId, alert: &Note, late: bool) {
+        let press = facts::press(alert, late, &name_of(peer, call));
+        self.note(Moment::now(), call, LogNews::Entry(press));
+    }
+
+    fn handle_note(&mut self, peer: &Peer, call: CallId, news: &NoteNews) {
+        let (note, state, by) = match news {
+            NoteNews::Came(it) | NoteNews::Recalled(it) => (it, AlertChange::Raised, None),
+            NoteNews::Answered(it, by, _) => (it, AlertChange::Acknowledged, Some(by.to_string())),
+            NoteNews::Over(it) => (it, AlertChange::Cancelled, None),
+            _ => return,
+        };
+        let (board, name, id) = (peer.board(), name_of(peer, call), note.id());
+        // A cancel ends the raisings that this one had replaced too, and no news tells of those.
+        let replaced = note.ends.iter().copied().filter(|earlier| {
+            state == AlertChange::Cancelled
+                && board.ending(*earlier).is_some_and(|it| it.last == id)
+        });
+        let notes = replaced.chain([id]).filter_map(|id| board.get(id));
+        let facts =
+            notes.flat_map(|held| Facts::of(board, held, Some(peer.device())).entries(&name));
+        let is_told = |fact: &LogEntry| match fact {
+            LogEntry::Alert { state: its, note, .. } => (*its, &note.by_device) == (state, &by),
+            _ => state == AlertChange::Raised,
+        };
+        for fact in Vec::from_iter(facts.filter(is_told)) {
+            self.recount_in = self.recount_in.saturating_sub(1);
+            self.note(Moment::now(), call, LogNews::Entry(fact));
+        }
+    }
+
+    fn recover_notes(&mut self, now: Time, peer: &mut Peer) {
+        if self.recount_in == 0 {
+            let calls = BTreeMap::from_iter(peer.newest_views().map(|it| (it.call().origin(), it)));
+            let present =
+                |origin| calls.get(&origin).map(|it| (it.call(), it.charter.name.clone()));
+            if self.send(ToWriter::Held(facts::recovered(
+                peer.board(),
+                Some(peer.device()),
+                present,
+            ))) {
+                self.recount_in = RECOUNT;
+            }
+        }
+        let is_whole = self.was_writable && self.recount_in > 0 && !self.has_lost;
+        let synced_until = self.progress.review(now, is_whole);
+        peer.board_mut().keep_since(Some(synced_until));
+    }
+
+    fn poll_unlogged_alerts(&mut self) -> BTreeSet<String> {
+        self.unlogged.try_recv().unwrap_or_default()
+    }
+
+    fn review(&mut self, now: Time) -> Option<Result<(), String>> {
+        if now > std::mem::replace(&mut self.reviewed_at, now) + SLEEP {
+            self.woke_at = Some(now);
+        }
+        std::mem::take(&mut self.unended).into_iter().for_each(|call| self.end(call));
+        self.end_talk(|_, stretch| stretch.is_over(now));
+        self.tell_of_talk();
+        self.introduced.clear();
+        self.has_lost = self.has_lost && !self.send(ToWriter::Overflowed);
+        let stalled = std::mem::take(&mut self.overflowed).then(|| "the disk is too slow".into());
+        let state = lock(&self.trouble).clone().or(stalled).map_or(Ok(()), Err);
+        if state.is_ok() && !self.was_writable {
+            self.recount_in = 0;
+        }
+        (std::mem::replace(&mut self.was_writable, state.is_ok()) != state.is_ok()).then_some(state)
+    }
+}
+
+impl LogKeeper {
+    /// Starts the thread that writes the log of this home.
+    pub fn start(home: &Path) -> io::Result<Self> {
+        let (notes, queue) = mpsc::sync_channel(QUEUE);
+        let trouble = Arc::<Mutex<_>>::default();
+        let mut writer = LogWriter::new(home, trouble.clone());
+        let (progress, unlogged) = (Progress::of(writer.synced()), writer.unlogged());
+        let thread =
+            thread::Builder::new().name("muster-log".into()).spawn(|| writer.run(queue))?;
+        Ok(Self {
+            talking: BTreeMap::new(),
+            introduced: BTreeMap::new(),
+            told_of_talk: false,
+            cut_off: BTreeSet::new(),
+            known: BTreeSet::new(),
+            live: BTreeSet::new(),
+            reviewed_at: muster_node::now(),
+            woke_at: None,
+            vetted: BTreeSet::new(),
+            unended: Vec::new(),
+            overflowed: false,
+            has_lost: false,
+            recount_in: 0,
+            trouble,
+            was_writable: true,
+            progress,
+            unlogged,
+            writer: Some((notes, thread)),
+        })
+    }
+
+    fn show(&mut self, call: CallId, device: DeviceId, kind: Paper, paper: LogEntry) {
+        if self.vetted.contains(&(call, device, kind)) {
+            return;
+        }
+        // Whatever comes after a notice in the log is marked as revoked.
+        self.end_talk(|of, _| kind == Paper::Notice && of == (call, device));
+        if self.note(Moment::now(), call, LogNews::Paper(device, kind, paper)) {
+            self.vetted.insert((call, device, kind));
+        }
+    }
+
+    fn has_slept(&self, now: Time, within: Duration) -> bool {
+        now > self.reviewed_at + SLEEP || self.woke_at.is_some_and(|at| now < at + within)
+    }
+
+    fn tell_of_talk(&mut self) {
+        let talking = self.talking.iter();
+        let talk = Vec::from_iter(talking.map(|((call, who), it)| (it.time, *call, it.entry(who))));
+        let any = !talk.is_empty();
+        if (any || self.told_of_talk) && self.send(ToWriter::Talking(talk)) {
+            self.told_of_talk = any;
+        }
+    }
+
+    fn end_talk(&mut self, is_over: impl Fn((CallId, DeviceId), &Stretch) -> bool) {
+        let over = self.talking.extract_if(.., |talker, stretch| is_over(*talker, stretch));
+        for ((call, device), stretch) in Vec::from_iter(over) {
+            self.note(stretch.time, call, LogNews::Entry(stretch.entry(&device)));
+        }
+    }
+
+    fn note(&mut self, time: Moment, call: CallId, news: LogNews) -> bool {
+        let is_offered_again = matches!(news, LogNews::Paper(..) | LogNews::Entry(LogEntry::Ended));
+        let sent = self.send(ToWriter::Note(LogNote(time, call, news).into()));
+        self.has_lost |= !sent && !is_offered_again;
+        sent
+    }
+
+    /// Returns whether there was room.
+    fn send(&mut self, message: ToWriter) -> bool {
+        let sent = self.writer.as_ref().is_some_and(|(queue, _)| queue.try_send(message).is_ok());
+        self.overflowed |= !sent;
+        self.progress.sent += usize::from(sent);
+        sent
+    }
+}
+
+/// What to call `call`, should the log have no view of it.
+fn name_of(peer: &Peer, call: CallId) -> Name {
+    let view = peer.newest_views().find(|it| it.call() == call);
+    let title = || call_name(peer.board().title(call.origin()).map_or("", |(_, title)| title));
+    view.map_or_else(title, |it| it.charter.name.clone())
+}
+
+fn voice(Incarnation([a, b, c, d, ..]): Incarnation) -> u32 {
+    u32::from_be_bytes([a, b, c, d])
+}
+
+impl Stretch {
+    fn is_over(&self, now: Time) -> bool {
+        now - self.last > PAUSE || now - self.began > LONGEST_TALK
+    }
+
+    fn entry(&self, speaker: &DeviceId) -> LogEntry {
+        let ms = self.frames.length().as_millis() as u64;
+        let recording = self.take.as_ref().map(|take| take.path().display().to_string());
+        LogEntry::Spoke {
+            device: speaker.to_string(),
+            ms,
+            frames: Some(self.frames),
+            late: self.late,
+            recording,
+            speaker: self.speaker.clone(),
+        }
+    }
+}
+
+impl Drop for LogKeeper {
+    fn drop(&mut self) {
+        self.end_talk(|_, _| true);
+        self.tell_of_talk();
+        if let Some((notes, thread)) = self.writer.take() {
+            drop(notes);
+            let _ = thread.join();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+mod with_session;
