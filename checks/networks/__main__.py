@@ -7,6 +7,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "outside"))
 
+import blocked
 import carried_rounds
 import carrying
 import crossing
@@ -24,13 +25,16 @@ from verdict import EVERYWHERE, judge
 SHARING: list[Story] = [
     carrying.no_carrier,
     hazards.into_range,
+    blocked.shelters,
     wandering.wandering,
+    blocked.blocked_ipv4,
     finding.mesh,
     finding.introductions,
     carrying.carriers,
     ways.thrift,
     ways.way_out_ipv4,
     ways.way_out_ipv6,
+    blocked.blocked_ipv6,
     ways.dead_flow,
     ways.dead_uplink,
     ways.carrier_at_the_base,
@@ -71,10 +75,10 @@ ALONE: list[Story] = [
     radio.airtime_snooping,
     radio.airtime_no_multicast,
 ]
-ON_REQUEST: list[Story] = [finding.idle_crowd, carried_rounds.carried_rounds]
+ON_REQUEST: list[Story] = [finding.idle_crowd, carried_rounds.carried_rounds, blocked.lossy_tcp]
 STORIES = {story.__name__: story for story in SHARING + ALONE + ON_REQUEST}
 
-# No story here expels anybody, or parts a majority from a minority for long.
+# No story here has an expelled device stay, or parts a majority from a minority for long.
 PROVEN = set(EVERYWHERE) - {
     judges.only_the_seated_hear,
     judges.the_barred_hear_nothing,

@@ -8,6 +8,8 @@ from network import ip
 from scene import Scene
 from ways import UPLINKS, Outpost, comes_back, may_part
 
+BLOCKS = ("no_udp", "only_tls")
+
 
 class Wanderer(Outpost):
     """After each change at least one of Ben's uplinks works."""
@@ -42,6 +44,18 @@ def uplink_fails(world: Wanderer) -> None:
     one, other = world.pick()
     world.fault(one, world.dice.choice(("dead", "mute", "deaf")))
     world.fault(other, "none")
+
+
+def udp_is_blocked(world: Wanderer) -> None:
+    """The only uplink that works is left with TCP."""
+    one, other = world.pick()
+    world.fault(one, world.dice.choice(BLOCKS))
+    world.fault(other, world.dice.choice(("dead", *BLOCKS)))
+
+
+def far_udp_comes_or_goes(world: Wanderer) -> None:
+    may_part(world.scene, world.post)
+    world.fault(1, world.dice.choice(("none", *BLOCKS)))
 
 
 def packets_shrink(world: Wanderer) -> None:
@@ -93,6 +107,9 @@ CHANGES: list[Callable[[Wanderer], None]] = [
     route_moves,
     uplink_fails,
     uplink_fails,
+    udp_is_blocked,
+    udp_is_blocked,
+    far_udp_comes_or_goes,
     packets_shrink,
     router_restarts,
     new_public_address,
@@ -107,5 +124,5 @@ def wandering(scene: Scene) -> None:
     """Ben meets eight changes, and everybody must be back on the air after each."""
     world = Wanderer(scene)
     for change in scene.random.choices(CHANGES, k=8):
-        with comes_back(scene, f"after `{change.__name__}`", world.ben, world.team):
+        with comes_back(scene, f"after `{change.__name__}`", world.ben, world.team, within_s=5):
             change(world)

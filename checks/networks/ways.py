@@ -1,5 +1,6 @@
 """Stories in which a device's way out fails, or moves, while its old address stays."""
 
+import math
 import re
 import time
 from collections.abc import Iterator
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 from crossing import Internet
 from finding import enrol
 from hazards import remarks
+from line import Line
 from network import ip
 from peer import Peer
 from probes import paths
@@ -27,6 +29,12 @@ FAULTS = {
     # As a router that forwards before its NAT has started: what it sees then never passes again.
     "starting": 'iifname "eth1" update @seen { udp sport } drop',
     "started": 'iifname "eth1" udp sport @seen drop',
+    "no_udp": "meta l4proto udp drop",
+    # A connection's first bytes must begin a TLS handshake.
+    "only_tls": """meta l4proto udp drop; iifname "eth1" tcp dport != 443 drop
+        iifname "eth1" tcp flags psh ct mark 0 @ih,0,16 != 0x1603 drop
+        iifname "eth1" tcp flags psh ct mark set 1""",
+    "first_packets": "meta l4proto udp ct packets > 12 drop",
     "none": "",
 }
 """What can be wrong with a router."""
@@ -44,16 +52,28 @@ class Outpost(World):
     """Ana and Cy are behind one NAT, and Ben can have a cable to two others. A post is in the open."""
 
     def __init__(
-        self, scene: Scene, version: int, is_seated: bool = False, carries: bool = True
+        self,
+        scene: Scene,
+        version: int,
+        is_seated: bool = False,
+        carries: bool = True,
+        faults: dict[int, str] | None = None,
+        lag_s: float = 0,
     ) -> None:
+        """With a lag, Ben's first NAT is at the end of a `line`."""
         super().__init__(scene, tapped=False)
         self.version, self.carries = version, carries
         self.post = self.host("post", "hosting", self.address(9, 2), gateway=self.ip(9, 1))
         self.router("internet", {"public": self.address(0, 1), "hosting": self.address(9, 1)})
         for nat in (1, *UPLINKS):
-            legs = {"public": self.address(0, 200 + nat), f"lan{nat}": self.address(nat, 1)}
+            outside = "far" if lag_s and nat == 2 else "public"
+            legs = {outside: self.address(0, 200 + nat), f"lan{nat}": self.address(nat, 1)}
             self.router(f"nat{nat}", legs, "symmetric")
             self.route_to_post(nat)
+        if lag_s:
+            self.line = Line(("public", "far"), lag_s, scene.random)
+        for nat, name in (faults or {}).items():
+            self.fault(nat, name)
         for n, router in enumerate(("internet", "nat1", "nat2", "nat3") * (version == 6), 1):
             # A router finds its neighbours from such an address.
             ip(router, [f"addr add fe80::{n}/64 dev eth{card} nodad" for card in (0, 1)])
@@ -110,7 +130,9 @@ class Outpost(World):
 
 
 @contextmanager
-def comes_back(scene: Scene, text: str, away: Peer, team: list[Peer]) -> Iterator[None]:
+def comes_back(
+    scene: Scene, text: str, away: Peer, team: list[Peer], within_s: float = math.inf
+) -> Iterator[None]:
     """Claims that all hear all again after the change in the block, and notes how soon."""
     may_part(scene, away)
     yield
@@ -120,6 +142,8 @@ def comes_back(scene: Scene, text: str, away: Peer, team: list[Peer]) -> Iterato
         pairs += [(other, away) for _, other in pairs]
         silences = [silence(listener, speaker, since) for listener, speaker in pairs]
         scene.figure(f"{text}, ms", round(1000 * max(silences)))
+        if within_s < math.inf:
+            scene.claim("ways", f"{text} within {within_s} s", max(silences) <= within_s, silences)
     scene.record.add("", "heal")
 
 
@@ -281,6 +305,16 @@ def carrier_at_the_base(scene: Scene) -> None:
     scene.whole("NAT", "so is one who knows it by two addresses", team)
     carriers = {paths(cy)["ben"]["carrier"] for _ in range(3)}
     scene.claim("paths", "that one keeps to one of them", len(carriers) == 1, carriers)
+
+    doctor = ("doctor", "--no-sound", "--via", "198.51.100.201")
+    reply = ana.command(*doctor)
+    scene.claim("doctor", "it passes her, though that address is silent", reply.status == 0, reply)
+    may_part(scene, ben)
+    world.filter("nat1", "forward", 'oifname "eth0" drop')
+    scene.soon("ways", "the base loses Ben", lambda: len(ana.seated) == len(cy.seated) == 2)
+    reply = ana.command(*doctor)
+    failed = [it["check"] for it in reply.events if it.get("grade") == "failed"]
+    scene.claim("doctor", "it fails her once the uplink is down", "uplink" in failed, reply)
 
 
 def thrift(scene: Scene) -> None:

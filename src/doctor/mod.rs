@@ -2,6 +2,7 @@
 
 mod paths;
 mod sound;
+mod tcp;
 mod way_out;
 
 use std::net::SocketAddr;
@@ -68,7 +69,7 @@ impl Doctor {
             let check = Check::ok("card", "This device's card is revoked.");
             tell(Report::Check(check.fail(Reason::Revoked, "Ask the office for a new one.")));
         }
-        let mut given = Vec::from_iter(address);
+        let (target, mut given) = (address.clone().unwrap_or_default(), Vec::from_iter(address));
         for via in self.network.via() {
             match network::addresses(&via) {
                 Ok(addresses) => given.push(addresses),
@@ -86,6 +87,7 @@ impl Doctor {
             discovery: !no_discovery && peer.as_ref().is_none_or(|peer| peer.discovery),
             ticket,
             given,
+            target,
         };
         inquiry.run(&mut tell);
         if !self.no_sound {

@@ -1,21 +1,28 @@
 //! The doctor's checks of the network, from this device outwards.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::Path;
+use std::time::Duration;
 
 use muster_node::{
-    DEFAULT_PORT, Interface, Sounding, Ticket, addresses, interfaces, look_around, remembered,
-    remembered_carriers, sound_out, try_port,
+    DEFAULT_PORT, Home, Interface, Sounding, Ticket, addresses, interfaces, look_around,
+    remembered, remembered_carriers, sound_out, sound_out_tcp, try_port,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::network::{NetworkState, OtherVersion, Refusals, SAME_VERSION, list};
 use muster_session::report::Report;
 
+use super::tcp::{self, TcpAnswers};
 use super::{Check, way_out};
 
 const SILENT: &str = "Check the address and port with `muster doctor` on that device, that Muster \
     runs there, and that no firewall drops UDP. If it is behind a NAT, have it run `muster via` \
     with this device's address.";
+const NO_HAIRPIN: &str = "A carrier on this device's own network answers. If this is its public \
+    address, nothing need be wrong: many routers do not turn their own people's packets back.";
+const NO_CARD: &str = "A firewall drops UDP, and only a device with a card can be carried over TCP. \
+    Join beside a card holder on this network.";
 const STALE: &str = "Ask for a new ticket. If the call's members have only moved, `muster join` \
     also tries the LAN, and any address given with --via.";
 
@@ -27,6 +34,8 @@ pub struct Examination<'a> {
     pub ticket: Option<Ticket>,
     /// Devices that must answer, each at one of its addresses.
     pub given: Vec<Vec<SocketAddr>>,
+    /// That one of them which the doctor was asked about, and is not only there for `--via`.
+    pub target: Vec<SocketAddr>,
 }
 
 impl Examination<'_> {
@@ -37,29 +46,61 @@ impl Examination<'_> {
         check(self.port());
         check(own_addresses(bound, &own));
         self.peer.iter().flat_map(|peer| sending(&peer.refusals)).for_each(&mut check);
-        let (multicast, nearby) = self.multicast(bound, &own);
+        let (multicast, shown) = self.multicast(bound, &own);
         check(multicast);
+        let nearby = Vec::from_iter(shown.iter().map(|(at, _)| *at));
 
         let named: Vec<_> = self.ticket.iter().flat_map(Ticket::addresses).collect();
         let typed = self.peer.map(|peer| peer.typed.clone()).unwrap_or_default();
         let met: Vec<_> = remembered(self.home).into_iter().map(|(_, address)| address).collect();
         let mut relied_on = remembered_carriers(self.home);
         relied_on.extend(self.peer.iter().flat_map(|peer| way_out::relied_on(peer)));
+        relied_on.extend(shown.iter().filter(|(_, carries)| *carries).map(|(at, _)| at));
+        let may_carry =
+            BTreeSet::from_iter([&relied_on[..], &self.given.concat(), &typed].concat());
         let mut all =
             [&named[..], &self.given.concat(), &typed, &nearby, &met, &relied_on].concat();
         all.sort();
         all.dedup();
         let call = self.ticket.as_ref().map(Ticket::call);
         let targets: Vec<_> = all.into_iter().map(|address| (address, call)).collect();
+        let from = self.listen.map(|listen| listen.ip());
+        let (found, by_tcp) = std::thread::scope(|threads| {
+            let by_tcp = threads.spawn(|| sound_out_tcp(from, &Vec::from_iter(may_carry)));
+            (sound_out(from, &targets), TcpAnswers(by_tcp.join().expect("it does not panic")))
+        });
         // If no port opens here, the check of the port has said why.
-        let Ok(found) = sound_out(self.listen.map(|listen| listen.ip()), &targets) else {
-            return;
-        };
+        let Ok(found) = found else { return };
         let of = |addresses: &[SocketAddr]| -> Vec<_> {
             let ours = found.iter().filter(|one| one.other_version.is_none());
             ours.filter(|one| addresses.contains(&one.address)).copied().collect()
         };
-        let answers = |at: &&SocketAddr| of(&[**at]).iter().any(|one| one.reply.is_some());
+        let answers = |at: &&SocketAddr| {
+            of(&[**at]).iter().any(|one| one.reply.is_some()) || by_tcp.ports(**at).is_some()
+        };
+        let has_local_carrier =
+            relied_on.iter().filter(answers).any(|at| way_out::is_local(&own, *at));
+        let has_card = Home::peek_card(self.home).is_ok_and(|card| card.is_some());
+        let address = |one: &Sounding, is_required: bool| {
+            let at = one.address;
+            let silent = Check::ok("address", format!("Nothing answers at {at}."));
+            let (check, advice, is_well) = match (one.reply, by_tcp.ports(at)) {
+                (Some(reply), _) => return answering(at, reply, &own),
+                (None, Some(ports)) => {
+                    let message = format!("A carrier answers at {at} only over TCP, on {ports}.");
+                    let advice = if has_card { tcp::BLOCKED } else { NO_CARD };
+                    (Check::ok("address", message), advice, has_card)
+                }
+                _ if has_local_carrier && !way_out::is_local(&own, at) => {
+                    (silent, NO_HAIRPIN, !self.target.contains(&at))
+                }
+                _ => (silent, SILENT, false),
+            };
+            match is_required && !is_well {
+                true => check.fail(Reason::Unreachable, advice),
+                false => check.note(advice),
+            }
+        };
         let given = Vec::from_iter(self.given.iter().flat_map(|all| {
             all.iter().find(answers).map_or_else(|| all.clone(), |one| vec![*one])
         }));
@@ -75,16 +116,20 @@ impl Examination<'_> {
             });
         }
         neighbours(&of(&nearby), &of(&met)).into_iter().for_each(&mut check);
-        of(&given).iter().for_each(|one| check(address(one, &own, true)));
+        of(&given).iter().for_each(|one| check(address(one, true)));
         let also = of(&typed).into_iter().filter(|one| !given.contains(&one.address));
-        also.for_each(|one| check(address(&one, &own, false)));
+        also.for_each(|one| check(address(&one, false)));
         if call.is_some() && (named.is_empty() || !of(&named).is_empty()) {
             check(ticket(&of(&named), &found));
         }
         size(&found).into_iter().for_each(&mut check);
 
         self.peer.and_then(|peer| way_out::detours(peer, &own)).into_iter().for_each(&mut check);
-        way_out::carriers(self.peer, &of(&relied_on), &own).into_iter().for_each(&mut check);
+        self.peer.into_iter().flat_map(tcp::of_peer).for_each(&mut check);
+        let carriers = of(&relied_on);
+        way_out::carriers(self.peer, (&carriers, &by_tcp), &own).into_iter().for_each(&mut check);
+        by_tcp.checks(&carriers).into_iter().for_each(&mut check);
+        self.peer.and_then(|peer| way_out::uplink(peer, &own)).into_iter().for_each(&mut check);
 
         let paths = self.peer.map_or(&[][..], |peer| &peer.paths);
         if !paths.is_empty() {
@@ -128,7 +173,7 @@ impl Examination<'_> {
         }
     }
 
-    fn multicast(&self, bound: IpAddr, own: &[Interface]) -> (Check, Vec<SocketAddr>) {
+    fn multicast(&self, bound: IpAddr, own: &[Interface]) -> (Check, Vec<(SocketAddr, bool)>) {
         let typed = "Give a member's address with --via, or to a running peer with `muster via`.";
         if !self.discovery || own.is_empty() {
             return (Check::ok("multicast", "The LAN is not searched.").note(typed), Vec::new());
@@ -141,7 +186,7 @@ impl Examination<'_> {
             }
         };
         let ours = self.peer.map(|peer| addresses(peer.listen)).unwrap_or_default();
-        nearby.retain(|address| !ours.contains(address));
+        nearby.retain(|(address, _)| !ours.contains(address));
         let check = match nearby.len() {
             0 => Check::ok(
                 "multicast",
@@ -211,15 +256,15 @@ fn neighbours(nearby: &[Sounding], met: &[Sounding]) -> Option<Check> {
     (!counts.is_empty()).then(|| if fine { check } else { check.note(isolated) })
 }
 
-fn address(one: &Sounding, own: &[Interface], required: bool) -> Check {
-    let Some((round_trip, seen_at)) = one.reply else {
-        let check = Check::ok("address", format!("Nothing answers at {}.", one.address));
-        return if required { check.fail(Reason::Unreachable, SILENT) } else { check.note(SILENT) };
-    };
+fn answering(
+    at: SocketAddr,
+    (round_trip, seen_at): (Duration, SocketAddr),
+    own: &[Interface],
+) -> Check {
     let seen = seen_at.ip();
     let nat = !seen.is_loopback() && own.iter().all(|interface| interface.ip != seen);
     let nat = nat.then(|| format!(" It sees this device behind a NAT, at {seen}."));
-    let (at, ms) = (one.address, round_trip.as_millis());
+    let ms = round_trip.as_millis();
     Check::ok("address", format!("A peer answers at {at} in {ms} ms.{}", nat.unwrap_or_default()))
 }
 

@@ -31,6 +31,13 @@ pub struct NetworkState {
     pub carriers_lost: Vec<(SocketAddr, u64)>,
     #[serde(default)]
     pub detours: Vec<muster_node::Detour>,
+    #[serde(default)]
+    pub tcp: muster_node::TcpUse,
+    /// For a carrier: how many seconds ago it was last sent something from another network.
+    pub heard_afar_s: Option<u64>,
+    /// Who has dropped out of its calls, each with where it was last reached directly.
+    #[serde(default)]
+    pub lost: Vec<(String, Option<SocketAddr>)>,
     /// The channels that have people out of its reach.
     pub apart: Vec<String>,
     /// The saved calls that it has not got back into.
@@ -65,6 +72,9 @@ pub struct MemberPath {
     pub relay: Option<String>,
     /// The carrier by which it is reached, if it is. It then has no `address`.
     pub carrier: Option<SocketAddr>,
+    /// Whether it reaches this device, a carrier, over TCP. It then has no `address` either.
+    #[serde(default)]
+    pub over_tcp: bool,
     pub behind_nat: bool,
     /// Whether long datagrams are dropped on the way there, and so go in slices.
     pub narrow: bool,
@@ -83,6 +93,7 @@ impl MemberPath {
             _ if !self.in_touch => return format!("{name}: out of touch, last at {at}{nat}."),
             (Some(relay), _) => format!("forwarded by {relay}"),
             (None, Some(carrier)) => format!("carried by {carrier}"),
+            (None, None) if self.over_tcp => "direct, over TCP".into(),
             (None, None) => format!("direct to {at}"),
         };
         let narrow =

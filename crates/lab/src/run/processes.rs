@@ -147,7 +147,7 @@ impl Processes {
     /// User and system time so far of every process, killed ones included.
     pub fn cpu(&self) -> Duration {
         let running = self.running.values().filter_map(|process| lock(process).cpu());
-        self.cpu_of_killed + running.sum()
+        self.cpu_of_killed + running.sum::<Duration>()
     }
 
     /// The proportional set size of each process, in kB.

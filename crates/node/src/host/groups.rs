@@ -26,6 +26,37 @@ pub struct SendFrom {
     pub interface: u32,
 }
 
+impl SendFrom {
+    /// A socket that sends from here, on a port that the system picks. It never waits.
+    pub fn bind(self, kind: Type) -> io::Result<Socket> {
+        let address = SocketAddr::new(self.ip, 0);
+        let socket = Socket::new(Domain::for_address(address), kind, None)?;
+        socket.set_nonblocking(true)?;
+        if self.ip.is_ipv6() {
+            socket.set_only_v6(true)?;
+        }
+        self.tie(&socket)?;
+        socket.bind(&address.into())?;
+        Ok(socket)
+    }
+
+    /// These systems route by the destination alone, unless they are told the interface.
+    #[cfg(any(target_os = "linux", target_os = "macos"))]
+    pub fn tie(self, socket: &Socket) -> io::Result<()> {
+        match (std::num::NonZeroU32::new(self.interface), self.ip) {
+            (None, _) => Ok(()),
+            (index, IpAddr::V4(_)) => socket.bind_device_by_index_v4(index),
+            (index, IpAddr::V6(_)) => socket.bind_device_by_index_v6(index),
+        }
+    }
+
+    /// Windows sends by the interface that has the source address.
+    #[cfg(not(any(target_os = "linux", target_os = "macos")))]
+    pub fn tie(self, _socket: &Socket) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// With no interfaces, as at first, it neither sends nor joins. `S` is a socket that is slept on.
 pub struct Groups<S> {
     groups: Vec<SocketAddrV4>,

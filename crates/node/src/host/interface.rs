@@ -5,6 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use muster_net::is_link_local;
 
+use super::groups::SendFrom;
+
 /// Interfaces that lead only to this host's own containers and virtual machines.
 const HOST_ONLY: [&str; 6] =
     ["docker", "virbr", "veth", "lxdbr", "vEthernet (WSL", "vEthernet (Default"];
@@ -74,6 +76,12 @@ pub(super) fn ways_in_among(bound: SocketAddr, found: &[Interface]) -> Vec<Socke
     found.retain(|one| !one.is_host_only() && !is_link_local(one.ip));
     found.retain(|one| seen.insert((one.index, one.ip.is_ipv6())));
     found.iter().map(|one| SocketAddr::new(one.ip, bound.port())).collect()
+}
+
+/// The addresses that may lead to other hosts, best first.
+pub(super) fn sources_among(found: &[Interface]) -> Vec<SendFrom> {
+    let leading_out = found.iter().filter(|it| !it.is_host_only() && !is_link_local(it.ip));
+    leading_out.map(|it| SendFrom { ip: it.ip, interface: it.index }).collect()
 }
 
 #[cfg(test)]

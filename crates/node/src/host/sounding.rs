@@ -1,8 +1,10 @@
 //! Testing the network without being a peer: who is on the LAN, and who answers.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, mpsc};
+use std::task::Waker;
 use std::time::Duration;
 
 use muster_base::ms;
@@ -10,8 +12,10 @@ use muster_link::{Hail, Links, Mismatches};
 use muster_membership::Membership;
 use muster_net::LinkEvent;
 
+use super::groups::SendFrom;
 use super::lan::Lan;
 use super::node::open_anywhere;
+use super::tcp::{DialId, News, StreamId, Tcp, addresses_of};
 use crate::{Action, CallId, Context, Machine, System, fresh_random, interfaces, now};
 
 /// Long enough for a second query, which a peer that has just answered another waits for.
@@ -43,13 +47,15 @@ impl Sounding {
     }
 }
 
-/// The peers that multicast DNS shows on the interfaces of `bound`. Nothing is announced.
-pub fn look_around(bound: IpAddr) -> io::Result<Vec<SocketAddr>> {
+/// The peers that multicast DNS shows on the interfaces of `bound`, each with whether it is a carrier.
+/// Nothing is announced.
+pub fn look_around(bound: IpAddr) -> io::Result<Vec<(SocketAddr, bool)>> {
     let (sender, found) = mpsc::channel();
     let _lan =
         Lan::open(Arc::new(System), &interfaces(bound), None, move |all| drop(sender.send(all)))?;
     std::thread::sleep(LOOK_FOR);
-    Ok(found.try_iter().last().into_iter().flatten().flat_map(|it| it.best).collect())
+    let all = found.try_iter().last().unwrap_or_default();
+    Ok(all.iter().flat_map(|it| it.best.iter().map(|at| (*at, it.carries))).collect())
 }
 
 /// Hails each address from a port of its own on `from`, for two seconds at most. Whoever replies
@@ -119,4 +125,34 @@ pub fn sound_out(
         }
     }
     Ok(found)
+}
+
+/// Those of the `carriers` that answer a hail over TCP within two seconds, each with every port that does.
+pub fn sound_out_tcp(from: Option<IpAddr>, carriers: &[SocketAddr]) -> Vec<(SocketAddr, u16)> {
+    let dials = carriers.iter().flat_map(|at| addresses_of(*at).map(|to| (*at, to)));
+    let (mut open, mut found) = (BTreeMap::from_iter((0..).map(DialId).zip(dials)), Vec::new());
+    let Ok(mut tcp) = Tcp::start(Waker::noop().clone()) else { return found };
+    for (id, (_, to)) in &open {
+        let any = if to.is_ipv4() { IpAddr::from([0; 4]) } else { IpAddr::from([0; 16]) };
+        let ip = from.filter(|ip| !ip.is_unspecified()).unwrap_or(any);
+        tcp.dial(*id, SendFrom { ip, interface: 0 }, *to);
+    }
+    let (hail, ends_at) = (Hail(fresh_random().bytes()), now() + TRY_EVERY * TRIES.into());
+    while !open.is_empty()
+        && let Some(news) = tcp.wait(ends_at - now())
+    {
+        match news {
+            News::Opened(id) => {
+                open.get(&id).inspect(|(at, _)| tcp.send(StreamId::Dialled(id), hail.send(*at)));
+            }
+            News::Closed(id) => _ = open.remove(&id),
+            News::Datagram(StreamId::Dialled(id), reply) => {
+                let is_reply = Hail::replied(&reply).is_some_and(|(to, _)| to == hail);
+                found.extend(open.remove(&id).filter(|_| is_reply).map(|(at, to)| (at, to.port())));
+            }
+            News::Datagram(..) => {}
+        }
+    }
+    found.sort();
+    found
 }

@@ -1,22 +1,29 @@
 //! Finding another way to an address that has gone silent, on any machine.
 //!
 //! The peer says who does not answer, since a way can fail in one direction only. [`Trials`] has the
-//! rule, and this carries it out. See journal/silent-ways.md.
+//! rule for UDP, [`Fallback`] that for TCP, and this carries them out. See journal/silent-ways.md.
 
+mod fallback;
 mod spare;
 mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::task::Waker;
 
+use self::fallback::Fallback;
 use self::spare::{Arrival, Spare};
 use self::trials::{SpareId, Step, Trials, Way};
 use super::fresh_random;
+use super::interface::sources_among;
 use super::lan::Neighbour;
-use crate::{Inlet, Interface, Peer, Socket, Time, Transmit, Urgencies};
+use super::tcp::{News, StreamId, Tcp, TcpPort};
+use crate::{
+    HostAddresses, Inlet, Interface, Peer, Socket, StreamAddress, Time, Transmit, Unanswered,
+    Urgencies,
+};
 
 /// How many datagrams may wait between the spare ports and the driver.
 const MAX_WAITING: usize = 1_024;
@@ -30,14 +37,39 @@ pub struct Detour {
     pub from: SocketAddr,
 }
 
+/// What a peer does over TCP.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct TcpUse {
+    /// A carrier's own.
+    pub ports: Vec<TcpPort>,
+    /// The carriers that it reaches so, each with that port.
+    pub carriers: Vec<(SocketAddr, u16)>,
+}
+
+/// The ways that are not the usual one.
+#[derive(Default)]
+pub(super) struct WaysInUse {
+    pub detours: Vec<Detour>,
+    pub tcp: TcpUse,
+    pub heard_afar_at: Option<Time>,
+}
+
 /// Stands between a peer and its socket.
 pub(super) struct Ways {
+    bound: SocketAddr,
     trials: Trials,
+    fallback: Fallback,
+    /// Started when it is first needed.
+    tcp: Option<Tcp>,
+    /// A carrier's ports, its own networks, and when it last heard from beyond those.
+    ports: Vec<TcpPort>,
+    networks: Vec<Interface>,
+    heard_afar_at: Option<Time>,
     spares: BTreeMap<SpareId, Spare>,
     arrivals: (SyncSender<Arrival>, Receiver<Arrival>),
     bell: Waker,
     /// As of the last round, if there are any.
-    detours: Option<Arc<[Detour]>>,
+    in_use: Option<Arc<WaysInUse>>,
     /// Whom the LAN shows, and those of their other addresses that have had to stand in.
     nearby: Vec<Neighbour>,
     stand_ins: BTreeSet<SocketAddr>,
@@ -45,22 +77,37 @@ pub(super) struct Ways {
 
 impl Ways {
     /// For a socket that is `bound` there, and a driver that this `bell` wakes.
-    pub fn new(bound: IpAddr, bell: Waker) -> Self {
-        let (spares, detours, nearby, stand_ins) = Default::default();
-        let trials = Trials::new(bound.to_canonical(), fresh_random());
+    pub fn new(bound: SocketAddr, bell: Waker) -> Self {
+        let (networks, heard_afar_at) = Default::default();
+        let (tcp, ports, spares, in_use, nearby, stand_ins) = Default::default();
         Self {
-            trials,
+            bound,
+            trials: Trials::new(bound.ip().to_canonical(), fresh_random()),
+            fallback: Fallback::new(fresh_random()),
+            tcp,
+            ports,
+            networks,
+            heard_afar_at,
             spares,
             arrivals: mpsc::sync_channel(MAX_WAITING),
             bell,
-            detours,
+            in_use,
             nearby,
             stand_ins,
         }
     }
 
-    pub fn set_interfaces(&mut self, now: Time, interfaces: &[Interface]) {
-        self.trials.set_interfaces(now, interfaces);
+    pub fn set_network(&mut self, now: Time, network: &HostAddresses) {
+        self.trials.set_interfaces(now, &network.interfaces);
+        if network.is_carrier
+            && let Some(tcp) = started(&mut self.tcp, &self.bell)
+        {
+            if self.ports.is_empty() {
+                self.ports = tcp.listen(self.bound);
+            }
+            self.networks.clone_from(&network.interfaces);
+            tcp.set_sources(sources_among(&network.interfaces));
+        }
     }
 
     pub fn set_nearby(&mut self, peer: &mut Peer, nearby: Vec<Neighbour>) {
@@ -69,23 +116,32 @@ impl Ways {
         self.share_nearby(peer);
     }
 
-    pub fn detours(&self) -> Option<Arc<[Detour]>> {
-        self.detours.clone()
+    pub fn in_use(&self) -> Option<Arc<WaysInUse>> {
+        self.in_use.clone()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.trials.poll_timeout()
+        self.trials.poll_timeout().or(self.fallback.is_busy().then(|| self.trials.round_at()))
     }
 
-    /// Like [`Socket::receive`], for the spare ports too.
+    /// Like [`Socket::receive`], for the spare ports and TCP too.
     pub fn receive(
         &mut self,
         now: Time,
         (socket, readable): (&mut dyn Socket, Urgencies<bool>),
         each: &mut Inlet,
     ) {
+        let mut each = |arrived, from: SocketAddr, datagram: &mut [u8]| {
+            let is_local = |it: &Interface| it.reaches(from.ip()) || from.ip().is_loopback();
+            if !self.networks.is_empty() && !self.networks.iter().any(is_local) {
+                self.heard_afar_at = Some(now);
+            }
+            each(arrived, from, datagram);
+        };
         let mut take = |way, arrived, from, datagram: &mut [u8]| {
-            if !self.trials.handle_datagram(now, way, from, datagram) {
+            if !self.fallback.handle_by_udp(from, datagram)
+                && !self.trials.handle_datagram(now, way, from, datagram)
+            {
                 each(arrived, from, datagram);
             }
         };
@@ -97,19 +153,27 @@ impl Ways {
                 }
             }
         }
+        for news in self.tcp.iter().flat_map(Tcp::news) {
+            match news {
+                News::Opened(id) => self.fallback.handle_opened(now, id, &mut self.trials),
+                News::Closed(id) => self.fallback.handle_closed(id),
+                News::Datagram(by, mut datagram) => {
+                    let from = match by {
+                        StreamId::Accepted(at) => Some(at.address()),
+                        StreamId::Dialled(id) => self.fallback.handle_by_tcp(now, id, &datagram),
+                    };
+                    from.into_iter().for_each(|from| each(now, from, &mut datagram));
+                }
+            }
+        }
     }
 
     /// Does what is due. What must leave by the peer's own port is sent at once.
     pub fn pursue(&mut self, now: Time, peer: &mut Peer, socket: &mut dyn Socket) {
         if self.trials.is_due(now) {
-            self.trials.handle_round(now, &peer.unanswered(now), |at| {
-                self.nearby.iter().find(|it| it.best.contains(&at)).map_or(&[], |it| &it.others)
-            });
-            let detour =
-                |(to, id)| Some(Detour { to, from: self.spares.get(&id)?.address().ok()? });
-            let all = || self.trials.detours().filter_map(detour).collect();
-            self.detours = self.trials.has_detours().then(all);
+            self.handle_round(now, peer.unanswered(now));
         }
+        self.fall_back(now, peer, socket);
         while let Some(step) = self.trials.poll_step() {
             match step {
                 // A port that cannot be opened is one more way that does not answer.
@@ -122,6 +186,7 @@ impl Ways {
                 Step::Send(Way::Spare(id), hail) => self.send_by(id, &hail),
                 Step::ReleaseSource(to) => socket.release_source(now, to),
                 Step::TieSource(to) => socket.tie_source(to),
+                Step::Reached(at) if self.fallback.is_taken(at) => {}
                 Step::Reached(at) => peer.handle_reached(now, at),
                 Step::Found(at) => {
                     if self.stand_ins.insert(at) {
@@ -134,14 +199,64 @@ impl Ways {
 
     /// Like [`Socket::send`], but each datagram takes the way that leads to its address.
     pub fn send(&mut self, now: Time, socket: &mut dyn Socket, batch: &mut Vec<Transmit>) {
-        if self.trials.has_detours() {
-            batch.retain(|one| {
-                let Way::Spare(id) = self.trials.route(now, one.to) else { return true };
-                self.send_by(id, one);
-                false
-            });
-        }
+        batch.retain_mut(|one| {
+            // Another carrier's, which a view may name, leads nowhere from here.
+            let accepted = StreamAddress::at(one.to).map(StreamId::Accepted);
+            let Some(id) =
+                accepted.or_else(|| self.fallback.route(now, one).map(StreamId::Dialled))
+            else {
+                return !self.send_by_detour(now, one);
+            };
+            let one = Transmit { to: one.to, bytes: std::mem::take(&mut one.bytes) };
+            if let Some(tcp) = &mut self.tcp {
+                tcp.send(id, one);
+            }
+            false
+        });
+        self.tcp.iter_mut().for_each(Tcp::flush);
         socket.send(now, batch);
+    }
+
+    fn handle_round(&mut self, now: Time, mut unanswered: Unanswered) {
+        self.fallback
+            .handle_round(now, &unanswered.carriers, &self.trials, |at| self.trials.answers(at));
+        let carriers = Vec::from_iter(self.fallback.taken());
+        unanswered.awaited.extend(carriers.iter().map(|(at, _)| at));
+        self.trials.handle_round(now, &unanswered, |at| {
+            self.nearby.iter().find(|it| it.best.contains(&at)).map_or(&[], |it| &it.others)
+        });
+        let detour = |(to, id)| Some(Detour { to, from: self.spares.get(&id)?.address().ok()? });
+        let by_udp = self.trials.detours().filter(|(to, _)| !self.fallback.is_taken(*to));
+        let detours = Vec::from_iter(by_udp.filter_map(detour));
+        let is_usual = detours.is_empty() && carriers.is_empty() && self.ports.is_empty();
+        let tcp = TcpUse { ports: self.ports.clone(), carriers };
+        self.in_use = (!is_usual)
+            .then(|| Arc::new(WaysInUse { detours, tcp, heard_afar_at: self.heard_afar_at }));
+    }
+
+    fn fall_back(&mut self, now: Time, peer: &mut Peer, socket: &mut dyn Socket) {
+        use fallback::Step::*;
+        while let Some(step) = self.fallback.poll_step() {
+            match (step, started(&mut self.tcp, &self.bell)) {
+                (Reached(at), _) => peer.handle_reached(now, at),
+                (SendByUdp(hail), _) => {
+                    if !self.send_by_detour(now, &hail) {
+                        socket.send(now, &mut vec![hail]);
+                    }
+                }
+                (Dial(id, from, to), Some(tcp)) => tcp.dial(id, from, to),
+                (Close(id), Some(tcp)) => tcp.close(id),
+                (Send(id, hail), Some(tcp)) => tcp.send(StreamId::Dialled(id), hail),
+                (_, None) => {}
+            }
+        }
+    }
+
+    /// Returns false if the peer's own port leads there.
+    fn send_by_detour(&mut self, now: Time, one: &Transmit) -> bool {
+        let Way::Spare(id) = self.trials.route(now, one.to) else { return false };
+        self.send_by(id, one);
+        true
     }
 
     fn send_by(&mut self, id: SpareId, one: &Transmit) {
@@ -157,4 +272,12 @@ impl Ways {
         let carriers = self.nearby.iter().filter(|it| it.carries);
         peer.set_nearby_carriers(carriers.flat_map(addresses).collect());
     }
+}
+
+/// A thread that cannot be started is one more way that does not answer.
+fn started<'a>(tcp: &'a mut Option<Tcp>, bell: &Waker) -> Option<&'a mut Tcp> {
+    if tcp.is_none() {
+        *tcp = Tcp::start(bell.clone()).ok();
+    }
+    tcp.as_mut()
 }

@@ -11,6 +11,7 @@ mod client;
 mod directory;
 mod parcel;
 mod session;
+mod streamed;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -26,6 +27,7 @@ use self::carriage::Carriage;
 use self::client::{Client, Reason};
 use self::directory::Directory;
 use self::session::{Envelope, ListingTag, Lookup};
+pub use self::streamed::{StreamAddress, is_for_a_client};
 use super::{Action, Peer, RingState, ringing};
 use crate::ViewNumber;
 

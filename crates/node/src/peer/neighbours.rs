@@ -9,7 +9,7 @@ use muster_membership::{Neighbours, Route};
 use muster_net::Alias;
 
 use super::other_versions::OtherVersions;
-use super::{Action, Peer};
+use super::{Action, Peer, StreamAddress};
 
 /// How often the calls are asked whom they have met, and typed addresses are hailed at first.
 const ROUND: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub struct Unanswered {
     pub awaited: Vec<SocketAddr>,
     /// Where a call that has no company has knocked. Whoever is there may just be in another call.
     pub knocked: Vec<SocketAddr>,
+    /// Those of the awaited who are carriers, or may be.
+    pub carriers: Vec<SocketAddr>,
 }
 
 impl Peer {
@@ -69,14 +71,14 @@ impl Peer {
 
     /// Who does not answer. It is empty while all is well, and asking changes nothing.
     pub fn unanswered(&mut self, now: Time) -> Unanswered {
-        let awaited = self.introducing.iter().flat_map(|it| it.awaited(now)).collect();
-        let mut all = Unanswered { awaited, knocked: Vec::new() };
+        let carriers = Vec::from_iter(self.introducing.iter().flat_map(|it| it.awaited(now)));
+        let mut all = Unanswered { awaited: carriers.clone(), knocked: Vec::new(), carriers };
         for links in self.calls.branches_mut().map(|it| &mut it.links).chain(self.ringing.links()) {
             all.awaited.extend(links.awaited(now));
             all.knocked.extend(links.knocked_in_vain(now));
         }
         for addresses in [&mut all.awaited, &mut all.knocked] {
-            addresses.retain(|address| Alias::at(*address).is_none());
+            addresses.retain(|at| Alias::at(*at).is_none() && StreamAddress::at(*at).is_none());
         }
         all
     }

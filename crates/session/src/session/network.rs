@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use muster_node::{Alias, Context, Peer, Route, SocketFault, View};
+use muster_node::{Alias, Context, Peer, Route, SocketFault, StreamAddress, View};
 
 use super::Session;
 use super::typed::Typed;
@@ -56,7 +56,19 @@ impl Session {
             matches!(it.phase, muster_node::Phase::Returning | muster_node::Phase::CutOff)
                 && is_shown(it.call)
         });
+        let views =
+            self.calls.values().filter(|it| it.is_shown()).filter_map(|it| it.view.as_ref());
+        let met = cx.peer.neighbours().met();
+        let lost = views.flat_map(|view| {
+            view.absent.iter().filter(|it| it.dropped).map(|gone| {
+                let at = met.iter().find(|(device, _)| *device == gone.device);
+                (label(view, &gone.device), at.map(|(_, at)| *at))
+            })
+        });
         Report::Network(NetworkState {
+            lost: lost.collect(),
+            tcp: cx.tcp(),
+            heard_afar_s: cx.heard_afar_at().map(|at| (cx.now - at).as_secs()),
             returning: unseated.map(|it| self.calls[&it.call].title().to_string()).collect(),
             refusals: cx.faults.list().into_iter().map(refusals).collect(),
             listen: self.listen.parse().expect("the address that the peer is bound to"),
@@ -84,11 +96,13 @@ impl Session {
 }
 
 fn path(peer: &Peer, view: &View, route: Route) -> MemberPath {
+    let over_tcp = route.health.address.and_then(StreamAddress::at).is_some();
     MemberPath {
         name: label(view, &route.device),
         device: route.device.to_string(),
         in_touch: route.in_touch,
-        address: route.health.address.filter(|address| Alias::at(*address).is_none()),
+        address: route.health.address.filter(|address| !over_tcp && Alias::at(*address).is_none()),
+        over_tcp,
         carrier: route.health.address.and_then(|address| peer.carrier_of(address)),
         relay: route.relay.map(|relay| label(view, &relay)),
         behind_nat: route.health.hidden,

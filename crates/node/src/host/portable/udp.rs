@@ -1,6 +1,9 @@
 //! A UDP port of plain sockets, one for each version of IP, and the sleep on them.
 //!
-//! All datagrams come in one lane, and the system chooses the address that each leaves from.
+//! All datagrams come in one lane, and the system chooses the address that each leaves from. Only a
+//! carrier has [`Doors`].
+
+mod doors;
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -12,7 +15,9 @@ use muster_link::MAX_DATAGRAM;
 use polling::{Event, Events, PollMode, Poller};
 use socket2::{Domain, SockRef, Type};
 
+use self::doors::Doors;
 use crate::host::groups::{Groups, SOCKET_BUFFER, SendFrom, set_traffic_class, traffic_class};
+use crate::host::interface::sources_among;
 use crate::host::scopes::Scopes;
 use crate::{
     App, BoundPort, Faults, HostAddresses, Inlet, Ready, Sleeper, Socket, Time, Transmit, Urgencies,
@@ -34,10 +39,10 @@ impl Port {
         let mut address = address;
         address.set_ip(address.ip().to_canonical());
         let open = || {
-            let mut sockets = vec![open(address)?];
+            let mut sockets = vec![open(address, None)?];
             let address = sockets[0].local_addr()?;
             if address.is_ipv6() && address.ip().is_unspecified() {
-                sockets.push(open((Ipv4Addr::UNSPECIFIED, address.port()).into())?);
+                sockets.push(open((Ipv4Addr::UNSPECIFIED, address.port()).into(), None)?);
             }
             Ok(Self { sockets, address })
         };
@@ -46,7 +51,8 @@ impl Port {
     }
 }
 
-fn open(address: SocketAddr) -> io::Result<UdpSocket> {
+/// One that is `tied` shares the port.
+fn open(address: SocketAddr, tied: Option<SendFrom>) -> io::Result<UdpSocket> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     if address.is_ipv6() {
@@ -54,6 +60,9 @@ fn open(address: SocketAddr) -> io::Result<UdpSocket> {
     }
     socket.set_recv_buffer_size(SOCKET_BUFFER)?;
     socket.set_send_buffer_size(SOCKET_BUFFER)?;
+    tied.map_or(Ok(()), |source| source.tie(&socket))?;
+    // Windows needs no such leave, and would take it for leave to steal the port.
+    socket.set_reuse_address(cfg!(unix) && tied.is_some())?;
     socket.bind(&address.into())?;
     Ok(socket.into())
 }
@@ -65,20 +74,18 @@ impl BoundPort for Port {
 
     fn start(self: Box<Self>) -> io::Result<(Box<dyn Socket>, Box<dyn Sleeper>)> {
         let bell = Arc::new(Bell(Poller::new()?));
-        let outlet = |socket: UdpSocket| {
-            let is_ipv4 = socket.local_addr()?.is_ipv4();
-            Ok(Outlet { socket: Watched::new(socket, &bell)?, is_ipv4, class: 0, source: None })
-        };
+        let outlet = |socket| Outlet::new(socket, &bell);
         let outlets = self.sockets.into_iter().map(outlet).collect::<io::Result<_>>()?;
-        let (port, (groups, scopes, faults)) = (self.address.port(), Default::default());
-        let udp = Udp { outlets, port, groups, scopes, faults, bell: bell.clone() };
+        let (address, (doors, groups, scopes, faults)) = (self.address, Default::default());
+        let udp = Udp { outlets, address, doors, groups, scopes, faults, bell: bell.clone() };
         Ok((Box::new(udp), Box::new(Sleep { bell, events: Events::new() })))
     }
 }
 
 struct Udp {
     outlets: Vec<Outlet>,
-    port: u16,
+    address: SocketAddr,
+    doors: Doors,
     groups: Groups<Watched>,
     scopes: Scopes,
     faults: Faults,
@@ -98,24 +105,17 @@ impl Socket for Udp {
         if !readable.prompt {
             return;
         }
-        let own = self.outlets.iter().map(|outlet| (&outlet.socket, false));
-        let mut datagram = [0; MAX_DATAGRAM + 1];
-        for (watched, is_group) in own.chain(self.groups.sockets().map(|socket| (socket, true))) {
-            for _ in 0..MAX_READS {
-                match watched.socket.recv_from(&mut datagram) {
-                    // The system gives a copy to all on this host, since others may be in the group.
-                    Ok((_, from))
-                        if is_group
-                            && from.port() == self.port
-                            && self.groups.is_own(from.ip()) => {}
-                    Ok((length, from)) => {
-                        each(now, self.scopes.strip(now, from), &mut datagram[..length]);
-                    }
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                    // Windows tells in this way of a datagram that was too long, or that nobody took.
-                    Err(_) => {}
+        let mut take =
+            |from, datagram: &mut [u8]| each(now, self.scopes.strip(now, from), datagram);
+        self.outlets.iter().for_each(|outlet| outlet.socket.read(&mut take));
+        self.doors.read(now, &mut take);
+        for group in self.groups.sockets() {
+            // The system gives a copy to all on this host, since others may be in the group.
+            group.read(&mut |from, datagram| {
+                if from.port() != self.address.port() || !self.groups.is_own(from.ip()) {
+                    take(from, datagram);
                 }
-            }
+            });
         }
     }
 
@@ -124,8 +124,10 @@ impl Socket for Udp {
         for one in batch.drain(..) {
             let mut send = |to: SocketAddr, source| {
                 let fitting = self.outlets.iter().position(|it| it.is_ipv4 == to.is_ipv4());
+                let outlet =
+                    self.doors.toward(to).unwrap_or(&mut self.outlets[fitting.unwrap_or(0)]);
                 // It is lost, as it might be on any link, and holds up no other.
-                if let Err(error) = self.outlets[fitting.unwrap_or(0)].send(&one, to, source) {
+                if let Err(error) = outlet.send(&one, to, source) {
                     self.faults.count(false, error.raw_os_error().unwrap_or(0), (now, to));
                 }
             };
@@ -139,13 +141,28 @@ impl Socket for Udp {
         }
     }
 
+    fn release_source(&mut self, _now: Time, peer: SocketAddr) {
+        self.doors.forget(peer);
+    }
+
     fn set_groups(&mut self, now: Time, groups: &[SocketAddr]) {
         self.groups.set_groups(groups);
         self.follow(now);
     }
 
     fn set_network(&mut self, now: Time, network: &HostAddresses) {
-        let HostAddresses { interfaces, multicast, .. } = network;
+        let HostAddresses { interfaces, multicast, is_carrier } = network;
+        if *is_carrier && self.address.ip().is_unspecified() {
+            for outlet in &self.outlets {
+                let _ = SockRef::from(&outlet.socket.socket).set_reuse_address(cfg!(unix));
+            }
+            self.doors.follow(&sources_among(interfaces), |source| {
+                Outlet::new(
+                    open((source.ip, self.address.port()).into(), Some(source))?,
+                    &self.bell,
+                )
+            });
+        }
         self.groups.set_interfaces(if *multicast { interfaces } else { &[] });
         self.follow(now);
     }
@@ -162,6 +179,11 @@ impl Udp {
 }
 
 impl Outlet {
+    fn new(socket: UdpSocket, bell: &Arc<Bell>) -> io::Result<Self> {
+        let is_ipv4 = socket.local_addr()?.is_ipv4();
+        Ok(Self { socket: Watched::new(socket, bell)?, is_ipv4, class: 0, source: None })
+    }
+
     /// Only multicast has a `source`.
     fn send(&mut self, one: &Transmit, to: SocketAddr, source: Option<SendFrom>) -> io::Result<()> {
         let (socket, class) = (SockRef::from(&self.socket.socket), traffic_class(one));
@@ -191,6 +213,18 @@ impl Watched {
         // SAFETY: `drop` takes the socket out again before it is closed.
         unsafe { bell.0.add_with_mode(&socket, Event::readable(0), PollMode::Level)? };
         Ok(Self { socket, bell: bell.clone() })
+    }
+
+    fn read(&self, each: &mut impl FnMut(SocketAddr, &mut [u8])) {
+        let mut datagram = [0; MAX_DATAGRAM + 1];
+        for _ in 0..MAX_READS {
+            match self.socket.recv_from(&mut datagram) {
+                Ok((length, from)) => each(from, &mut datagram[..length]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                // Windows tells in this way of a datagram that was too long, or that nobody took.
+                Err(_) => {}
+            }
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! A second port, which the system picks. It exists only while the peer's own is in doubt.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::task::Waker;
@@ -10,7 +10,7 @@ use std::thread;
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use muster_link::MAX_DATAGRAM;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{SockRef, Type};
 
 use super::trials::SpareId;
 use crate::Transmit;
@@ -84,32 +84,9 @@ impl Drop for Spare {
     }
 }
 
-fn bind(SendFrom { ip, interface }: SendFrom) -> io::Result<UdpSocket> {
-    let address = SocketAddr::new(ip, 0);
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    socket.set_nonblocking(true)?;
+fn bind(source: SendFrom) -> io::Result<UdpSocket> {
+    let socket = source.bind(Type::DGRAM)?;
     socket.set_recv_buffer_size(SOCKET_BUFFER)?;
     socket.set_send_buffer_size(SOCKET_BUFFER)?;
-    if ip.is_ipv6() {
-        socket.set_only_v6(true)?;
-    }
-    keep_to(&socket, ip, interface)?;
-    socket.bind(&address.into())?;
     Ok(UdpSocket::from_std(socket.into()))
-}
-
-/// These systems route by the destination alone, unless they are told the interface.
-#[cfg(any(target_os = "linux", target_os = "macos"))]
-fn keep_to(socket: &Socket, ip: IpAddr, interface: u32) -> io::Result<()> {
-    match (std::num::NonZeroU32::new(interface), ip) {
-        (None, _) => Ok(()),
-        (index, IpAddr::V4(_)) => socket.bind_device_by_index_v4(index),
-        (index, IpAddr::V6(_)) => socket.bind_device_by_index_v6(index),
-    }
-}
-
-/// Windows sends by the interface that has the source address.
-#[cfg(not(any(target_os = "linux", target_os = "macos")))]
-fn keep_to(_socket: &Socket, _ip: IpAddr, _interface: u32) -> io::Result<()> {
-    Ok(())
 }

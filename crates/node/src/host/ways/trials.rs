@@ -14,6 +14,7 @@ use muster_link::Hail;
 use muster_net::is_link_local;
 
 use crate::host::groups::SendFrom;
+use crate::host::interface::sources_among;
 use crate::{Interface, Random, Time, Transmit, Unanswered};
 
 /// How often the peer is asked who is silent, and the time between an address's first turns.
@@ -161,9 +162,7 @@ impl Trials {
 
     /// On another network all that has been learnt is in doubt.
     pub fn set_interfaces(&mut self, now: Time, interfaces: &[Interface]) {
-        let leading_out =
-            interfaces.iter().filter(|it| !it.is_host_only() && !is_link_local(it.ip));
-        self.sources = leading_out.map(|it| SendFrom { ip: it.ip, interface: it.index }).collect();
+        self.sources = sources_among(interfaces);
         let is_gone = |from: &SendFrom| from.interface != 0 && !self.sources.contains(from);
         let gone = Vec::from_iter(self.spares.iter().filter(|it| is_gone(&it.1)).map(|it| it.0));
         self.detours.retain(|_, detour| !gone.contains(&detour.spare));
@@ -180,12 +179,7 @@ impl Trials {
         self.way_to(to)
     }
 
-    /// Whether anybody is reached by a spare port.
-    pub fn has_detours(&self) -> bool {
-        !self.detours.is_empty()
-    }
-
-    /// Who is, and by which.
+    /// Who is reached by a spare port, and by which.
     pub fn detours(&self) -> impl Iterator<Item = (SocketAddr, SpareId)> {
         self.detours.iter().map(|(to, detour)| (*to, detour.spare))
     }
@@ -208,6 +202,37 @@ impl Trials {
             _ => self.settle(now, from, way),
         }
         true
+    }
+
+    /// Whether some way has lately answered there.
+    pub fn answers(&self, to: SocketAddr) -> bool {
+        self.silences.get(&to).is_some_and(|silence| silence.answered_at.is_some())
+    }
+
+    /// Gives a silent address a turn at once, and one that tries other ways.
+    pub fn hurry(&mut self, now: Time, to: SocketAddr) {
+        if let Some(silence) = self.silences.get_mut(&to) {
+            (silence.turns, silence.due) = (silence.turns.max(1), now);
+            (self.round_at, self.others_at) = (now, now);
+        }
+    }
+
+    /// The system's choice of source. Where there are several, also those whose `turn` it is.
+    pub fn sources_toward(&self, to: SocketAddr, turn: usize) -> Vec<SendFrom> {
+        let any = SendFrom { ip: self.any_source(to), interface: 0 };
+        let own = Vec::from_iter(self.sources.iter().filter(|it| fits(it, to)));
+        match own.len() {
+            0 | 1 => vec![any; own.len()],
+            count => {
+                let by_turns = own.into_iter().cycle().skip(turn * MAX_SOURCES % count);
+                [any].into_iter().chain(by_turns.take(MAX_SOURCES).copied()).collect()
+            }
+        }
+    }
+
+    /// When the next round is due.
+    pub fn round_at(&self) -> Time {
+        self.round_at
     }
 
     /// Whether [`Self::handle_round`] is due.
@@ -298,9 +323,8 @@ impl Trials {
     /// First the way in use, then the system's choice of source and the neighbour's other addresses,
     /// then each source of ours. Returns when the next turn is due.
     fn take_turn(&mut self, now: Time, to: SocketAddr, elsewhere: &[SocketAddr]) -> Time {
-        // The socket tries a link-local address on every interface by itself.
-        let fits = |it: &SendFrom| it.ip.is_ipv4() == to.is_ipv4() && !is_link_local(to.ip());
-        let sources = Vec::from_iter(self.sources.iter().copied().filter(fits));
+        let fits = |it: &SendFrom| fits(it, to);
+        let sources = self.sources_toward(to, self.silences[&to].turns.saturating_sub(2));
         let winner = self.spares.iter().find(|it| Some(it.0) == self.winner && fits(&it.1));
         let (winner, in_use) = (winner.map(|it| Way::Spare(it.0)), self.way_to(to));
         let silence = self.silences.entry(to).or_default();
@@ -317,13 +341,11 @@ impl Trials {
         ways.extend(winner.filter(|winner| *winner != in_use));
         if turn >= 1 {
             elsewhere.iter().for_each(|to| self.hail(now, *to, Way::Own, Purpose::Elsewhere));
-            let any = SendFrom { ip: self.any_source(to), interface: 0 };
-            ways.extend((!sources.is_empty()).then(|| self.fresh_spare(now, any)));
+            ways.extend(sources.first().map(|any| self.fresh_spare(now, *any)));
         }
         if turn >= 2 && sources.len() > 1 {
             self.steps.push_back(Step::TieSource(to));
-            let by_turns = sources.iter().cycle().skip((turn - 2) * MAX_SOURCES % sources.len());
-            ways.extend(by_turns.take(MAX_SOURCES).map(|source| self.fresh_spare(now, *source)));
+            ways.extend(sources[1..].iter().map(|source| self.fresh_spare(now, *source)));
         }
         ways.into_iter().for_each(|way| self.hail(now, to, way, Purpose::Try));
         now + gap
@@ -441,6 +463,11 @@ impl Trials {
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         }
     }
+}
+
+/// The socket tries a link-local address on every interface by itself.
+fn fits(source: &SendFrom, to: SocketAddr) -> bool {
+    source.ip.is_ipv4() == to.is_ipv4() && !is_link_local(to.ip())
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use muster_net::Alias;
 
 use super::parcel::{self, Parcel};
 use super::session::Envelope;
-use crate::{Action, Peer};
+use crate::{Action, Peer, StreamAddress};
 
 /// A carrier that restarts is silent for less than this.
 const LOST_AFTER: Duration = ms(6_000);
@@ -46,9 +46,10 @@ impl Peer {
     /// Gives each member's link its alias, for when no other way works.
     pub(super) fn offer_carriage(&mut self, now: Time) {
         let Some(it) = self.introducing.as_deref_mut() else { return };
-        // One on our own LAN sees no NAT.
+        // One on our own LAN sees no NAT, and one that is reached over TCP sees no port.
         let seen_at = it.clients.iter().filter_map(|client| client.outside());
-        let outside = seen_at.min_by_key(|at| self.addresses.contains(at));
+        let outside =
+            seen_at.min_by_key(|at| (StreamAddress::at(*at), self.addresses.contains(at)));
         let views = self.calls.branches().filter(|_| outside.is_some());
         let views = views.filter_map(|call| Some((call.id(), call.membership.view()?.number)));
         if outside == it.offered.0 && views.clone().eq(it.offered.1.iter().copied()) {

@@ -13,6 +13,7 @@ use muster_net::{Alias, Knock};
 use muster_org::{Card, Notice, Notices};
 
 use self::carrying::Account;
+use super::StreamAddress;
 use super::parcel::alias;
 use super::session::{
     CallPrint, CarrierWord, End, Envelope, Findings, Gossip, IntroSession, IntroducerReply,
@@ -136,7 +137,9 @@ impl Directory {
         notices: &Notices,
     ) -> Vec<SocketAddr> {
         let under = |tag: &ListingTag, most| {
-            Vec::from_iter(self.under(now, *tag, asker, notices).take(most).map(|it| it.address))
+            let all = self.under(now, *tag, asker, notices).map(|it| it.address);
+            let of_use = all.filter(|at| asker.is_none() || StreamAddress::at(*at).is_none());
+            Vec::from_iter(of_use.take(most))
         };
         let channels = question.channels.keys().take(MAX_TAGS).map(|tag| under(tag, OF_A_CHANNEL));
         let channels: Vec<_> = channels.collect();

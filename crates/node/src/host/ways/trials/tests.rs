@@ -30,7 +30,8 @@ impl Host {
         let now = Time::default() + ms(100_000);
         let mut trials = Trials::new(Ipv6Addr::UNSPECIFIED.into(), Random::from_seed([1; 32]));
         trials.set_interfaces(now, &Vec::from_iter((1..=interfaces).map(interface)));
-        let unanswered = Unanswered { awaited: (1..=silent).map(at).collect(), knocked: vec![] };
+        let unanswered =
+            Unanswered { awaited: (1..=silent).map(at).collect(), ..Default::default() };
         let (elsewhere, spares, replies, hails, news) = Default::default();
         Self { trials, now, unanswered, elsewhere, spares, replies, hails, news }
     }
