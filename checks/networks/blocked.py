@@ -11,7 +11,7 @@ from network import ip, within
 from notes import alert_stands, raise_alert
 from peer import Peer
 from scene import Scene
-from ways import Outpost, comes_back, may_part, silence
+from ways import Outpost, comes_back
 
 DOCTOR = ("doctor", "--no-sound", "--no-discovery")
 
@@ -126,7 +126,6 @@ def lossy_tcp(scene: Scene) -> None:
     for way, fault in (("UDP", "none"), ("TCP", "no_udp")):
         with comes_back(scene, f"on the air over {way}", ben, world.team, within_s=5):
             world.fault(2, fault)
-        may_part(scene, ben)
         for loss in (0, 0.01, 0.03, 0.1):
             world.line.loss, since = loss, time.monotonic() + 1
             time.sleep(16)
@@ -137,11 +136,9 @@ def lossy_tcp(scene: Scene) -> None:
             told = f"{share:.1%} of frames, gap {gaps[len(gaps) // 2]} ms in the median second"
             scene.figure(f"{way}, {loss:.0%} lost each way", f"{told}, {gaps[-1]} ms at most")
         world.line.loss = 0
-
-    world.line.loss, since = 1, time.monotonic()
-    time.sleep(1.5)
-    world.line.loss = 0
-    time.sleep(5)
-    most = max(it["recent"] for it in ana.heard(ben, since) + ben.heard(ana, since))
-    scene.claim("TCP", "what was said in a stall is not played after it", most <= 75, most)
-    scene.figure("a stall of 1,500 ms costs, ms", round(1000 * silence(ana, ben, since)))
+        with comes_back(scene, f"{way}, after a stall of 1.5 s", ben, world.team, within_s=5):
+            world.line.loss, since = 1, time.monotonic()
+            time.sleep(1.5)
+            world.line.loss = 0
+        most = max(it["recent"] for it in ana.heard(ben, since) + ben.heard(ana, since))
+        scene.claim("TCP", "what was said in a stall is not played after it", most <= 75, most)

@@ -28,6 +28,9 @@ use crate::{
 const MAX_READS: usize = 640;
 /// How many free ports are tried, to find one that is free in both versions.
 const TRIES: usize = 8;
+/// Whether two sockets must both agree to share a port. They do so only for a moment, since any
+/// other program could then take it.
+const SHARING: bool = cfg!(unix);
 
 pub struct Port {
     sockets: Vec<UdpSocket>,
@@ -61,9 +64,9 @@ fn open(address: SocketAddr, tied: Option<SendFrom>) -> io::Result<UdpSocket> {
     socket.set_recv_buffer_size(SOCKET_BUFFER)?;
     socket.set_send_buffer_size(SOCKET_BUFFER)?;
     tied.map_or(Ok(()), |source| source.tie(&socket))?;
-    // Windows needs no such leave, and would take it for leave to steal the port.
-    socket.set_reuse_address(cfg!(unix) && tied.is_some())?;
+    socket.set_reuse_address(SHARING && tied.is_some())?;
     socket.bind(&address.into())?;
+    socket.set_reuse_address(false)?;
     Ok(socket.into())
 }
 
@@ -153,15 +156,16 @@ impl Socket for Udp {
     fn set_network(&mut self, now: Time, network: &HostAddresses) {
         let HostAddresses { interfaces, multicast, is_carrier } = network;
         if *is_carrier && self.address.ip().is_unspecified() {
-            for outlet in &self.outlets {
-                let _ = SockRef::from(&outlet.socket.socket).set_reuse_address(cfg!(unix));
-            }
+            let share = |may: bool| {
+                let sockets = self.outlets.iter().map(|it| SockRef::from(&it.socket.socket));
+                sockets.for_each(|it| _ = it.set_reuse_address(may));
+            };
+            share(SHARING);
             self.doors.follow(&sources_among(interfaces), |source| {
-                Outlet::new(
-                    open((source.ip, self.address.port()).into(), Some(source))?,
-                    &self.bell,
-                )
+                let socket = open((source.ip, self.address.port()).into(), Some(source))?;
+                Outlet::new(socket, &self.bell)
             });
+            share(false);
         }
         self.groups.set_interfaces(if *multicast { interfaces } else { &[] });
         self.follow(now);
