@@ -25,6 +25,7 @@ from verdict import EVERYWHERE, judge
 SHARING: list[Story] = [
     carrying.no_carrier,
     hazards.into_range,
+    ways.base_loses_its_uplink,
     blocked.shelters,
     wandering.wandering,
     blocked.blocked_ipv4,

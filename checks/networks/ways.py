@@ -218,6 +218,35 @@ def dead_uplink(scene: Scene) -> None:
         scene.claim("doctor", "it fails a dead uplink, with or without a peer", is_told, reply)
 
 
+def base_loses_its_uplink(scene: Scene) -> None:
+    """The carrier is on Ana's and Cy's LAN, and goes on answering them."""
+    world = Internet(scene, tapped=False)
+    world.router("base", {"public": "198.51.100.1/24", "lan": "10.1.0.1/24"})
+    post, ana, cy = (
+        world.host(name, "lan", f"10.1.0.{n}/24", gateway="10.1.0.1")
+        for n, name in enumerate(("post", "ana", "cy"), 2)
+    )
+    ben = world.host("ben", "public", "198.51.100.2/24", gateway="198.51.100.1")
+    enrol(scene, [post, ana, cy, ben], team := [ana, cy, ben])
+    post.start("up", "--carry")
+    for peer in team:
+        peer.start("join", "MED-1", "--via", "10.1.0.2")
+    scene.whole("joins", "two sites share one call", team)
+
+    def uplink(peer: Peer) -> tuple[int, list[str]]:
+        reply = peer.command("doctor", "--no-sound", "--no-discovery")
+        return reply.status, [it["grade"] for it in reply.events if it.get("check") == "uplink"]
+
+    for peer in (ana, post):
+        scene.claim("doctor", "it passes a sound uplink", uplink(peer) == (0, ["ok"]), peer.name)
+    may_part(scene, ben)
+    world.filter("base", "forward", "drop")
+    scene.whole("ways", "the base goes on alone", [ana, cy])
+    for peer, limit in ((ana, 0), (post, 30)):
+        fails = lambda: uplink(peer) == (12, ["failed"])  # noqa: B023 - called at once
+        scene.soon("doctor", f"it fails a dead uplink at {peer.name}", fails, limit)
+
+
 def post_gains_a_route(scene: Scene, world: Outpost) -> None:
     """A phone takes the default route of the one in the open, whom the rest know by its old address."""
     route = f"default via {world.ip(9, 1)}"
@@ -309,12 +338,6 @@ def carrier_at_the_base(scene: Scene) -> None:
     doctor = ("doctor", "--no-sound", "--via", "198.51.100.201")
     reply = ana.command(*doctor)
     scene.claim("doctor", "it passes her, though that address is silent", reply.status == 0, reply)
-    may_part(scene, ben)
-    world.filter("nat1", "forward", 'oifname "eth0" drop')
-    scene.soon("ways", "the base loses Ben", lambda: len(ana.seated) == len(cy.seated) == 2)
-    reply = ana.command(*doctor)
-    failed = [it["check"] for it in reply.events if it.get("grade") == "failed"]
-    scene.claim("doctor", "it fails her once the uplink is down", "uplink" in failed, reply)
 
 
 def thrift(scene: Scene) -> None:

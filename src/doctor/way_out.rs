@@ -102,14 +102,18 @@ pub fn uplink(peer: &NetworkState, own: &[Interface]) -> Option<Check> {
     }
     let check = |message: String| Check::ok("uplink", message);
     let lost = list(peer.lost.iter().filter(|(_, at)| is_afar(*at)).map(|(name, _)| name));
-    let is_heard_afar = |it: &MemberPath| it.in_touch && it.relay.is_none() && is_afar(it.address);
+    let in_touch = || peer.paths.iter().filter(|it| it.in_touch && it.relay.is_none());
     Some(match peer.heard_afar_s {
-        _ if peer.paths.iter().any(is_heard_afar) => {
+        _ if in_touch().any(|it| it.carrier.is_none() && is_afar(it.address)) => {
             check("Members elsewhere are in touch.".into())
         }
         _ if !lost.is_empty() => {
-            let message = format!("No member elsewhere is in touch, and these are lost: {lost}.");
-            check(message).fail(Reason::Unreachable, UPLINK)
+            let lost = check(format!("Lost, and not last seen on this network: {lost}."));
+            // One who is carried may be anywhere.
+            match in_touch().any(|it| it.carrier.is_some()) {
+                true => lost.note("`muster doctor` on the carrier tells whether the uplink works."),
+                false => lost.fail(Reason::Unreachable, UPLINK),
+            }
         }
         Some(seconds) => {
             let message = format!("This carrier was last reached from elsewhere {seconds} s ago.");
