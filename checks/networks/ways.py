@@ -193,6 +193,8 @@ def way_out_ipv6(scene: Scene) -> None:
 def dead_flow(scene: Scene) -> None:
     """After a restart Ben's only router passes nothing from the ports that he has used."""
     world = Outpost(scene, 4, is_seated=True)
+    # Or TCP would mend it first.
+    world.filter("nat2", "forward", "meta l4proto tcp drop")
     for text in ("a new port gets through", "and another after that one"):
         with comes_back(scene, text, world.ben, world.team):
             world.restart_router(2)
