@@ -99,11 +99,10 @@ The judge allowed for such a backlog, but not during a split. [That was changed]
 
 ## Still read once, or not mended
 
-- The portable host cannot tie a source, so there a phone that takes a carrier's route cuts off its clients.
+- On the portable host only a carrier ties its source: see [TCP](over-tcp.md#beside-it).
 - Whoever is dropped just before its way returns can wait another second for a seat.
 - A device that is in no call learns of its carrier's restart only at its next turn, within 20 s.
 - A handset is given its laptop's address as it starts. After a move it relies on multicast DNS. If the announcement of the laptop's name cannot start, it is not tried again.
-- `doctor` cannot see a dead uplink from a carrier, or from its LAN: nothing outside is known to answer. It says so, and exits with 0.
 - A site's label comes from the best interface that has a router, and not from the one in use.
 - A tie is kept for as long as it works, even if a slow VPN starts to work later.
 - Windows and macOS were not run.
