@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clap::Args;
 use clap::builder::FalseyValueParser;
+use muster_node::Peer;
 use muster_node::{Handle, Neighbours};
 use muster_session::network::{Via, of_one_device, split};
 use muster_session::session::Session;
@@ -36,6 +37,12 @@ pub struct NetworkOptions {
     /// Pass datagrams between the card holders who give this device's address with --via
     #[arg(long, env = "MUSTER_CARRY", value_parser = FalseyValueParser::new())]
     pub carry: bool,
+    // Gains the first words on a thin uplink, which are otherwise lost while its cap is found. Off,
+    // because only a person knows the rate. Give it where that is known and steady. See
+    // journal/help-from-the-network.md.
+    /// The most that this device's link can send, in kbit/s [default: it is measured]
+    #[arg(long, value_name = "KBIT", env = "MUSTER_UPLINK_KBIT", value_parser = parse_uplink)]
+    pub uplink_kbit: Option<u32>,
 }
 
 impl NetworkOptions {
@@ -43,6 +50,12 @@ impl NetworkOptions {
     pub fn via(&self) -> Vec<Via> {
         self.via.iter().flatten().cloned().collect()
     }
+}
+
+fn parse_uplink(text: &str) -> Result<u32, String> {
+    let (least, most) = Peer::UPLINK_KBIT.into_inner();
+    let kbit = text.parse().ok().filter(|kbit| Peer::UPLINK_KBIT.contains(kbit));
+    kbit.ok_or_else(|| format!("expected a whole number from {least} to {most}"))
 }
 
 fn parse_listen(text: &str) -> Result<SocketAddr, &'static str> {

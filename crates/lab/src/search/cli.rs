@@ -110,8 +110,9 @@ impl SearchArgs {
         };
         let sabotage = self.options.sabotage.map(|name| format!("--sabotage={name:?}"));
         let limit = format!("--hang-after={}", self.hang_after);
-        let flags: Vec<_> = sabotage.iter().cloned().chain([limit]).collect();
-        let for_replay = sabotage.map(|flag| format!(" {flag}")).unwrap_or_default();
+        let given = Vec::from_iter(sabotage.into_iter().chain(self.options.aids.flags()));
+        let flags: Vec<_> = given.iter().cloned().chain([limit]).collect();
+        let for_replay = given.iter().map(|flag| format!(" {flag}")).collect();
         let began = Instant::now();
         let play = |seed| watchdog::play_apart(seed, &flags);
         let findings = search.run(play, |seed, SearchResults { seeds, views, failures, .. }| {

@@ -66,6 +66,8 @@ pub(super) enum SimInput {
     Alarm,
     /// Whether what follows has waited through a long pause.
     Backlog(bool),
+    /// The host has a new address.
+    Moved,
 }
 
 impl SimHost {
@@ -212,6 +214,7 @@ impl SimHost {
                 peer.handle_datagram(now, from, &mut bytes)
             }
             SimInput::Datagram(..) => {}
+            SimInput::Moved => actor.tell_of_move(now, peer),
             SimInput::Backlog(is_backlog) => {
                 peer.set_backlog(is_backlog);
                 return false;
@@ -318,7 +321,7 @@ impl Unread {
             SimInput::Alarm => return,
             SimInput::Datagram(..) if self.buffered >= SOCKET_BUFFER => return,
             SimInput::Datagram(_, bytes) => self.buffered += bytes.len() + DATAGRAM_OVERHEAD,
-            SimInput::Order(_) | SimInput::Backlog(_) => {}
+            SimInput::Order(_) | SimInput::Backlog(_) | SimInput::Moved => {}
         }
         self.inputs.push(input);
     }
