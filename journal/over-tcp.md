@@ -49,10 +49,22 @@ One run of `checks/networks lossy_tcp`, 15 s for each cell. One client is 30 ms 
 TCP loses no more frames, and delays them in bursts. They were not played through the player, whose wait must grow to cover those gaps. On a longer path the gaps grow with the round trip.
 A blackout of 1.5 s cost 2.8 s: TCP backs off, and the first dial was lost in it too.
 
+### The random check
+
+It now draws blocked UDP too, at either site, and demands everybody back within 5 s.
+
+| Host | Seeds | Failed | Changes | Over 2 s | Worst, ms |
+| --- | --- | --- | --- | --- | --- |
+| Linux | 5001 to 5200 | 0 | 1,600 | 24 | 3,296 |
+| Portable | 1 to 24 | 0 | 192 | 5 | 2,797 |
+
+On Linux all but one of those over 2 s came after UDP had been blocked in that run. Most were a restart of the carrier. The one was a replugged cable, at 2,338 ms.
+
 ## Wrong guesses and surprises
 
 - **That TCP would be the last resort in time as well.** A router that restarts drops all UDP for a moment, so TCP mended `dead_flow` before a new port could. The device then moves on to the new port. That story now blocks TCP.
 - **That a carried member in touch shows a working uplink.** On the carrier's own LAN two neighbours can be carried too. `doctor` passed a dead uplink for that, and now counts only direct paths.
+- **That TCP looks after packet sizes.** A tester (a model) put a hole for packets of over 1,400 bytes behind the block, and the device never got in. Segments are now clamped to 516 bytes at both ends.
 - **That the first story of a firewall which counts packets tested anything.** It measured 0 ms, since TCP had been taken during the router's restart that was meant to reset the count.
 
 ## Beside it
@@ -64,5 +76,6 @@ A blackout of 1.5 s cost 2.8 s: TCP backs off, and the first dial was lost in it
 ## Not done
 
 - A move between TCP and UDP makes a new session, which costs two round trips of voice. A session that followed its client would let a copied packet redirect it.
-- A guest has no carrier. A device in no call notices a block only at its next turn, within 20 s.
+- A filter that passes only UDP of under 120 bytes passes all that a carrier is asked, so the device stays on UDP, and deaf.
+- A guest has no carrier, and no ticket leads through one. A device in no call notices a block only at its next turn, within 20 s.
 - No real firewall or proxy was tried, nor Windows or macOS, nor a carrier with thousands of connections.

@@ -36,6 +36,7 @@ SHARING: list[Story] = [
     ways.way_out_ipv4,
     ways.way_out_ipv6,
     blocked.blocked_ipv6,
+    blocked.blocked_and_narrow,
     ways.dead_flow,
     ways.dead_uplink,
     ways.carrier_at_the_base,

@@ -59,6 +59,22 @@ def blocked_ipv6(scene: Scene) -> None:
     blocked_in_a_call(scene, 6, "only_tls")
 
 
+def blocked_and_narrow(scene: Scene) -> None:
+    """A tunnel also drops long packets, and tells nobody."""
+    world = Outpost(scene, 4)
+    # Or the filter would see many segments as one packet, which no wire carries.
+    for name in ("ben", "post"):
+        ip(name, ["link set eth0 gso_max_segs 1"])
+    with comes_back(scene, "on the air over a narrow path", world.ben, world.team, within_s=5):
+        world.filter("nat2", "forward", "meta length > 576 drop")
+        world.fault(2, "no_udp")
+    since = time.monotonic()
+    world.ben.command("text", "x" * 1_000)
+    scene.soon("TCP", "a long text crosses", lambda: bool(world.team[0].last("text")))
+    time.sleep(1.5)
+    judge_gaps(scene, "a long text", world.team, since, 0)
+
+
 def shelters(scene: Scene) -> None:
     """Both sites have only TLS on port 443 from the start, and strangers pester the carrier."""
     world = Outpost(scene, 4, faults={1: "only_tls", 2: "only_tls"})

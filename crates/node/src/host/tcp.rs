@@ -35,6 +35,15 @@ pub fn addresses_of(carrier: SocketAddr) -> impl Iterator<Item = SocketAddr> {
     ports.map(move |port| SocketAddr::new(carrier.ip(), port))
 }
 
+/// Keeps a connection's packets to the 576 bytes that any path must carry, in both directions. A tunnel
+/// may drop longer ones without a word, and TCP would send those again for ever. Windows has no such
+/// option, and relies on the other end's.
+fn clamp_segments(_socket: &socket2::Socket) -> io::Result<()> {
+    #[cfg(unix)]
+    _socket.set_tcp_mss(576 - 60)?;
+    Ok(())
+}
+
 /// Numbers the connections that this end makes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DialId(pub u64);

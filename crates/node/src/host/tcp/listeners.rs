@@ -75,6 +75,7 @@ fn listen(at: SocketAddr, tie: Option<SendFrom>) -> io::Result<TcpListener> {
     if at.is_ipv6() {
         socket.set_only_v6(false)?;
     }
+    super::clamp_segments(&socket)?;
     tie.map_or(Ok(()), |source| source.tie(&socket))?;
     // A restart need not wait for the old connections to end. On Windows it never does.
     #[cfg(unix)]

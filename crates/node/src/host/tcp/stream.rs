@@ -47,6 +47,7 @@ pub struct Stream {
 impl Stream {
     pub fn dial(now: Time, id: StreamId, from: SendFrom, to: SocketAddr) -> io::Result<Self> {
         let socket = from.bind(Type::STREAM)?;
+        super::clamp_segments(&socket)?;
         // It has only begun. If it has failed, so will the first write.
         let _ = socket.connect(&to.into());
         Self::new(now, id, TcpStream::from_std(socket.into()), tls::dial(to.ip())?)
