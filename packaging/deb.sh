@@ -14,6 +14,7 @@ share=$root/usr/share
 
 install -D --strip "$program" "$root/usr/bin/muster"
 install -Dm644 -t "$root/usr/lib/systemd/user" packaging/muster.service
+install -D -t "$share/muster" packaging/voice-first.sh
 install -Dm644 -t "$share/applications" packaging/muster.desktop
 install -Dm644 web/icon.svg "$share/icons/hicolor/scalable/apps/muster.svg"
 install -Dm644 -t "$share/doc/muster" README.md

@@ -16,6 +16,7 @@ import forgeries
 import hazards
 import judges
 import radio
+import thin
 import wandering
 import ways
 from running import Story, parse, play_isolated, played_inside
@@ -44,6 +45,9 @@ SHARING: list[Story] = [
     ways.teammate_is_no_carrier,
     ways.carrier_gains_a_route,
     ways.hub_gains_a_route,
+    thin.voice_first_ipv4,
+    thin.voice_first_ipv6,
+    thin.stated_cap,
     radio.groups,
     radio.sites,
     hazards.many_interfaces,

@@ -161,6 +161,21 @@ fn the_backhaul_has_a_cap_and_a_queue_each_way() {
 }
 
 #[test]
+fn a_router_that_sorts_lets_voice_pass_and_keeps_a_short_queue_for_the_rest() {
+    let mut field = Field::new("");
+    field.ether.put_voice_first(true, false);
+    field.tune("a", "backhaul_kbit = 100");
+    (0..10).for_each(|_| _ = field.send(0, 7, 1));
+    let voice =
+        Transmit { to: address(2), bytes: vec![muster_node::PARCELS[1]; 125 - HEADER_BYTES] };
+    field.ether.send(us(5_000), Packet::new((7, address(7)), voice, Some(2), None));
+    // Each takes 10 ms, and then 1.2 on the air. One is being sent and seven wait.
+    assert_eq!(field.usage(1_000_000)[0].backhaul_drops, 2);
+    let arrivals = field.arrivals();
+    assert_eq!((&arrivals[..3], arrivals.len()), (&[(1, 11_200), (2, 21_200), (1, 31_200)][..], 9));
+}
+
+#[test]
 fn a_lost_packet_uses_the_air_and_an_unanswered_one_uses_it_four_times() {
     let air = |network, harm: fn(&mut Field), to| {
         let mut field = Field::new(network);

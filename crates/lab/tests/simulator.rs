@@ -3,7 +3,7 @@
 use muster_lab::record::Deed;
 use muster_lab::report::Promise;
 use muster_lab::scenario::Scenario;
-use muster_lab::sim::{Incident, Options, Outcome, Sim};
+use muster_lab::sim::{Aids, Incident, Options, Outcome, Sim};
 use muster_node::{Sabotage, Trace};
 
 const EVENTFUL: &str = "
@@ -35,6 +35,37 @@ fn one_seed_gives_one_run() {
     };
     let first = records(1);
     assert!(first == records(1) && first != records(2));
+}
+
+#[test]
+fn a_stated_cap_saves_what_a_limit_would_drop() {
+    let text = "
+        duration_s = 1
+        peers = 6
+        network = { delay_ms = 15, uplink_kbit = 160, burst_bytes = 20000, queue_ms = 0 }
+        media = { talk = 'turns', talkers = 1, spurt_s = 1000, arrivals = 'listen' }
+        call = [{ name = 'ops', members = '0-5' }]";
+    let aids = Aids { stated_caps: true, ..Aids::default() };
+    let sim =
+        Sim::new(Scenario::parse(text, None).unwrap(), Options { aids, ..Options::default() });
+    let report = serde_json::to_value(sim.run().check()).unwrap();
+    assert_eq!(report["played_percent"], 100.0);
+}
+
+#[test]
+fn telling_movers_changes_only_a_run_in_which_somebody_moves() {
+    let is_changed = |text: &str| {
+        let [plain, told] = [false, true].map(|told_moves| {
+            let aids = Aids { told_moves, ..Aids::default() };
+            let (scenario, options) =
+                (Scenario::parse(text, None), Options { aids, ..Options::default() });
+            let records = Sim::new(scenario.unwrap(), options).run().records;
+            Vec::from_iter(records.into_iter().map(|record| record.bytes))
+        });
+        plain != told
+    };
+    assert!(is_changed(EVENTFUL));
+    assert!(!is_changed(&EVENTFUL.replace("do = 'move'", "do = 'snapshot'")));
 }
 
 #[test]
