@@ -24,3 +24,5 @@ A scout has the hang-ups from its own record. For a last seat that the winner's 
 
 **Still open.** Only those who were there at the closing or the regroup have these facts. If all of them have gone, a merge goes by the views alone. `nor_once_the_signers_of_the_closing_have_lost_their_disks` is marked.
 Members could hand the facts on to each entrant, but that is a new message in every call that has had a closing. It was not tried.
+
+**Since 0.8.0** all this is gone. A hang-up names [a stay](../stays.md), so nothing has to be put in order, and that test passes.

@@ -5,7 +5,8 @@
 //! Signatures are the caller's business: a row is taken as true.
 //!
 //! All types are generic over the id of a device or a ticket, so that `muster-model` can search with small ones.
-//! The model checks every rule here. The product does not use them yet: see `journal/the-book.md`.
+//! The model checks every rule here. The product so far keeps only hang-ups in a book: `journal/the-book.md`
+//! says what it has yet to take up.
 
 mod book;
 mod branch;

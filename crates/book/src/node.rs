@@ -2,14 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use muster_base::DeviceId;
+use muster_base::{DeviceId, Digest, Incarnation};
+use serde::{Deserialize, Serialize};
 
 /// Tells one stay of a device from its others. Only the device signs for it, so it can be short.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// The default is the stay of whoever was in a call before calls had stays.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct StayId(pub [u8; 4]);
 
 /// One device's time in a call: from a join to its hang-up, through drops, restarts and branches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stay<D = DeviceId> {
     /// Whose it is.
     pub device: D,
@@ -35,6 +39,18 @@ pub enum Cards<'a, D = DeviceId> {
     NotAsked,
     /// On a channel these devices need none, and only they may give one.
     HeldBy(&'a BTreeSet<D>),
+}
+
+impl StayId {
+    /// The id of the first stay that begins in this `life`.
+    pub fn first_of(life: Incarnation) -> Self {
+        Self(*life.0.first_chunk().expect("an incarnation is longer"))
+    }
+
+    /// The id of any other stay. It begins on this `occasion`, which must be like no other of the device's.
+    pub fn of(occasion: &impl Serialize) -> Self {
+        Self(*Digest::of("muster stay", occasion).0.first_chunk().expect("a digest is longer"))
+    }
 }
 
 impl<D: Copy> Node<D> {

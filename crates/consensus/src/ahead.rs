@@ -84,7 +84,7 @@ impl Ahead {
         let changes_one_seat = |change: &Change| match change {
             Change::Seat(..) | Change::Ahead => true,
             Change::Act(signed) => signed.act.gives_up_seat(),
-            Change::Drop(_) | Change::Expel(_) => false,
+            Change::Drop(_) | Change::Expel(_) | Change::Learn(_) => false,
         };
         // The oldest may be decided first, and the limits must then hold from the next.
         let carries = |(at, (view, step)): (usize, &(&View, &Step))| {

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
 use crate::{
-    Absentee, Change, Content, Legacy, MAX_AHEAD, MAX_LEFT, Seat, SeatKey, Step, View, ViewNumber,
+    Change, Content, HangUp, Legacy, Listing, MAX_AHEAD, MAX_LEFT, Seat, SeatKey, Step, View,
+    ViewNumber,
 };
 
 /// A proposal to close one view. Its hash begins the successor's id, so no id has two first views.
@@ -46,6 +47,8 @@ pub struct RollEntry {
     pub seat: Arc<Seat>,
     /// Whether it is to have that seat.
     pub place: SignerSeat,
+    /// Why not, if it has left and its person is in no relative.
+    pub hang_up: Option<HangUp>,
     /// What its word is worth.
     pub memory: Memory,
     /// The other lives that it answers for: this one, and those before it in the same home. An
@@ -72,7 +75,7 @@ pub enum SignerSeat {
     Seated,
     /// The founder withholds its seat, and it must ask like anybody who was dropped.
     Withheld,
-    /// It has hung up.
+    /// It has hung up, or stepped out.
     Left,
 }
 
@@ -124,6 +127,7 @@ impl Signer {
         let has_retired = (listed.memory, now.memory) == (Memory::Sure, Memory::Record);
         let is_true = (&listed.seat, &listed.lives, listed.vote)
             == (&now.seat, &now.lives, now.vote)
+            && (listed.hang_up == now.hang_up || listed.place == SignerSeat::Withheld)
             && (listed.memory == now.memory || has_retired)
             && (listed.place == now.place || listed.place == SignerSeat::Withheld);
         (is_true && closing.is_valid(view)).then(|| {
@@ -226,6 +230,12 @@ impl Closing {
         expelled
     }
 
+    /// The hang-ups that it records.
+    pub fn hang_ups(&self) -> impl Iterator<Item = &HangUp> {
+        let left = self.roll.iter().filter(|entry| entry.place == SignerSeat::Left);
+        left.filter_map(|entry| entry.hang_up.as_ref())
+    }
+
     /// Whether `signature` is that of `signer` on the closing with this `hash`.
     pub fn is_signed(hash: Digest, signer: &DeviceId, signature: &Signature) -> bool {
         signer.signed("muster closing", &hash, signature)
@@ -252,16 +262,18 @@ impl Closing {
         let mut first =
             Content { leader: self.founder, step: hash, ..legacy.first_view(call, seats) };
         let expelled = self.expelled();
-        first.absent.retain(|gone| !expelled.contains(&gone.device));
-        let left = self.roll.iter().filter(|entry| entry.place == SignerSeat::Left);
-        for gone in first
-            .absent
-            .iter_mut()
-            .filter(|gone| left.clone().any(|it| it.seat.device == gone.device))
-        {
-            *gone =
-                Arc::new(Absentee { dropped: false, since: first.number, ..Absentee::clone(gone) });
+        expelled.iter().for_each(|device| first.unlist(device));
+        for entry in self.roll.iter().filter(|entry| entry.place == SignerSeat::Left) {
+            let mut absent = first.absent.iter_mut();
+            if let Some(gone) = absent.find(|gone| gone.device == entry.seat.device) {
+                let name = Listing::from(&**gone);
+                *gone = name.clone().absent(first.number, false);
+                if entry.hang_up.is_none() {
+                    first.list_elsewhere(name);
+                }
+            }
         }
+        first.hang_ups = first.hang_ups.saturating_add(self.hang_ups().count() as u32);
         forget_oldest(&mut first.absent, false, MAX_LEFT);
         Arc::make_mut(&mut first.barred).extend(expelled);
         if self.steps.iter().flat_map(|step| &step.changes).any(Change::cancels_tickets) {

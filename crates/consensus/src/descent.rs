@@ -3,12 +3,12 @@
 
 use std::sync::Arc;
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Name};
+use muster_base::{CallId, DeviceId, Digest, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::most_dropped;
 use crate::step::forget_oldest;
-use crate::{Absentee, Charter, Content, MAX_ANCESTORS, Rump, Seat, View, ViewNumber};
+use crate::{Charter, Content, Listing, MAX_ANCESTORS, Rump, Seat, View, ViewNumber};
 
 /// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
 pub type Print = [u8; 10];
@@ -29,7 +29,11 @@ pub struct Legacy {
     /// Its last known view.
     pub parting: Parting,
     /// Who may follow on their own signatures, those most lately seated last.
-    pub members: Vec<(DeviceId, Name)>,
+    pub members: Vec<Listing>,
+    /// Who else is on the roll.
+    pub elsewhere: Vec<Arc<Listing>>,
+    /// How many hang-ups it has recorded.
+    pub hang_ups: u32,
     /// Who may not.
     pub barred: Vec<DeviceId>,
     /// Which of those bars a few have voted.
@@ -56,12 +60,14 @@ impl Legacy {
     /// What a call leaves whose last known view is `view`.
     pub fn of(view: &View) -> Self {
         let dropped = view.absent.iter().filter(|gone| gone.dropped);
-        let dropped = dropped.map(|gone| (gone.device, gone.name.clone()));
-        let seated = view.seats.iter().map(|seat| (seat.device, seat.name.clone()));
+        let dropped = dropped.map(|gone| Listing::from(&**gone));
+        let seated = view.seats.iter().map(|seat| Listing::from(&**seat));
         Self {
             charter: Charter::clone(&view.charter),
             parting: Parting::at(view),
             members: dropped.chain(seated).collect(),
+            elsewhere: view.elsewhere.clone(),
+            hang_ups: view.hang_ups,
             barred: view.barred.to_vec(),
             rump: view.course.rump.clone(),
             tickets: view.tickets.clone(),
@@ -77,19 +83,33 @@ impl Legacy {
             ancestors.remove(MAX_ANCESTORS - 1);
         }
         let members = self.members.into_iter();
-        let missing = members.filter(|(device, _)| seats.iter().all(|seat| seat.device != *device));
-        let since = ViewNumber::default();
-        let mut absent = missing
-            .map(|(device, name)| Arc::new(Absentee { device, name, since, dropped: true }))
-            .collect();
+        let missing = members.filter(|it| seats.iter().all(|seat| seat.device != it.stay.device));
+        let mut absent = missing.map(|it| it.absent(ViewNumber::default(), true)).collect();
+        let Self { mut elsewhere, hang_ups, tickets, .. } = self;
+        elsewhere.retain(|it| seats.iter().all(|seat| seat.device != it.stay.device));
         forget_oldest(&mut absent, true, most_dropped(seats.len()));
         let first = Content::first(Charter { call, ancestors, ..self.charter }, seats);
         let course = Course { rump: self.rump, ..Course::default() };
-        Content { barred: Arc::new(self.barred), absent, tickets: self.tickets, course, ..first }
+        Content {
+            barred: Arc::new(self.barred),
+            absent,
+            elsewhere,
+            hang_ups,
+            tickets,
+            course,
+            ..first
+        }
     }
 }
 
 impl View {
+    /// How many closings and regroups lie between view `number` of `call` and this, if it has led here.
+    pub fn moves_since(&self, call: CallId, number: ViewNumber) -> Option<usize> {
+        let earlier = self.charter.ancestors.iter().map(|(call, parting)| (*call, parting.number));
+        let mut line = [(self.call(), self.number)].into_iter().chain(earlier);
+        line.position(|(it, last)| it == call && number <= last)
+    }
+
     /// The start of the hash of the view before this, which a majority holds even if this one was
     /// lost with its only holder. View 1 stands for itself.
     pub fn print(&self) -> Print {
@@ -115,6 +135,8 @@ impl Content {
             seats,
             barred: Arc::default(),
             absent: Vec::new(),
+            elsewhere: Vec::new(),
+            hang_ups: 0,
             tickets: Vec::new(),
             step: Digest([0; 32]),
             course: Default::default(),
@@ -123,8 +145,7 @@ impl Content {
 }
 
 /// What a view says of a merge.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(ViewNumber, Rest)", into = "(ViewNumber, Rest)")]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Course {
     /// The last view that set or withdrew a heading, or barred somebody. No act from before then counts.
     pub since: ViewNumber,
@@ -132,34 +153,6 @@ pub struct Course {
     pub heading: Option<Heading>,
     /// Which of its bars need not bind a relative.
     pub rump: Rump,
-}
-
-/// How a [`Course`] ends. The first two have the bytes of an `Option`, which is what saved views without a
-/// [`Rump`] have there. So their hashes and certificates hold.
-#[derive(Serialize, Deserialize)]
-enum Rest {
-    Stays,
-    Heads(Heading),
-    OfRump(Option<Heading>, Rump),
-}
-
-impl From<(ViewNumber, Rest)> for Course {
-    fn from((since, rest): (ViewNumber, Rest)) -> Self {
-        match rest {
-            Rest::Stays => Self { since, ..Self::default() },
-            Rest::Heads(heading) => Self { since, heading: Some(heading), ..Self::default() },
-            Rest::OfRump(heading, rump) => Self { since, heading, rump },
-        }
-    }
-}
-
-impl From<Course> for (ViewNumber, Rest) {
-    fn from(Course { since, heading, rump }: Course) -> Self {
-        match rump == Rump::default() {
-            true => (since, heading.map_or(Rest::Stays, Rest::Heads)),
-            false => (since, Rest::OfRump(heading, rump)),
-        }
-    }
 }
 
 /// The way into a relative, which bars all whom this branch bars.

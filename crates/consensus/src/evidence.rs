@@ -8,7 +8,7 @@ use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
 use crate::voucher::Voucher;
-use crate::{Charter, Heading, SeatIndex, SeatKey, View, ViewNumber};
+use crate::{Charter, Heading, SeatIndex, SeatKey, StayId, View, ViewNumber};
 
 /// A device asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +39,33 @@ pub struct Claim {
     pub basis: ViewNumber,
     /// The hash of its MLS key package.
     pub key_package: Digest,
-    /// It wants a new seat even if this incarnation has one, because it lacks the key.
-    pub rekey: bool,
+    /// Why it asks.
+    pub purpose: Purpose,
+}
+
+/// Why a device asks for a seat, and so which stay that is part of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// To go on with the stay that the view lists.
+    Return,
+    /// The same, even if this incarnation has a seat, because it lacks the key.
+    Rekey,
+    /// To begin this incarnation's first stay.
+    Join,
+    /// To go on with this stay from a relative, or to begin it after a hang-up.
+    Bring(StayId),
+}
+
+impl Claim {
+    /// The stay of the seat that it would get after `view`.
+    pub(crate) fn stay(&self, view: &View) -> StayId {
+        let afresh = || StayId::of(&(self.incarnation, view.number));
+        match self.purpose {
+            Purpose::Return | Purpose::Rekey => view.stay_of(&self.device).unwrap_or_else(afresh),
+            Purpose::Join => StayId::first_of(self.incarnation),
+            Purpose::Bring(stay) => stay,
+        }
+    }
 }
 
 /// What a valid request would do.
@@ -78,7 +103,8 @@ impl Request {
 
     /// Checks all but the signatures, which cost more.
     pub fn judge(&self, view: &View) -> Result<Admission, Objection> {
-        let Claim { device, incarnation, basis, rekey, .. } = self.claim;
+        let Claim { device, incarnation, basis, purpose, .. } = self.claim;
+        let rekey = purpose == Purpose::Rekey;
         let seat = view.seat(&device);
         let since = seat.map(|seat| seat.since).or(view.absentee(&device).map(|gone| gone.since));
         if view.barred.contains(&device) {
@@ -128,22 +154,27 @@ pub fn key_package_digest(key_package: &[u8]) -> Digest {
 /// What one member may decide alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Act {
-    /// Give up the seat that this view gave.
-    Leave(ViewNumber),
+    /// Hang up.
+    Leave {
+        /// The view that gave the seat.
+        since: ViewNumber,
+        /// The seat's stay.
+        stay: StayId,
+        /// One that this has replaced with no hang-up, as after the loss of a disk. A relative may still list it.
+        former: Option<StayId>,
+    },
     /// Cancel this ticket and all that are open with it.
     CancelTickets(DeviceId),
     /// Merge into a relative, or no longer. The member has judged that by the bars of this view.
     Head(ViewNumber, Option<Heading>),
-    /// Those at these places among this view's dropped have hung up in a relative, and need a ticket.
-    Strike(ViewNumber, crate::Seats),
-    /// The same as a leave, but nobody has hung up: the person is in a relative.
+    /// Give up the seat that this view gave. Nobody has hung up: the person is in a relative.
     StepOut(ViewNumber),
 }
 
 impl Act {
     /// Whether its signer goes.
     pub fn gives_up_seat(&self) -> bool {
-        matches!(self, Self::Leave(_) | Self::StepOut(_))
+        matches!(self, Self::Leave { .. } | Self::StepOut(_))
     }
 }
 
@@ -170,9 +201,9 @@ impl SignedAct {
     /// Whether it would change `view`.
     pub fn applies(&self, view: &View) -> bool {
         view.seat(&self.device).is_some_and(|seat| match self.act {
-            Act::Leave(since) | Act::StepOut(since) => seat.since == since,
+            Act::Leave { since, stay, .. } => (seat.since, seat.stay) == (since, stay),
+            Act::StepOut(since) => seat.since == since,
             Act::CancelTickets(ticket) => view.tickets.contains(&ticket),
-            Act::Strike(basis, _) => basis == view.number,
             Act::Head(basis, heading) => {
                 (view.course.since..=view.number).contains(&basis)
                     && heading.map(|it| it.to) != view.course.heading.map(|it| it.to)

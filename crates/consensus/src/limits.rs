@@ -8,6 +8,12 @@ pub const MAX_BARRED: usize = 1_024;
 pub const MAX_DROPPED: usize = MAX_MEMBERS;
 /// How many of those who hung up a view remembers, to refuse replays of their requests.
 pub const MAX_LEFT: usize = 64;
+/// The most names that a view has only learnt. The oldest go.
+pub const MAX_ELSEWHERE: usize = MAX_MEMBERS;
+/// The most hang-ups in one lesson, and the most names.
+pub const MAX_LESSON: usize = 16;
+/// For how many views a lesson stays valid.
+pub(crate) const LESSON_VIEWS: u32 = 32;
 /// The most open tickets. Each blackout opens one more, since it wipes the secrets of the others.
 pub const MAX_TICKETS: usize = 64;
 /// The most vouchers that a peer keeps for one call and its relatives.

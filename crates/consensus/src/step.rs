@@ -7,12 +7,12 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use muster_base::{DeviceId, Digest};
+use muster_base::{CallId, DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
 use crate::limits::{MAX_LEFT, MAX_UNSUMMED, most_dropped};
-use crate::{Absentee, Content, Motion, Seat, Silence, View};
+use crate::{Absentee, Content, HangUp, Lesson, Listing, Motion, Seat, Silence, View};
 
 /// How many views [`Step::apply_once`] can find again.
 const REMEMBERED: usize = 32;
@@ -41,6 +41,8 @@ pub enum Change {
     Drop(Silence),
     /// A device is barred.
     Expel(Mandate),
+    /// Hang-ups and names from a relative.
+    Learn(Arc<Lesson>),
     /// Changes nothing, and comes last. Only a step that says so gets votes [ahead](crate::Ahead).
     Ahead,
 }
@@ -71,6 +73,7 @@ impl Step {
         if self.expelled().next().is_some() {
             (next.course.since, next.course.heading) = (next.number, None);
         }
+        next.hang_ups = next.hang_ups.saturating_add(self.hang_ups(view.call()).count() as u32);
         next.course.rump.follow(view, self);
         self.ticket.into_iter().for_each(|ticket| next.open_ticket(ticket));
         forget_oldest(&mut next.absent, true, most_dropped(next.seats.len()));
@@ -106,6 +109,7 @@ impl Step {
             Change::Act(signed) => signed.is_signed(view.call()),
             Change::Drop(silence) => silence.is_signed(view),
             Change::Expel(mandate) => mandate.is_signed(view),
+            Change::Learn(lesson) => lesson.is_signed(view.call()),
             Change::Ahead => true,
         })
     }
@@ -115,6 +119,15 @@ impl Step {
         self.changes.iter().filter_map(|change| match change {
             Change::Seat(request, _) => Some(&**request),
             _ => None,
+        })
+    }
+
+    /// The hang-ups that it records, in branch `call`.
+    pub fn hang_ups(&self, call: CallId) -> impl Iterator<Item = HangUp> {
+        self.changes.iter().flat_map(move |change| match change {
+            Change::Act(signed) => Vec::from_iter(HangUp::of(call, signed)),
+            Change::Learn(lesson) => lesson.hang_ups().to_vec(),
+            _ => Vec::new(),
         })
     }
 
@@ -133,7 +146,7 @@ impl Change {
         match self {
             Change::Seat(request, _) => vec![request.claim.device],
             Change::Act(SignedAct { device, act, .. }) if act.gives_up_seat() => vec![*device],
-            Change::Act(_) | Change::Ahead => vec![],
+            Change::Act(_) | Change::Learn(_) | Change::Ahead => vec![],
             Change::Drop(silence) => silence.dropped(view),
             Change::Expel(mandate) => vec![mandate.question.subject],
         }
@@ -156,13 +169,14 @@ impl Change {
                 }
                 let seat = Arc::new(Seat {
                     device: claim.device,
+                    stay: claim.stay(view),
                     incarnation: claim.incarnation,
                     key: claim.key.clone(),
                     name: claim.name.clone(),
                     kind: claim.kind,
                     since: next.number,
                 });
-                next.absent.retain(|gone| gone.device != claim.device);
+                next.unlist(&claim.device);
                 match next.seats.iter_mut().find(|old| old.device == claim.device) {
                     Some(old) => *old = seat,
                     None => next.seats.push(seat),
@@ -174,8 +188,8 @@ impl Change {
                     Act::Head(_, heading) => {
                         (next.course.since, next.course.heading) = (next.number, heading)
                     }
-                    Act::Strike(_, places) => strike(view, next, places),
-                    Act::Leave(_) | Act::StepOut(_) | Act::CancelTickets(_) => {}
+                    Act::StepOut(_) => next.list_elsewhere((&**view.seat(&signed.device)?).into()),
+                    Act::Leave { .. } | Act::CancelTickets(_) => {}
                 }
             }
             Change::Drop(silence) => {
@@ -186,11 +200,12 @@ impl Change {
                 ..
             }) if !view.barred.contains(subject) => {
                 next.seats.retain(|seat| seat.device != *subject);
-                next.absent.retain(|gone| gone.device != *subject);
+                next.unlist(subject);
                 Arc::make_mut(&mut next.barred).push(*subject);
             }
+            Change::Learn(lesson) if lesson.applies(view) => lesson.apply(next),
             Change::Ahead => {}
-            Change::Act(_) | Change::Expel(_) => return None,
+            Change::Act(_) | Change::Expel(_) | Change::Learn(_) => return None,
         }
         if self.cancels_tickets() {
             next.tickets.clear();
@@ -204,22 +219,7 @@ fn unseat(next: &mut Content, device: &DeviceId, dropped: bool) {
     let seat = next.seats.remove(at);
     // A cut-off member asks to return before it knows of its drop; a leaver knows of its leave.
     let since = if dropped { seat.since } else { next.number };
-    next.absent.push(Arc::new(Absentee {
-        device: *device,
-        name: seat.name.clone(),
-        since,
-        dropped,
-    }));
-}
-
-/// Lists those at `places` among the dropped of `view` as having hung up.
-fn strike(view: &View, next: &mut Content, places: crate::Seats) {
-    let dropped = view.absent.iter().filter(|gone| gone.dropped).zip(0..);
-    for (struck, _) in dropped.filter(|(_, place)| places.contains(*place)) {
-        if let Some(gone) = next.absent.iter_mut().find(|gone| gone.device == struck.device) {
-            Arc::make_mut(gone).dropped = false;
-        }
-    }
+    next.absent.push(Listing::from(&*seat).absent(since, dropped));
 }
 
 /// Keeps the newest `keep` of those who were `dropped`, or of those who left.

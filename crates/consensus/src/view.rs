@@ -9,8 +9,11 @@ use muster_base::{CallId, DeviceId, Digest, Incarnation, Name, ShortName};
 use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ANCESTORS, MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS};
-use crate::{Course, Parting, SeatKey, Seats};
+use crate::layout::{ContentLayout, SeatLayout};
+use crate::limits::{
+    MAX_ANCESTORS, MAX_BARRED, MAX_DROPPED, MAX_ELSEWHERE, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS,
+};
+use crate::{Course, Listing, Parting, SeatKey, Seats, StayId};
 
 /// A view's place in its call's sequence. The first is 1, and 0 means none yet.
 #[derive(
@@ -47,7 +50,8 @@ pub struct View {
 }
 
 /// What a view's hash covers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "ContentLayout")]
 pub struct Content {
     /// What never changes during the call.
     pub charter: Arc<Charter>,
@@ -63,6 +67,12 @@ pub struct Content {
     pub barred: Arc<Vec<DeviceId>>,
     /// Who was lately dropped or left, oldest first. None is seated or barred.
     pub absent: Vec<Arc<Absentee>>,
+    /// People on the roll whom a relative has seated or missed, oldest first. They need a ticket. None is
+    /// barred, and no step lists one who is seated or dropped.
+    pub elsewhere: Vec<Arc<Listing>>,
+    /// How many hang-ups this branch and its ancestors have recorded. Members keep those themselves, and
+    /// tell by this whether they lack any.
+    pub hang_ups: u32,
     /// The public halves of the open tickets, newest last.
     pub tickets: Vec<DeviceId>,
     /// The hash of the step that made this view: its changes, their evidence, and its keying.
@@ -90,10 +100,13 @@ pub struct Charter {
 }
 
 /// One member's place in a view.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "SeatLayout")]
 pub struct Seat {
     /// The member.
     pub device: DeviceId,
+    /// Which of its stays this is.
+    pub stay: StayId,
     /// The only incarnation that holds the call's key.
     pub incarnation: Incarnation,
     /// What that incarnation votes with.
@@ -140,8 +153,12 @@ impl Kind {
 pub struct Absentee {
     /// The former member.
     pub device: DeviceId,
+    /// Which of its stays that was.
+    pub stay: StayId,
     /// What it called itself.
     pub name: Name,
+    /// See [`Kind::is_person`].
+    pub is_person: bool,
     /// The view that gave its last seat. Requests from before then are stale.
     pub since: ViewNumber,
     /// True if it was dropped, and so may return without a ticket; false if it hung up.
@@ -172,7 +189,7 @@ impl View {
     /// Makes a view, if `content` keeps every rule. No other way leads to one, be it from a step,
     /// the network or a disk.
     pub fn check(content: Content) -> Result<Self, Unsound> {
-        let Content { seats, absent, barred, tickets, .. } = &content;
+        let Content { seats, absent, elsewhere, barred, tickets, .. } = &content;
         let dropped = absent.iter().filter(|gone| gone.dropped).count();
         let devices = seats.iter().map(|seat| seat.device).chain(absent.iter().map(|it| it.device));
         let devices: BTreeSet<_> = devices.collect();
@@ -183,6 +200,7 @@ impl View {
             || barred.len().max(content.course.rump.bars.len()) > MAX_BARRED
             || dropped > MAX_DROPPED
             || absent.len() - dropped > MAX_LEFT
+            || elsewhere.len() > MAX_ELSEWHERE
             || tickets.len() > MAX_TICKETS
             || content.charter.ancestors.len() > MAX_ANCESTORS
         {
@@ -194,6 +212,7 @@ impl View {
         } else if devices.len() < seats.len() + absent.len()
             || incarnations.len() < seats.len()
             || barred.iter().any(|device| devices.contains(device))
+            || elsewhere.iter().any(|it| barred.contains(&it.stay.device))
         {
             Err(Unsound::Twice)
         } else {
@@ -311,6 +330,7 @@ mod tests {
         let name: Name = "x".parse().unwrap();
         let seat = |n| Seat {
             device: device(n),
+            stay: StayId::default(),
             incarnation: Incarnation([n; 32]),
             key: SeatKey::default(),
             name: name.clone(),

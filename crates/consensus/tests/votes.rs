@@ -14,6 +14,7 @@ fn voter(seat: u8, life: u8) -> Voter {
 fn content(members: u8) -> Content {
     let name = || "test".parse().unwrap();
     let seat = |seat| Seat {
+        stay: Default::default(),
         device: Identity::from_seed(&[seat; 32]).device(),
         incarnation: Incarnation([seat; 32]),
         key: voter(seat, 0).key().clone(),
@@ -188,7 +189,11 @@ fn a_view_that_breaks_a_rule_is_neither_made_nor_read() {
 fn votes_ahead_need_a_long_list_few_views_and_few_changes() {
     let leave = |view: &View, seat: u8| {
         let identity = Identity::from_seed(&[seat; 32]);
-        Change::Act(SignedAct::new(view.call(), Act::Leave(ViewNumber(1)), &identity))
+        Change::Act(SignedAct::new(
+            view.call(),
+            Act::Leave { since: ViewNumber(1), stay: Default::default(), former: None },
+            &identity,
+        ))
     };
     let allows = |members: u8, depth: usize, leaves: u8| {
         let (first, _) = call(members);

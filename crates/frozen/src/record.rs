@@ -1,18 +1,22 @@
 //! The entries of a call's record, boiled down to what a successor needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use muster_base::{CallId, DeviceId, Name, Signature, wire};
 use muster_org::{Channel, OrgId};
 use serde::Deserialize;
 
-use crate::types::{Change, Charter, Format, Step, View};
+use crate::types::{Change, Charter, Format, Kind, Step, View};
 use crate::v1::V1;
 use crate::v2::V2;
+use crate::v3::V3;
 
 /// The number of a call's last known view, and how the hash of the one before begins, if that is known.
 pub type Parting = (u32, Option<[u8; 10]>);
+
+/// How many more had to follow a regroup for a majority, and whom it had barred meanwhile, each among how many.
+pub type Rump = (u16, Vec<(DeviceId, u16)>);
 
 /// A call as its record last saw it.
 pub struct SavedCall {
@@ -30,6 +34,14 @@ pub struct SavedCall {
     pub parting: Parting,
     /// Whom that seats, or lists as dropped. None is barred.
     pub members: Vec<(DeviceId, Name)>,
+    /// Which of them are known to be recorders or gateways.
+    pub machines: Vec<DeviceId>,
+    /// For each of the dropped, the view that gave its last seat, or 0.
+    pub last_seats: BTreeMap<DeviceId, u32>,
+    /// The callsigns on the cards that they have shown.
+    pub callsigns: BTreeMap<DeviceId, Name>,
+    /// Which bars a few have voted.
+    pub rump: Rump,
     /// Whom it bars, whom its people have voted out, and whom the device's unfinished vote would
     /// bar: that vote may have won.
     pub barred: Vec<DeviceId>,
@@ -59,6 +71,8 @@ pub(crate) struct Record<F: Format> {
     pub notes: Option<Notes>,
     pub cancelled: Vec<DeviceId>,
     pub awaits_press: bool,
+    pub callsigns: BTreeMap<DeviceId, Name>,
+    machines: BTreeSet<DeviceId>,
 }
 
 #[derive(Deserialize)]
@@ -75,6 +89,7 @@ impl SavedCall {
         match format {
             1 => Record::<V1>::replay(entries)?.into_call(),
             2 => Record::<V2>::replay(entries)?.into_call(),
+            3 => Record::<V3>::replay(entries)?.into_call(),
             _ => None,
         }
     }
@@ -82,6 +97,12 @@ impl SavedCall {
 
 impl<F: Format> Record<F> {
     pub fn enter(&mut self, view: View<F>) {
+        for seat in &view.seats {
+            match seat.kind {
+                Kind::Person | Kind::Handset(_) => self.machines.remove(&seat.device),
+                Kind::Recorder | Kind::Gateway | Kind::Radio => self.machines.insert(seat.device),
+            };
+        }
         (self.newest, self.voted_for) = (Some(view), None);
     }
 
@@ -98,7 +119,17 @@ impl<F: Format> Record<F> {
 
     fn replay(entries: &[Vec<u8>]) -> Option<Self> {
         let (newest, voted_for, voted_out, notes, cancelled, awaits_press) = Default::default();
-        let mut record = Self { newest, voted_for, voted_out, notes, cancelled, awaits_press };
+        let (callsigns, machines) = Default::default();
+        let mut record = Self {
+            newest,
+            voted_for,
+            voted_out,
+            notes,
+            cancelled,
+            awaits_press,
+            callsigns,
+            machines,
+        };
         for entry in entries {
             let items: Vec<F::Item> = wire::decode(entry)?;
             items.into_iter().try_for_each(|item| F::replay(item, &mut record))?;
@@ -127,9 +158,13 @@ impl<F: Format> Record<F> {
             name,
             ask,
             channel,
-            ancestors: ancestors.into_iter().map(|(call, at)| (call, unpack(at))).collect(),
+            ancestors: ancestors.into_iter().map(|(call, at)| (call, F::parting(at))).collect(),
             parting: (view.number, before.0.first_chunk().copied()),
             members,
+            machines: self.machines.into_iter().collect(),
+            last_seats: view.absent.iter().map(|it| (it.device, it.since)).collect(),
+            callsigns: self.callsigns,
+            rump: F::rump(&view.course),
             barred,
             addresses,
             tickets,
@@ -144,7 +179,7 @@ impl<F: Format> Record<F> {
 }
 
 /// The number is the low 32 bits. Format 1 had no more.
-fn unpack(parting: u128) -> Parting {
+pub(crate) fn unpack(parting: u128) -> Parting {
     let print = (parting >> 32).to_le_bytes().first_chunk().copied();
     (parting as u32, print.filter(|it| *it != [0; 10]))
 }

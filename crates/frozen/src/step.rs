@@ -2,11 +2,10 @@
 
 use muster_base::{DeviceId, Digest};
 
-use crate::types::{Absentee, Act, Change, Format, MAX_SEATS, Seat, Step, View};
+use crate::types::{Absentee, Act, Change, Format, Seat, Step, View};
 
-const MAX_TICKETS: usize = 8;
-/// How many a view remembered of those who were dropped, and of those who left.
-const REMEMBERED: [(bool, usize); 2] = [(true, 128), (false, 64)];
+/// How many a view remembered of those who had left.
+const MAX_LEFT: usize = 64;
 
 impl<F: Format> Step<F> {
     pub fn apply(&self, view: &View<F>) -> Option<View<F>> {
@@ -14,9 +13,9 @@ impl<F: Format> Step<F> {
         (next.number, next.previous) = (view.number.checked_add(1)?, view.hash());
         (next.leader, next.step) = (self.leader, Digest::of("muster step", self));
         self.changes.iter().for_each(|change| change.apply(view, &mut next));
-        next.tickets.extend(self.ticket);
-        next.tickets.drain(..next.tickets.len().saturating_sub(MAX_TICKETS));
-        for (dropped, most) in REMEMBERED {
+        next.course = F::steer(self, view);
+        self.ticket.into_iter().for_each(|ticket| F::open(&mut next.tickets, ticket));
+        for (dropped, most) in [(true, F::most_dropped(next.seats.len())), (false, MAX_LEFT)] {
             let alike = |gone: &Absentee| gone.dropped == dropped;
             while next.absent.iter().filter(|gone| alike(gone)).count() > most {
                 next.absent.remove(next.absent.iter().position(alike)?);
@@ -31,18 +30,18 @@ impl<F: Format> Change<F> {
     pub fn subjects(&self, view: &View<F>) -> Vec<DeviceId> {
         match self {
             Change::Seat(request, _) => vec![request.claim.device],
-            Change::Notice(leaver, Act::Leave(_), _) => vec![*leaver],
-            Change::Notice(..) => Vec::new(),
+            Change::Notice(leaver, Act::Leave(_) | Act::StepOut(_), _) => vec![*leaver],
+            Change::Notice(..) | Change::Ahead => Vec::new(),
             Change::Expel(mandate) => vec![mandate.question.subject],
             Change::Drop(query, witnesses) => {
-                let answers = Vec::from_iter(F::testimony(witnesses).take(MAX_SEATS));
-                let silent = |(suspect, bit): &(&DeviceId, u32)| {
-                    let agree = answers.iter().filter(|silent| *silent >> bit & 1 == 1);
+                let answers = Vec::from_iter(F::testimony(witnesses).take(F::MAX_SEATS));
+                let silent = |(suspect, bit): &(&DeviceId, usize)| {
+                    let agree = answers.iter().filter(|silent| silent.contains(*bit));
                     view.position(suspect).is_some_and(|at| view.seats[at].since <= query.basis)
                         && view.is_majority(agree.count())
                 };
                 let fresh = view.number.checked_sub(query.basis).is_some_and(|age| age <= 32);
-                let suspects = query.suspects.iter().zip(0..u128::BITS).filter(|_| fresh);
+                let suspects = query.suspects.iter().zip(0..F::MAX_SEATS).filter(|_| fresh);
                 suspects.filter(silent).map(|(suspect, _)| *suspect).collect()
             }
         }
@@ -56,6 +55,13 @@ impl<F: Format> Change<F> {
         if self.cancels_tickets() {
             next.tickets.clear();
         }
+        if let Change::Notice(_, Act::Strike(_, places), _) = self {
+            let dropped = view.absent.iter().filter(|gone| gone.dropped).enumerate();
+            for (_, struck) in dropped.filter(|(place, _)| places.contains(*place)) {
+                let listed = next.absent.iter_mut().filter(|gone| gone.device == struck.device);
+                listed.for_each(|gone| gone.dropped = false);
+            }
+        }
         for device in self.subjects(view) {
             next.absent.retain(|gone| gone.device != device);
             let at = next.position(&device);
@@ -63,7 +69,7 @@ impl<F: Format> Change<F> {
                 (Change::Seat(request, _), _) => {
                     let (claim, since) = (&request.claim, next.number);
                     let (incarnation, name, kind) =
-                        (claim.incarnation, claim.name.clone(), claim.kind);
+                        (claim.incarnation, claim.name.clone(), claim.kind.clone());
                     let seat =
                         Seat { device, incarnation, key: claim.key.clone(), name, kind, since };
                     next.seats.insert(at.unwrap_or(next.seats.len()), seat);

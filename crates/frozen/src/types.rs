@@ -1,19 +1,28 @@
 //! The layouts that all formats share.
 
+use std::collections::BTreeSet;
+
 use muster_base::{CallId, DeviceId, Digest, Incarnation, Name, Signature};
 use muster_org::{Channel, OrgId, Pass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::record::Record;
-
-/// The most members that a call had.
-pub(crate) const MAX_SEATS: usize = 128;
+use crate::record::{Record, Rump};
+use crate::seats::Seats;
+use crate::v3::Heading;
+use crate::{Cause, Parting};
 
 /// What differs from one format to the next. A field that a format lacks is `()`, which has no bytes.
+/// The defaults are those of formats 1 and 2.
 pub(crate) trait Format: Clone {
+    /// The most members that a call had.
+    const MAX_SEATS: usize = 128;
     /// Whether a call was a side call.
     type Side: Clone + Serialize + DeserializeOwned;
+    type Parting: Copy + Serialize + DeserializeOwned;
+    /// What a view said of merges.
+    type Course: Clone + Serialize + DeserializeOwned;
+    type Cause: Serialize + DeserializeOwned;
     type SeatKey: Clone + Serialize + DeserializeOwned;
     /// The answers to a [`Query`].
     type Witnesses: Serialize + DeserializeOwned;
@@ -21,12 +30,34 @@ pub(crate) trait Format: Clone {
     /// Each entry of a record is a list of these.
     type Item: DeserializeOwned;
 
-    fn is_side(side: &Self::Side) -> bool;
+    fn is_side(_: &Self::Side) -> bool {
+        false
+    }
+    fn parting(parting: Self::Parting) -> Parting;
+    fn cause(_: &Question<Self>) -> Option<Cause> {
+        None
+    }
+    fn rump(_: &Self::Course) -> Rump {
+        Rump::default()
+    }
+    /// How many of the dropped a view of so many seats remembered.
+    fn most_dropped(_: usize) -> usize {
+        128
+    }
+    /// Opens a ticket. Eight were open at most.
+    fn open(tickets: &mut Vec<DeviceId>, ticket: DeviceId) {
+        tickets.push(ticket);
+        tickets.drain(..tickets.len().saturating_sub(8));
+    }
+    /// The course of the view that a step makes of `view`.
+    fn steer(_: &Step<Self>, view: &View<Self>) -> Self::Course {
+        view.course.clone()
+    }
     /// Each witness's answer, in which bit `i` says that suspect `i` was silent.
-    fn testimony(witnesses: &Self::Witnesses) -> impl Iterator<Item = u128>;
+    fn testimony(witnesses: &Self::Witnesses) -> impl Iterator<Item = &Seats>;
     fn have_signed(witnesses: &Self::Witnesses, view: &View<Self>, query: &Query) -> bool;
     /// Their seats.
-    fn voters(certificate: &Self::Certificate) -> impl Iterator<Item = u8>;
+    fn voters(certificate: &Self::Certificate) -> impl Iterator<Item = u16>;
     /// Whether a quorum of `view` voted for `next`.
     fn certifies(certificate: &Self::Certificate, view: &View<Self>, next: &View<Self>) -> bool;
     /// `None` if the item does not fit the record.
@@ -45,6 +76,7 @@ pub(crate) struct View<F: Format> {
     pub absent: Vec<Absentee>,
     pub tickets: Vec<DeviceId>,
     pub step: Digest,
+    pub course: F::Course,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,8 +88,8 @@ pub(crate) struct Charter<F: Format> {
     pub rung: bool,
     pub side: F::Side,
     pub channel: Option<(OrgId, Channel)>,
-    /// Nearest first, each with a packed [`crate::Parting`].
-    pub ancestors: Vec<(CallId, u128)>,
+    /// Nearest first.
+    pub ancestors: Vec<(CallId, F::Parting)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,8 +99,18 @@ pub(crate) struct Seat<F: Format> {
     pub incarnation: Incarnation,
     pub key: F::SeatKey,
     pub name: Name,
-    pub kind: u8,
+    pub kind: Kind,
     pub since: u32,
+}
+
+/// Each format has added to this, and to [`Change`] and [`Act`], only at the end.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Person,
+    Recorder,
+    Gateway,
+    Radio,
+    Handset(Name),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,10 +133,11 @@ pub(crate) struct Step<F: Format> {
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) enum Change<F: Format> {
-    Seat(Box<Request<F>>, Option<Mandate>),
+    Seat(Box<Request<F>>, Option<Mandate<F>>),
     Notice(DeviceId, Act, Signature),
     Drop(Query, F::Witnesses),
-    Expel(Mandate),
+    Expel(Mandate<F>),
+    Ahead,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,7 +157,7 @@ pub(crate) struct Claim<F: Format> {
     pub incarnation: Incarnation,
     pub key: F::SeatKey,
     pub name: Name,
-    pub kind: u8,
+    pub kind: Kind,
     basis: u32,
     key_package: Digest,
     rekey: bool,
@@ -124,6 +167,10 @@ pub(crate) struct Claim<F: Format> {
 pub(crate) enum Act {
     Leave(u32),
     CancelTickets(DeviceId),
+    Head(u32, Option<Heading>),
+    /// Those at these places among the dropped had hung up in a relative.
+    Strike(u32, Seats),
+    StepOut(u32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,16 +181,19 @@ pub(crate) struct Query {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Mandate {
-    pub question: Question,
-    pub yeses: Vec<(u8, Signature)>,
+#[serde(bound = "")]
+pub(crate) struct Mandate<F: Format> {
+    pub question: Question<F>,
+    pub yeses: Vec<(u16, Signature)>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Question {
-    /// From 0.3.0 on, one below 2^32 says that a device asked, and not its person.
+#[serde(bound = "")]
+pub(crate) struct Question<F: Format> {
+    /// In 0.3.0, one below 2^32 says that a device asked, and not its person.
     pub id: u64,
     motion: u8,
+    pub cause: F::Cause,
     pub subject: DeviceId,
     name: Name,
 }
@@ -174,12 +224,12 @@ impl<F: Format> View<F> {
         self.members().position(|(member, _)| member == *device)
     }
 
-    pub fn device_at(&self, seat: u8) -> Option<DeviceId> {
+    pub fn device_at(&self, seat: u16) -> Option<DeviceId> {
         Some(self.seats.get(usize::from(seat))?.device)
     }
 
     /// Whether the vote of `seat` for `next` counted for nothing.
-    pub fn is_expelled(&self, seat: u8, next: &Self) -> bool {
+    pub fn is_expelled(&self, seat: u16, next: &Self) -> bool {
         self.device_at(seat).is_some_and(|device| next.barred.contains(&device))
     }
 
@@ -189,7 +239,7 @@ impl<F: Format> View<F> {
 
     /// Whether no device has two seats, and so two votes.
     pub fn is_sound(&self) -> bool {
-        let once = |(at, seat): (usize, &Seat<F>)| self.position(&seat.device) == Some(at);
-        (1..=MAX_SEATS).contains(&self.seats.len()) && self.seats.iter().enumerate().all(once)
+        let devices = BTreeSet::from_iter(self.members().map(|(device, _)| device));
+        (1..=F::MAX_SEATS).contains(&self.seats.len()) && devices.len() == self.seats.len()
     }
 }

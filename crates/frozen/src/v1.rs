@@ -3,7 +3,9 @@
 use muster_base::{Digest, Incarnation, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Notes, Record};
+use crate::Parting;
+use crate::record::{Notes, Record, unpack};
+use crate::seats::Seats;
 use crate::types::{Format, Query, Step, View};
 
 #[derive(Clone)]
@@ -12,7 +14,7 @@ pub(crate) struct V1;
 /// The round, the proposer's seat and a nonce.
 type Ballot = (u32, u8, u64);
 /// The voter's seat, its standing and its signature.
-type Vote = (u8, Standing, Signature);
+type Vote = (u16, Standing, Signature);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Standing {
@@ -37,26 +39,29 @@ pub(crate) enum Item {
 
 impl Format for V1 {
     type Side = ();
+    type Parting = u128;
+    type Course = ();
+    type Cause = ();
     type SeatKey = ();
     /// Each witness, which suspects it found silent, and its signature.
-    type Witnesses = Vec<(u8, u128, Signature)>;
+    type Witnesses = Vec<(u16, Seats, Signature)>;
     type Certificate = Certificate;
     type Item = Item;
 
-    fn is_side((): &()) -> bool {
-        false
+    fn parting(packed: u128) -> Parting {
+        unpack(packed)
     }
 
-    fn testimony(witnesses: &Self::Witnesses) -> impl Iterator<Item = u128> {
-        witnesses.iter().map(|(_, silent, _)| *silent)
+    fn testimony(witnesses: &Self::Witnesses) -> impl Iterator<Item = &Seats> {
+        witnesses.iter().map(|(_, silent, _)| silent)
     }
 
     fn have_signed(witnesses: &Self::Witnesses, view: &View<Self>, query: &Query) -> bool {
-        let said = witnesses.iter().map(|it| (it.0, (view.charter.call, query, it.1), &it.2));
+        let said = witnesses.iter().map(|it| (it.0, (view.charter.call, query, &it.1), &it.2));
         view.all_signed("muster silence", said)
     }
 
-    fn voters(certificate: &Certificate) -> impl Iterator<Item = u8> {
+    fn voters(certificate: &Certificate) -> impl Iterator<Item = u16> {
         certificate.votes.iter().map(|vote| vote.0)
     }
 

@@ -1,39 +1,19 @@
 //! What is particular to format 2: seat keys, signatures that add up, and tie-breakers.
 
-use blst::min_pk::{PublicKey, Signature as Point};
-use blst::{BLST_ERROR, MultiPoint};
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Signature, wire};
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteArray;
+use muster_base::{CallId, DeviceId, Digest, Incarnation, Signature};
+use serde::Deserialize;
 
-use crate::record::{Notes, Record};
+use crate::Parting;
+use crate::joint::{Joint, Proof, SeatKey};
+use crate::record::{Notes, Record, unpack};
+use crate::seats::Seats;
 use crate::types::{Charter, Format, Mandate, Query, Question, Seat, Step, View};
-
-const SUITE: &[u8] = b"MUSTER_BLS12381G2_XMD:SHA-256_SSWU_RO_";
-/// The most members whose signatures were listed one by one.
-const MAX_UNSUMMED: usize = 8;
-const WEIGHT_BITS: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct V2;
 
 /// The round, the proposer's seat, and the name of the one restarted member that could answer.
 type Ballot = (u32, u8, Option<[u8; 16]>);
-/// Bit `i` stands for seat `i`.
-type Seats = u128;
-
-/// Each thing that seats said on one topic, in rising order, and all their signatures.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Joint<T> {
-    groups: Vec<(T, Seats)>,
-    proof: Proof<Vec<Signature>>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Proof<Single> {
-    Ed25519(Single),
-    Bls(ByteArray<96>),
-}
 
 /// The vote of a restarted member, under a new key that its device had signed.
 #[derive(Deserialize)]
@@ -64,7 +44,7 @@ pub(crate) enum Item {
     AwaitsPress(bool),
     Cancelled(Vec<DeviceId>),
     /// Those that were open, and those that had their majority.
-    Expulsions(Vec<(Question, Option<bool>)>, Vec<Mandate>),
+    Expulsions(Vec<(Question<V2>, Option<bool>)>, Vec<Mandate<V2>>),
     RemoteAncestors(Vec<(CallId, u128)>),
     PossibleTwin(Incarnation),
 }
@@ -103,10 +83,12 @@ enum Memory {
 
 impl Format for V2 {
     type Side = bool;
-    /// Its Ed25519 half, and its BLS half.
-    type SeatKey = (DeviceId, ByteArray<48>);
+    type Parting = u128;
+    type Course = ();
+    type Cause = ();
+    type SeatKey = SeatKey;
     /// What they say is which suspects they found silent.
-    type Witnesses = Joint<u128>;
+    type Witnesses = Joint<Seats>;
     type Certificate = Certificate;
     type Item = Item;
 
@@ -114,26 +96,31 @@ impl Format for V2 {
         *side
     }
 
-    fn testimony(witnesses: &Joint<u128>) -> impl Iterator<Item = u128> {
-        witnesses.sayings().map(|(_, silent)| *silent)
+    fn parting(packed: u128) -> Parting {
+        unpack(packed)
     }
 
-    fn have_signed(witnesses: &Joint<u128>, view: &View<Self>, query: &Query) -> bool {
-        witnesses.is_signed(view, Digest::of("muster silence", &(view.charter.call, query)))
+    fn testimony(witnesses: &Joint<Seats>) -> impl Iterator<Item = &Seats> {
+        witnesses.sayings().map(|(_, silent)| silent)
     }
 
-    fn voters(Certificate { sure, tie, .. }: &Certificate) -> impl Iterator<Item = u8> {
-        let tie = tie.as_ref().and_then(|tie| Seats::checked_shl(1, tie.seat.into()));
-        each(sure.seats() | tie.unwrap_or(0))
+    fn have_signed(witnesses: &Joint<Seats>, view: &View<Self>, query: &Query) -> bool {
+        witnesses.are_witnesses(view, query)
+    }
+
+    fn voters(Certificate { sure, tie, .. }: &Certificate) -> impl Iterator<Item = u16> {
+        let mut seats = sure.seats();
+        seats.extend(tie.as_ref().map(|tie| u16::from(tie.seat)));
+        seats.into_iter()
     }
 
     /// A quorum was a majority, of which half the list signed with their seat keys.
     fn certifies(certificate: &Certificate, view: &View<Self>, next: &View<Self>) -> bool {
         let Certificate { ballot, sure, tie } = certificate;
         let topic = Digest::of("muster vote", &(next.hash(), ballot));
-        let counts = |seat: &u8| !view.is_expelled(*seat, next);
+        let counts = |seat: &u16| !view.is_expelled(*seat, next);
         view.is_majority(Self::voters(certificate).filter(counts).count())
-            && 2 * each(sure.seats()).filter(counts).count() >= view.seats.len()
+            && 2 * sure.seats().into_iter().filter(counts).count() >= view.seats.len()
             && tie.iter().all(|tie| tie.is_signed(view, ballot, topic))
             && sure.is_signed(view, topic)
     }
@@ -164,61 +151,7 @@ impl Tie {
         let Self { seat, key, by_device, vote } = self;
         let has_chosen = |it: DeviceId| it.signed(PURPOSE, &(view.hash(), key), by_device);
         named.is_some_and(|name| Digest::of(PURPOSE, &(seat, key)).0.starts_with(&name))
-            && view.device_at(*seat).is_some_and(has_chosen)
+            && view.device_at((*seat).into()).is_some_and(has_chosen)
             && key.signed("muster seat", &topic, vote)
     }
-}
-
-impl<T: Ord + Serialize> Joint<T> {
-    fn seats(&self) -> Seats {
-        self.groups.iter().fold(0, |all, (_, seats)| all | seats)
-    }
-
-    fn sayings(&self) -> impl Iterator<Item = (u8, &T)> {
-        self.groups.iter().flat_map(|(says, seats)| each(*seats).map(move |seat| (seat, says)))
-    }
-
-    /// Whether all the seats exist, none counts twice, and each signed what it is shown to say.
-    fn is_signed(&self, view: &View<V2>, topic: Digest) -> bool {
-        let count = each(self.seats()).filter_map(|seat| view.device_at(seat)).count();
-        let is_sound = count > 0
-            && self.sayings().count() == count
-            && self.groups.iter().all(|(_, seats)| *seats != 0)
-            && self.groups.is_sorted_by(|one, next| one.0 < next.0);
-        match (&self.proof, view.seats.len() > MAX_UNSUMMED) {
-            (Proof::Ed25519(signatures), false) if is_sound && signatures.len() == count => {
-                self.sayings().zip(signatures).all(|((seat, says), signature)| {
-                    let (key, _) = view.seats[usize::from(seat)].key;
-                    key.signed("muster seat", &(topic, says), signature)
-                })
-            }
-            (Proof::Bls(sum), true) if is_sound => {
-                self.check_sum(view, topic, &sum[..]) == Some(BLST_ERROR::BLST_SUCCESS)
-            }
-            _ => false,
-        }
-    }
-
-    /// Each key counts with a weight that hashes the view, and the seats that say the same.
-    fn check_sum(&self, view: &View<V2>, topic: Digest, sum: &[u8]) -> Option<BLST_ERROR> {
-        let hash = view.hash();
-        let key_of = |seat| {
-            let key = PublicKey::uncompress(&view.seats[usize::from(seat)].key.1[..]).ok();
-            key.filter(|key| *key != PublicKey::default())
-        };
-        let joined = |(_, seats): &(T, Seats)| {
-            let weight = |seat| Digest::of("muster weight", &(hash, seats, seat)).0;
-            let weights = each(*seats).flat_map(|it| weight(it).into_iter().take(WEIGHT_BITS / 8));
-            let keys: Vec<_> = each(*seats).map(key_of).collect::<Option<_>>()?;
-            Some(keys.mult(&Vec::from_iter(weights), WEIGHT_BITS).to_public_key())
-        };
-        let keys: Vec<_> = self.groups.iter().map(joined).collect::<Option<_>>()?;
-        let said = Vec::from_iter(self.groups.iter().map(|(says, _)| wire::encode(&(topic, says))));
-        let (said, keys) = (Vec::from_iter(said.iter().map(Vec::as_slice)), Vec::from_iter(&keys));
-        Some(Point::uncompress(sum).ok()?.aggregate_verify(true, &said, SUITE, &keys, true))
-    }
-}
-
-fn each(seats: Seats) -> impl Iterator<Item = u8> {
-    (0..(Seats::BITS - seats.leading_zeros()) as u8).filter(move |seat| seats >> seat & 1 == 1)
 }

@@ -3,15 +3,17 @@
 use muster_base::{CallId, DeviceId, Digest, Name, Signature, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Change, Format, Mandate, Request, Step, View};
+use crate::types::{Act, Change, Format, Mandate, Request, Step, View};
 use crate::v1::V1;
 use crate::v2::V2;
+use crate::v3::V3;
 
 /// The view that one call's links have led to so far.
 #[derive(Default)]
 pub struct Chain {
     first: Option<View<V1>>,
     second: Option<View<V2>>,
+    third: Option<View<V3>>,
 }
 
 #[derive(Deserialize)]
@@ -29,6 +31,8 @@ pub struct Finding {
     pub name: Name,
     /// The calls that it followed, nearest first.
     pub ancestors: Vec<CallId>,
+    /// The last known view of the nearest of those.
+    pub parted_at: Option<u32>,
     /// The view's place in the call's sequence.
     pub number: u32,
     /// What its votes signed, and its safety code came from.
@@ -52,9 +56,19 @@ pub enum Fate {
     Joined,
     Returned,
     Left,
+    SteppedOut,
     Dropped,
-    Expelled,
+    Expelled(Option<Cause>),
     Upheld,
+}
+
+/// Why a question was put, from format 3 on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are the words that the log prints")]
+pub enum Cause {
+    Person,
+    Bar,
+    Notice,
 }
 
 /// What is wrong with a link.
@@ -74,6 +88,7 @@ impl Chain {
         match format {
             1 => follow(&mut self.first, link, verify),
             2 => follow(&mut self.second, link, verify),
+            3 => follow(&mut self.third, link, verify),
             _ => Err(Flaw::Broken(0)),
         }
     }
@@ -104,6 +119,7 @@ fn follow<F: Format>(
         call: view.charter.call,
         name: view.charter.name.clone(),
         ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
+        parted_at: view.charter.ancestors.first().map(|(_, at)| F::parting(*at).0),
         number: view.number,
         hash: view.hash(),
         seats: view.members().map(owned).collect(),
@@ -126,6 +142,7 @@ impl<F: Format> Change<F> {
             }
             Change::Drop(query, witnesses) => F::have_signed(witnesses, view, query),
             Change::Expel(mandate) => mandate.is_signed(view),
+            Change::Ahead => true,
         }
     }
 
@@ -135,10 +152,13 @@ impl<F: Format> Change<F> {
                 (Fate::Returned, None)
             }
             Change::Seat(_, mandate) => (Fate::Joined, mandate.as_ref()),
-            Change::Notice(..) => (Fate::Left, None),
+            Change::Notice(_, Act::StepOut(_), _) => (Fate::SteppedOut, None),
+            Change::Notice(..) | Change::Ahead => (Fate::Left, None),
             Change::Drop(..) => (Fate::Dropped, None),
-            Change::Expel(it) if it.question.id >> 32 == 0 => (Fate::Upheld, Some(it)),
-            Change::Expel(mandate) => (Fate::Expelled, Some(mandate)),
+            Change::Expel(it) => match F::cause(&it.question) {
+                None if it.question.id >> 32 == 0 => (Fate::Upheld, Some(it)),
+                cause => (Fate::Expelled(cause), Some(it)),
+            },
         };
         let yeses =
             || mandate.iter().flat_map(|it| &it.yeses).filter_map(|it| view.device_at(it.0));
@@ -156,8 +176,8 @@ impl<F: Format> Request<F> {
     }
 }
 
-impl Mandate {
-    fn is_signed<F: Format>(&self, view: &View<F>) -> bool {
+impl<F: Format> Mandate<F> {
+    fn is_signed(&self, view: &View<F>) -> bool {
         let yes = (view.charter.call, &self.question, true);
         view.is_majority(self.yeses.len())
             && self.yeses.iter().all(|it| view.device_at(it.0) != Some(self.question.subject))
@@ -170,7 +190,7 @@ impl<F: Format> View<F> {
     pub fn all_signed<'a>(
         &self,
         purpose: &str,
-        mut statements: impl Iterator<Item = (u8, impl Serialize, &'a Signature)>,
+        mut statements: impl Iterator<Item = (u16, impl Serialize, &'a Signature)>,
     ) -> bool {
         let mut before = None;
         statements.all(|(seat, said, signature)| {

@@ -107,6 +107,7 @@ impl Call {
     fn view(&self) -> View {
         let name = || "name".parse().unwrap();
         let seat = |(device, incarnation)| Seat {
+            stay: Default::default(),
             device,
             incarnation,
             key: Default::default(),
@@ -115,6 +116,8 @@ impl Call {
             since: self.number,
         };
         View::unchecked(Content {
+            elsewhere: Vec::new(),
+            hang_ups: 0,
             charter: Charter {
                 call: CALL,
                 name: name(),

@@ -102,8 +102,8 @@ impl Passage {
 }
 
 impl ChainLink {
-    /// The first byte of a link. Those of formats 1 and 2 began with a lower one.
-    pub const FORMAT: u8 = 3;
+    /// The first byte of a link. Those of earlier formats began with a lower one.
+    pub const FORMAT: u8 = 4;
 
     /// Starts a chain at a view that has to be taken on trust.
     pub fn base(view: Arc<View>) -> Self {
@@ -144,9 +144,9 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
     let (fate, mandate) = match change {
         Change::Seat(request, _) if known(&request.claim.device) => (Fate::Returned, None),
         Change::Seat(_, mandate) => (Fate::Joined, mandate.as_ref()),
-        Change::Act(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
+        Change::Act(SignedAct { act: Act::Leave { .. }, .. }) => (Fate::Left, None),
         Change::Act(SignedAct { act: Act::StepOut(_), .. }) => (Fate::SteppedOut, None),
-        Change::Act(_) | Change::Ahead => return Vec::new(),
+        Change::Act(_) | Change::Learn(_) | Change::Ahead => return Vec::new(),
         Change::Drop(_) => (Fate::Dropped, None),
         Change::Expel(mandate) => (Fate::Expelled(mandate.question.cause), Some(mandate)),
     };

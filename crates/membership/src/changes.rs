@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use muster_base::DeviceId;
-use muster_consensus::{MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS};
+use muster_consensus::{MAX_BARRED, MAX_DROPPED, MAX_ELSEWHERE, MAX_LEFT, MAX_MEMBERS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Absentee, Content, Seat, View, ViewNumber};
+use crate::{Absentee, Content, Listing, Seat, View, ViewNumber};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ViewDiff {
@@ -16,6 +16,7 @@ pub(crate) struct ViewDiff {
     rest: Content,
     seats: Vec<DiffRun<Arc<Seat>>>,
     absent: Vec<DiffRun<Arc<Absentee>>>,
+    elsewhere: Vec<DiffRun<Arc<Listing>>>,
     barred: Vec<DiffRun<DeviceId>>,
 }
 
@@ -28,12 +29,13 @@ enum DiffRun<T> {
 
 impl ViewDiff {
     pub fn between(old: &View, new: &View) -> Self {
-        let (seats, absent, barred) = Default::default();
+        let (seats, absent, elsewhere, barred) = Default::default();
         Self {
             since: old.number,
-            rest: Content { seats, absent, barred, ..Content::clone(new) },
+            rest: Content { seats, absent, elsewhere, barred, ..Content::clone(new) },
             seats: runs(&old.seats, &new.seats),
             absent: runs(&old.absent, &new.absent),
+            elsewhere: runs(&old.elsewhere, &new.elsewhere),
             barred: runs(&old.barred, &new.barred),
         }
     }
@@ -48,6 +50,7 @@ impl ViewDiff {
         View::check(Content {
             seats: join(&old.seats, &self.seats, MAX_MEMBERS)?,
             absent: join(&old.absent, &self.absent, MAX_DROPPED + MAX_LEFT)?,
+            elsewhere: join(&old.elsewhere, &self.elsewhere, MAX_ELSEWHERE)?,
             barred: Arc::new(join(&old.barred, &self.barred, MAX_BARRED)?),
             ..self.rest.clone()
         })

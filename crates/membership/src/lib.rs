@@ -25,6 +25,7 @@ mod message;
 mod neighbours;
 mod offers;
 mod output;
+mod own_book;
 mod papers;
 mod petition;
 mod polls;
@@ -46,11 +47,11 @@ pub use keepsake::Keepsakes;
 pub use membership::{Bars, Estate, Liar, Membership, Newborn, Opening, Post, Regrouping, Who};
 pub use message::name_message;
 pub use muster_base::{Name, NameError};
-pub use muster_consensus::Legacy;
 pub use muster_consensus::{
     Absentee, Ballot, Cause, Certificate, Charter, Content, Course, Heading, Kind, MAX_MEMBERS,
     Motion, Parting, PollId, Seat, SeatIndex, SeatKey, Seats, View, ViewNumber, Vote, Voucher,
 };
+pub use muster_consensus::{Legacy, Listing, Rump, Stay, StayId};
 pub use neighbours::Neighbours;
 pub use output::*;
 pub use papers::Invited;

@@ -57,7 +57,7 @@ impl Trail {
     }
 
     pub fn set_merge(&mut self, merged: Stretch, last: &View) {
-        self.merged = Legacy::of(last).members.into_iter().map(|(device, _)| device).collect();
+        self.merged = Legacy::of(last).members.into_iter().map(|it| it.stay.device).collect();
         self.stretches.retain(|it| it.deed().is_some());
         self.stretches.push(merged);
     }

@@ -87,6 +87,7 @@ pub(crate) fn new_voter(seat: u8, life: u8) -> Voter {
 pub(crate) fn first_view(members: u8) -> View {
     let name = || "model".parse().expect("a name");
     let seat = |seat| Seat {
+        stay: Default::default(),
         device: identity(seat).device(),
         incarnation: Incarnation([seat; 32]),
         key: new_voter(seat, 0).key().clone(),

@@ -98,6 +98,7 @@ impl Model {
             Vec::from_iter((0..=homes.len()).map(|it| Identity::from_seed(&[it as u8; 32])));
         let seat = |(at, who): (usize, &Identity)| {
             Arc::new(Seat {
+                stay: Default::default(),
                 device: who.device(),
                 incarnation: Incarnation([at as u8; 32]),
                 key: Default::default(),

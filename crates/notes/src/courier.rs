@@ -69,8 +69,6 @@ pub struct Courier {
     listed: Devices,
     /// Our latest position and when it was written, until it is sent.
     position: Option<(Arc<Note>, Time)>,
-    /// Whether we have said that our leave is no hang-up.
-    has_stepped_out: bool,
     /// Texts that a later one need not wait for.
     waived: Lately,
     /// Notes that came while their author was shut out, from the author itself.
@@ -187,7 +185,6 @@ impl Courier {
             contacts,
             posted: BTreeMap::new(),
             recalled_at: Time::default(),
-            has_stepped_out: false,
             untallied,
             listed: Devices::new(),
             position,

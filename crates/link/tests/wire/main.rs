@@ -12,8 +12,19 @@ use quote::ToTokens;
 use syn::visit_mut::VisitMut;
 use syn::{Attribute, Item, Visibility};
 
-const CRATES: [&str; 10] =
-    ["base", "consensus", "keys", "link", "media", "membership", "net", "node", "notes", "org"];
+const CRATES: [&str; 11] = [
+    "base",
+    "book",
+    "consensus",
+    "keys",
+    "link",
+    "media",
+    "membership",
+    "net",
+    "node",
+    "notes",
+    "org",
+];
 /// Files and folders whose types never leave the device.
 const LOCAL: [&str; 13] = [
     "tests",

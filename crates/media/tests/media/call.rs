@@ -141,6 +141,7 @@ impl Call {
             match change {
                 Change::Join(_) => next.seats.push(
                     Seat {
+                        stay: Default::default(),
                         device,
                         incarnation,
                         key: Default::default(),
@@ -151,7 +152,17 @@ impl Call {
                     .into(),
                 ),
                 Change::Expel(_) => Arc::make_mut(&mut next.barred).push(device),
-                _ => next.absent.push(Absentee { device, name, since, dropped }.into()),
+                _ => next.absent.push(
+                    Absentee {
+                        is_person: true,
+                        stay: Default::default(),
+                        device,
+                        name,
+                        since,
+                        dropped,
+                    }
+                    .into(),
+                ),
             }
         }
         next.leader = next.seats[0].device;
@@ -375,6 +386,8 @@ fn phase(peer: usize) -> u32 {
 fn nothing() -> Content {
     let name = "call".parse().unwrap();
     Content {
+        elsewhere: Vec::new(),
+        hang_ups: 0,
         charter: Charter {
             call: CallId([1; 16]),
             name,

@@ -153,7 +153,7 @@ impl Liar {
             kind: who.kind,
             basis,
             key_package: key_package_digest(&[]),
-            rekey: false,
+            purpose: muster_consensus::Purpose::Return,
         };
         let request = Arc::new(Request::new(*call, claim, &who.identity, None));
         let knock = wire::encode(&Some(Application::new(request, ByteBuf::new())));

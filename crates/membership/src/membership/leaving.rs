@@ -74,6 +74,7 @@ impl Membership {
     pub(super) fn want_in(&mut self) {
         match self.intent {
             Intent::Leaving { .. } => {
+                self.notes.stay.renew(self.me.1);
                 self.set_intent(Intent::Rejoining);
                 self.seeker.ask_afresh();
             }
@@ -130,7 +131,7 @@ impl Membership {
         (self.intent, self.leave_dropped_at, self.stirred) = (intent, None, true);
         self.finder.steps_out &= !intent.is_in();
         self.telling.heed(None);
-        self.notes.leaving = !intent.wants_in();
+        (self.notes.leaving, self.notes.steps_out) = (!intent.wants_in(), self.finder.steps_out);
         if let Some(post) = self.post.as_mut().filter(|_| !intent.wants_in()) {
             post.opening = None;
         }
@@ -218,7 +219,7 @@ impl Membership {
             (_, Some(_)) if self.is_stranger() => {}
             (_, Some(seat)) => {
                 // A second kind of act for one seat would only compete with the first.
-                let acts = [Act::Leave(seat.since), Act::StepOut(seat.since)];
+                let acts = [self.notes.stay.leave(seat), Act::StepOut(seat.since)];
                 if !self.acts.any(|it| acts.contains(it)) {
                     let act = acts[usize::from(self.finder.steps_out)];
                     self.acts.sign(self.call, act, &self.who.identity)

@@ -1,12 +1,14 @@
-//! The branches that this device has come through, and for which of them it answers knocks.
+//! The branches that this device has come through, what it brings from them, and for which it answers knocks.
 
 use muster_base::{CallId, Time};
 use muster_consensus::{MAX_ANCESTORS, Parting};
-use muster_net::{Fact, Net};
+use muster_net::{Fact, Net, Work};
 
 use super::Membership;
-use crate::View;
+use crate::message::Message;
 use crate::ticket::ticket_gate;
+use crate::tuning::DROP_AFTER;
+use crate::{Listing, View};
 
 /// How many relatives a record names, and for how many of those a member answers knocks.
 const MAX_RELATIVES: usize = 64;
@@ -70,6 +72,49 @@ impl Membership {
             }
         }
         self.open_gates(now, net, &ours);
+    }
+
+    /// Asks for a seat with the stay that the person has in their `own` branch.
+    pub fn bring_stay(&mut self, own: &Self) {
+        if self.notes.stay.current() != own.notes.stay.current() {
+            self.notes.stay = own.notes.stay.carried();
+            self.save_notes();
+        }
+    }
+
+    /// Takes over the book of a branch that is given up for this one. Its roll comes too, if the person `was_in` it.
+    pub fn take_book(&mut self, now: Time, earlier: &Self, was_in: bool) {
+        let Some(view) = self.view().cloned() else { return };
+        self.book.take_hang_ups(&view, &earlier.book);
+        if let Some(last) = earlier.view().filter(|_| was_in) {
+            self.book.take_names(now, &view, (&earlier.book, last));
+        }
+        self.stirred = true;
+    }
+
+    /// Whom the branches that we have left had on their rolls, until this one has learnt their names.
+    pub fn left_behind(&self) -> impl Iterator<Item = &Listing> {
+        self.book.left_behind()
+    }
+
+    /// Finds what `view` has to learn from our book, and fetches what that lacks.
+    pub(super) fn keep_book(&mut self, now: Time, net: &mut dyn Net, view: &View) {
+        let Some(seat) = view.index(&self.me.0).filter(|_| view.seat_of(self.me).is_some()) else {
+            return;
+        };
+        let has_dropped_the_dead = self.presence.quorate_for(now) > 3 * DROP_AFTER;
+        if let Some(at) = self.book.review(now, view, has_dropped_the_dead, &self.who.identity) {
+            self.wake_by(at);
+        }
+        if self.book.is_fetching(seat) && self.has_followers() {
+            let due = self.book.fetch_at(now).max(now + net.pace(now, Work::Idle));
+            let others = Vec::from_iter(self.others_in_touch().map(|it| it.voice));
+            if now < due {
+                self.wake_by(due);
+            } else if let Some((member, want)) = self.book.want(now, &others) {
+                self.send(now, net, member, Message::WantHangUps(want));
+            }
+        }
     }
 
     /// The last few relatives that we have been in, and that `view` does not descend from.

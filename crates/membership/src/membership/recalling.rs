@@ -103,12 +103,8 @@ impl Membership {
         let seats = earlier.presence.seats().iter();
         let running = seats.filter(|it| view.seat_of((it.device, it.voice)).is_some());
         self.recall.survivors = running.map(|it| it.device).collect();
-        self.note_leavers(earlier);
         self.shelve(earlier.all_asked().into_iter().map(|it| it.leaving(view)).collect());
         let is_merge = !self.closings.is_heir && !self.descends_from(earlier.call);
-        if !is_merge {
-            self.inherit_fates(earlier);
-        }
         if self.closings.is_heir {
             let cut_short =
                 earlier.polls.list().into_iter().filter(|it| it.motion == Motion::Admit);

@@ -66,6 +66,9 @@ impl Membership {
             self.save_notes();
         }
         self.save_expulsions();
+        if let Some(changes) = self.book.poll_unsaved() {
+            self.save(RecordItem::Book(changes), None);
+        }
         let is_frozen = self.is_stranded(now);
         if !self.retired && self.disk.poll_trial(now, is_frozen) {
             self.outputs.push_back(Output::TryDisk);
@@ -73,8 +76,9 @@ impl Membership {
         self.stirred |= self.disk.record().is_some_and(|record| record.watch(now));
         self.tell_of_disk();
         let (Some(record), Some(history)) = (self.disk.record(), &self.history) else { return };
-        let write = record
-            .poll_write(now, || Restored::items(history, &self.voter, &self.notes, &self.trail));
+        let write = record.poll_write(now, || {
+            Restored::items(history, &self.voter, &self.notes, &self.trail, &self.book)
+        });
         #[cfg(feature = "sabotage")]
         let released =
             self.who.probe.breaks(crate::Sabotage::ReportSaveEarly).then(|| record.release_early());

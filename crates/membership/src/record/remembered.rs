@@ -30,8 +30,6 @@ pub struct Remembered {
     pub holders: Vec<(DeviceId, DeviceId)>,
     /// Tickets, each with a revoked device that has never been given its secret.
     pub withheld: Vec<(DeviceId, DeviceId)>,
-    /// Who has hung up in a relative, since the seat that this view of this call gave it.
-    pub leavers: Vec<(DeviceId, CallId, ViewNumber)>,
     /// Guests whom a bar covers, each with its subject. From a home of format 7, each has its own
     /// host instead, and this device may be among them.
     pub hosts: Vec<(DeviceId, DeviceId)>,
@@ -76,7 +74,7 @@ pub enum Memento {
     Holds(DeviceId),
     /// It is revoked, and has never been given the secret of this ticket.
     Lacks(DeviceId),
-    /// See [`Remembered::leavers`].
+    /// Only in homes of formats 7 and 8, and of no effect.
     HungUp(CallId, ViewNumber),
     /// See [`Remembered::hosts`]. `None` takes it off that list.
     GuestOf(Option<DeviceId>),

@@ -175,8 +175,16 @@ impl Room {
         let (device, incarnation) = (identity.device(), Incarnation(self.dice.bytes()));
         let key_package = key_package_digest(&[0]);
         let key = Default::default();
-        let claim =
-            Claim { device, incarnation, key, name, kind, basis, key_package, rekey: false };
+        let claim = Claim {
+            device,
+            incarnation,
+            key,
+            name,
+            kind,
+            basis,
+            key_package,
+            purpose: muster_consensus::Purpose::Return,
+        };
         let request = Arc::new(Request::new(self.call(), claim, &identity, None));
         let application = Application::new(request, ByteBuf::from([0]));
         (incarnation, wire::encode(&Some(application)))

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use muster_base::{DeviceId, wire};
-use muster_consensus::{Act, Change, SignedClosing};
+use muster_consensus::{Change, SignedClosing};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
@@ -122,10 +122,13 @@ impl Stretch {
     }
 }
 
-/// Whether `change` may record a hang-up of `device`. A strike does not say whose.
+/// Whether `change` may record a hang-up of `device`.
 fn may_see_off(change: &Change, device: &DeviceId) -> bool {
-    let Change::Act(signed) = change else { return false };
-    matches!(signed.act, Act::Strike(..)) || signed.act.gives_up_seat() && signed.device == *device
+    match change {
+        Change::Act(signed) => signed.act.gives_up_seat() && signed.device == *device,
+        Change::Learn(lesson) => lesson.hang_ups().iter().any(|it| it.device() == *device),
+        _ => false,
+    }
 }
 
 impl Stage {

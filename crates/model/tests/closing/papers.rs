@@ -102,7 +102,7 @@ impl Papers {
                 kind,
                 basis: ViewNumber(1),
                 key_package,
-                rekey: false,
+                purpose: muster_consensus::Purpose::Return,
             };
             let voucher = Voucher::new(ticket, &device);
             Real::Seat(Arc::new(Request::new(CALL, claim, &self.devices[who], Some(voucher))), None)
@@ -112,9 +112,11 @@ impl Papers {
         let yeses = (0..self.members - 1)
             .map(|who| (who as u16, question.answer(CALL, true, &self.devices[who])));
         changes.extend(match self.change {
-            Change::Release => {
-                Some(Real::Act(SignedAct::new(CALL, Act::Leave(ViewNumber(1)), last)))
-            }
+            Change::Release => Some(Real::Act(SignedAct::new(
+                CALL,
+                Act::Leave { since: ViewNumber(1), stay: Default::default(), former: None },
+                last,
+            ))),
             Change::Expel => Some(Real::Expel(Mandate { yeses: yeses.collect(), question })),
             Change::Reseat | Change::Admit => None,
         });
@@ -182,7 +184,7 @@ impl Papers {
         let vote = line.has_voted.then(|| self.step(lives).1.hash());
         let known = (0..=TWIN).filter(|life| line.lives >> life & 1 == 1);
         let lives = known.map(|life| incarnation(who, life).into()).collect();
-        RollEntry { seat, place: SignerSeat::Seated, memory, lives, vote }
+        RollEntry { hang_up: None, seat, place: SignerSeat::Seated, memory, lives, vote }
     }
 }
 
@@ -201,6 +203,7 @@ fn seat(device: &Identity, incarnation: Incarnation) -> Arc<Seat> {
     });
     let (key, kind) = (KEY.clone(), Default::default());
     Arc::new(Seat {
+        stay: Default::default(),
         device: device.device(),
         incarnation,
         key,

@@ -117,8 +117,7 @@ impl Peer {
             if gives {
                 call.show_view(now, &mut self.board, self.who.identity.device());
             }
-            let is_due = call.courier.is_due(now, &self.board, origin);
-            if is_due || matches!(call.role, Role::Tried(_)) && !call.membership.is_off_hook() {
+            if call.courier.is_due(now, &self.board, origin) {
                 let line = Line::of(&call.membership, &call.role, call.awaits_bars);
                 let cx = Scope {
                     now,
@@ -132,12 +131,8 @@ impl Peer {
                     scouts: line.awaits_only_bars(),
                     traces: self.who.probe.trace,
                 };
-                if is_due {
-                    call.courier.work(cx);
-                    has_worked = true;
-                } else {
-                    has_worked |= call.courier.step_out(cx);
-                }
+                call.courier.work(cx);
+                has_worked = true;
             }
         }
         self.board.end_outdated(now, &self.who.identity);
@@ -192,7 +187,9 @@ impl Branch {
     fn show_view(&self, now: Time, board: &mut Board, me: DeviceId) {
         match self.membership.view() {
             _ if !self.membership.is_off_hook() => board.part(self.id()),
-            Some(view) if view.seat(&me).is_some() || view.dropped(&me) => board.follow(now, view),
+            Some(view) if view.seat(&me).is_some() || view.dropped(&me) => {
+                board.follow(now, view, self.membership.left_behind())
+            }
             _ => {}
         }
     }

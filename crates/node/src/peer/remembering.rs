@@ -142,9 +142,8 @@ impl Peer {
             Memento::Missed(name) => held.missed.iter().any(|it| (&it.0, &it.1) == (device, name)),
             Memento::Suspected => held.suspects.contains(device),
             Memento::Cleared => !held.suspects.contains(device),
-            Memento::Revoked => true,
+            Memento::Revoked | Memento::HungUp(..) => true,
             Memento::LedTo(call) => held.led_to.contains(call),
-            Memento::HungUp(call, since) => held.leavers.contains(&(*device, *call, *since)),
             Memento::GuestOf(host) => held.host_of(device) == *host,
             Memento::Invited(how) => held.guests.iter().any(|it| (&it.0, &it.1) == (device, how)),
             Memento::ExpelledFrom(call) => held.expulsions.contains(&(*device, *call)),
@@ -168,9 +167,8 @@ impl Peer {
             Memento::Missed(name) => add(&mut held.missed, (*device, name.clone())),
             Memento::Suspected => add(&mut held.suspects, *device),
             Memento::Cleared => set(&mut held.suspects, *device, false),
-            Memento::Revoked => {}
+            Memento::Revoked | Memento::HungUp(..) => {}
             Memento::LedTo(call) => add(&mut held.led_to, *call),
-            Memento::HungUp(call, since) => add(&mut held.leavers, (*device, *call, *since)),
             Memento::GuestOf(host) => {
                 held.hosts.retain(|(guest, _)| guest != device);
                 host.iter().for_each(|host| add(&mut held.hosts, (*device, *host)));
@@ -205,7 +203,8 @@ fn add<T: PartialEq>(list: &mut Vec<T>, item: T) {
 
 fn listed(view: &View) -> impl Iterator<Item = (DeviceId, Name)> {
     let absent = view.absent.iter().map(|gone| (gone.device, gone.name.clone()));
-    absent.chain(view.seats.iter().map(|seat| (seat.device, seat.name.clone())))
+    let elsewhere = view.elsewhere.iter().map(|it| (it.stay.device, it.name.clone()));
+    absent.chain(elsewhere).chain(view.seats.iter().map(|seat| (seat.device, seat.name.clone())))
 }
 
 fn knows(view: &View, device: &DeviceId) -> bool {

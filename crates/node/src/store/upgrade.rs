@@ -5,13 +5,16 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use muster_frozen::SavedCall;
-use muster_membership::{Charter, Estate, Legacy, Parting, Voucher};
+use muster_membership::{
+    Charter, Estate, Legacy, Listing, MAX_MEMBERS, Parting, Rump, Stay, StayId, Voucher,
+};
 
 use super::archive::CHAIN;
 use super::{Disk, RECORD, Store, disk, file_name};
-use crate::{CallId, Peer, Time, ViewNumber};
+use crate::{Board, CallId, DeviceId, Peer, Time, ViewNumber};
 
 impl<D: Disk> Store<D> {
     /// Gives `peer` a successor of each call that its person was still in.
@@ -27,8 +30,9 @@ impl<D: Disk> Store<D> {
             }
         }
         for relatives in families.into_values() {
+            let notes = self.peek_notes(DeviceId([0; 32]));
             let old = Vec::from_iter(relatives.iter().map(|saved| saved.call));
-            match peer.carry_over(now, estate(relatives)) {
+            match peer.carry_over(now, estate(relatives, &notes)) {
                 Some(successor) => _ = self.superseded.insert(successor, old),
                 None => old.into_iter().for_each(|old| _ = self.forget(old)),
             }
@@ -50,7 +54,7 @@ impl<D: Disk> Store<D> {
 
 /// What one family of calls leaves. A peer that stopped in the middle of a move has several, and goes
 /// on from the one that it was moving to.
-fn estate(mut relatives: Vec<SavedCall>) -> Estate {
+fn estate(mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
     let ancestors = relatives.iter().flat_map(|saved| &saved.ancestors);
     let followed = Vec::from_iter(ancestors.map(|(call, _)| *call));
     relatives
@@ -64,17 +68,30 @@ fn estate(mut relatives: Vec<SavedCall>) -> Estate {
     let today = |(number, print)| Parting { number: ViewNumber(number), print };
     let ancestors = saved.ancestors.into_iter().map(|(call, at)| (call, today(at))).collect();
     let charter = Charter { call, name, ask, rung: false, channel, ancestors };
+    // All homes give a member the same stay, so a later hang-up ends it in each of their successors.
+    let listing = |(device, name)| {
+        let was_machine =
+            |since: &u32| notes.was_machine_before_stays(call, device, ViewNumber(*since));
+        let is_person = !(saved.machines.contains(&device)
+            || saved.last_seats.get(&device).is_some_and(was_machine));
+        Listing { stay: Stay { device, id: StayId::default() }, name, is_person }
+    };
+    let mut elsewhere = BTreeMap::from_iter(notes.missing_before_stays(call));
+    elsewhere.retain(|it, _| !barred.contains(it) && members.iter().all(|member| member.0 != *it));
     let legacy = Legacy {
         charter,
         parting: today(saved.parting),
-        members,
+        members: members.into_iter().map(listing).collect(),
+        elsewhere: elsewhere.into_iter().take(MAX_MEMBERS).map(listing).map(Arc::new).collect(),
+        hang_ups: 0,
         barred,
-        rump: Default::default(),
+        rump: Rump { lacks: saved.rump.0, bars: saved.rump.1 },
         tickets,
     };
     let vouchers =
         saved.vouchers.into_iter().map(|(ticket, signature)| Voucher { ticket, signature });
-    Estate { legacy, addresses, vouchers: vouchers.collect(), cancelled, awaits_press }
+    let (vouchers, callsigns) = (vouchers.collect(), saved.callsigns);
+    Estate { legacy, addresses, callsigns, vouchers, cancelled, awaits_press, stay: None }
 }
 
 #[cfg(test)]

@@ -1,11 +1,10 @@
 //! What the members of a call hand on to whoever comes, so that it outlives all who saw it happen:
-//! which alerts and roll calls have been ended, which of the dropped are no people, and who is missing
-//! though no view says so, or is on a roll call that does not name them.
+//! which alerts and roll calls have been ended, and who is on a roll call that does not name them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_base::{CallId, DeviceId, Digest, Identity, Name, Origin, Signature, Time};
-use muster_consensus::{Absentee, Seat, View, ViewNumber};
+use muster_consensus::ViewNumber;
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Cancel};
@@ -18,11 +17,11 @@ const PURPOSE: &str = "muster cancel";
 /// It means nothing to somebody who does not know what it is about.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Fact {
-    /// The note that is over, or a [`seat_id`].
+    /// The note that is over, or a [`line_id`].
     pub about: NoteId,
     /// By that note's author. It is checked once the note is at hand.
     proof: Proof,
-    missing: Option<Missing>,
+    line: Option<Line>,
     /// Later facts rank higher, and the lowest is forgotten first.
     pub rank: i64,
 }
@@ -37,21 +36,13 @@ enum Proof {
     Cancel(Signature, NoteId, i64),
 }
 
-/// A person whom one branch of a call does not list as dropped, and who has not hung up.
+/// A person on a roll call.
 #[derive(Clone, Serialize, Deserialize)]
-struct Missing {
+struct Line {
     device: DeviceId,
     name: Name,
-    /// The view that gave their last seat there, or 0.
+    /// Always 0. Homes of formats 7 and 8 also have facts about seats, and there it is the view that gave one.
     since: ViewNumber,
-}
-
-/// What is said of one seat.
-#[derive(Serialize)]
-enum SeatWord {
-    Machine,
-    Missing,
-    Found,
 }
 
 /// Each call's facts, by what they are about and by [`Fact::print`]. So a false one hides no true one.
@@ -78,19 +69,9 @@ impl Fact {
         !matches!(self.proof, Proof::None)
     }
 
-    /// That the person who gives up this seat is still in a relative of the call.
-    pub fn stepped_out(call: CallId, Seat { device, name, since, .. }: &Seat) -> Self {
-        Self::missing(call, Missing { device: *device, name: name.clone(), since: *since })
-    }
-
-    fn missing(call: CallId, who: Missing) -> Self {
-        let bare = Self::bare(seat_id(SeatWord::Missing, call, who.device, who.since));
-        Self { missing: Some(who), ..bare }
-    }
-
     /// It has no rank until it is kept.
     fn bare(about: NoteId) -> Self {
-        Self { about, proof: Proof::None, missing: None, rank: 0 }
+        Self { about, proof: Proof::None, line: None, rank: 0 }
     }
 
     fn is_by(&self, author: &DeviceId) -> bool {
@@ -188,63 +169,46 @@ impl Board {
         }
     }
 
-    pub(super) fn is_machine(&self, call: CallId, gone: &Absentee) -> bool {
-        !self.lore.0.is_empty()
-            && self.knows(seat_id(SeatWord::Machine, call, gone.device, gone.since))
-    }
-
-    pub(super) fn note_machine(&mut self, call: CallId, gone: &Absentee) {
-        self.note(call, Fact::bare(seat_id(SeatWord::Machine, call, gone.device, gone.since)));
-    }
-
-    pub(super) fn note_missing(&mut self, call: CallId, device: DeviceId, name: Name) {
-        self.note(call, Fact::missing(call, Missing { device, name, since: ViewNumber(0) }));
-    }
-
     /// Notes that somebody is on the roll of our `note`, unless that names them.
     pub(super) fn note_listed(&mut self, note: &Note, device: DeviceId, name: Name) {
         let about = line_id(note.id(), device);
         if !note.names(&device) && !self.knows(about) {
-            let missing = Some(Missing { device, name, since: ViewNumber(0) });
-            self.keep(note.origin, Fact { missing, ..Fact::bare(about) });
+            let line = Some(Line { device, name, since: ViewNumber(0) });
+            self.keep(note.origin, Fact { line, ..Fact::bare(about) });
         }
     }
 
     /// Those who have been noted so.
     pub(super) fn listed(&self, note: &Note) -> Vec<(DeviceId, Name)> {
         let listed = self.facts(note.origin).filter_map(|fact| {
-            fact.missing.clone().filter(|who| fact.about == line_id(note.id(), who.device))
+            fact.line.clone().filter(|who| fact.about == line_id(note.id(), who.device))
         });
         listed.map(|who| (who.device, who.name)).collect()
     }
 
-    /// Who is said to be missing from the call of `view`. It notes those whom that has found, since
-    /// later views will forget them.
-    pub(super) fn review_missing(&mut self, view: &View) -> Vec<(DeviceId, Name)> {
-        let id = |word, who: &Missing| seat_id(word, view.call(), who.device, who.since);
-        let is_open = |fact: &Fact, who: &Missing| {
-            fact.about == id(SeatWord::Missing, who) && !self.knows(id(SeatWord::Found, who))
+    /// Whom a home of format 7 or 8 knew to be missing from `call`, though no view said so.
+    pub fn missing_before_stays(&self, call: CallId) -> Vec<(DeviceId, Name)> {
+        let id = |word, it: &Line| old_seat_id(word, call, it.device, it.since);
+        let is_open = |fact: &Fact, it: &Line| {
+            fact.about == id(OldWord::Missing, it) && !self.knows(id(OldWord::Found, it))
         };
-        let facts = self.facts(view.call().origin());
-        let open = facts.filter_map(|it| it.missing.clone().filter(|who| is_open(it, who)));
-        let (found, missing): (Vec<_>, Vec<_>) =
-            open.partition(|Missing { device, since, .. }| {
-                view.seat(device).is_some_and(|it| it.since > *since)
-                    || view.absentee(device).is_some() && *since == ViewNumber(0)
-                    || view.barred.contains(device)
-            });
-        found.iter().for_each(|who| self.note(view.call(), Fact::bare(id(SeatWord::Found, who))));
-        missing.into_iter().map(|it| (it.device, it.name)).collect()
+        let lines = self.facts(call.origin());
+        let lines = lines.filter_map(|fact| fact.line.clone().filter(|it| is_open(fact, it)));
+        lines.map(|it| (it.device, it.name)).collect()
+    }
+
+    /// Whether such a home knew the seat that view `since` gave `device` for a recorder's or a gateway's.
+    pub fn was_machine_before_stays(
+        &self,
+        call: CallId,
+        device: DeviceId,
+        since: ViewNumber,
+    ) -> bool {
+        self.knows(old_seat_id(OldWord::Machine, call, device, since))
     }
 
     fn knows(&self, about: NoteId) -> bool {
         self.lore.about(about).next().is_some()
-    }
-
-    fn note(&mut self, call: CallId, fact: Fact) {
-        if !self.knows(fact.about) {
-            self.keep(call.origin(), fact);
-        }
     }
 
     fn next_rank(&self, origin: Origin) -> i64 {
@@ -266,7 +230,14 @@ fn line_id(roll_call: NoteId, device: DeviceId) -> NoteId {
     NoteId::of(Digest::of("muster roll's line", &(roll_call, device)))
 }
 
-/// It names one seat, since a device may come back, and with or without a person.
-fn seat_id(word: SeatWord, call: CallId, device: DeviceId, since: ViewNumber) -> NoteId {
+/// What homes of formats 7 and 8 said of one seat. Only their conversion reads it.
+#[derive(Serialize)]
+enum OldWord {
+    Machine,
+    Missing,
+    Found,
+}
+
+fn old_seat_id(word: OldWord, call: CallId, device: DeviceId, since: ViewNumber) -> NoteId {
     NoteId::of(Digest::of("muster seat's fact", &(word, call, device, since)))
 }

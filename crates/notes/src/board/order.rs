@@ -49,13 +49,6 @@ impl Board {
     }
 }
 
-/// How often the call has moved since that view of that branch, if it has led to `view`.
-pub(super) fn moves_since(view: &View, call: CallId, number: ViewNumber) -> Option<usize> {
-    let earlier = view.charter.ancestors.iter().map(|(call, parting)| (*call, parting.number));
-    let mut line = [(view.call(), view.number)].into_iter().chain(earlier);
-    line.position(|(it, last)| it == call && number <= last)
-}
-
 impl Held {
     pub(crate) fn moment(&self) -> Option<(CallId, Moment)> {
         self.marks.memory.moment
@@ -78,7 +71,7 @@ impl Held {
         match one == two {
             true => (first.view != second.view).then_some(first.view < second.view),
             false => {
-                Some(moves_since(view?, one, first.view)? > moves_since(view?, two, second.view)?)
+                Some(view?.moves_since(one, first.view)? > view?.moves_since(two, second.view)?)
             }
         }
     }

@@ -1,20 +1,15 @@
 //! Who must not be forgotten: those who had dropped out when a note was written, and everybody whom a
-//! roll call has ever been for. A view forgets people at a merge, a restart or a hang-up. A roll only grows.
+//! roll call has ever been for. A view forgets people at a hang-up. A note's roll only grows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Name, Origin, Time, ms};
-use muster_consensus::{Absentee, View, ViewNumber};
+use muster_base::{CallId, DeviceId, Name, Origin, Time};
+use muster_consensus::{Listing, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
-use super::order::moves_since;
 use super::{Board, Held, News};
 use crate::note::{Body, Devices, Note, NoteId, Position};
-
-/// Whoever has not followed a move in this time is told of as missing.
-const FOLLOWING: Duration = ms(10_000);
 
 pub(crate) type Roll = BTreeMap<DeviceId, RollLine>;
 
@@ -43,29 +38,22 @@ pub struct Sighting {
 /// The people of one call, through all its moves.
 pub(super) struct Company {
     pub view: Arc<View>,
-    /// Those of an earlier branch, whom this one has never listed.
-    left_behind: BTreeMap<DeviceId, Name>,
-    /// When those of them who may yet follow are told of.
-    tells_at: Option<Time>,
-    /// Those who are missing by the call's lore.
-    said_missing: BTreeMap<DeviceId, Name>,
-    /// Recorders and gateways. A view does not say what its dropped were.
-    machines: Devices,
-    /// Of the dropped: those whose last seats we have seen, so that no hearsay counts.
-    seen: Devices,
+    /// Those of an earlier branch whose names it has yet to learn.
+    left_behind: Vec<Listing>,
 }
 
 impl Board {
-    /// Takes the newest view of a call that the person is in.
-    pub fn follow(&mut self, now: Time, view: &Arc<View>) {
+    /// Takes the newest view of a call that the person is in, and whom the branches before it have `left_behind`.
+    pub fn follow<'a>(
+        &mut self,
+        now: Time,
+        view: &Arc<View>,
+        left_behind: impl Iterator<Item = &'a Listing>,
+    ) {
         let origin = view.call().origin();
-        if let Some(same) = self.companies.get_mut(&origin).filter(|it| Arc::ptr_eq(&it.view, view))
-        {
-            if same.tells_at.take_if(|at| *at <= now).is_some() {
-                for (device, name) in same.left_behind.clone() {
-                    self.note_missing(view.call(), device, name);
-                }
-            }
+        let left_behind = Vec::from_iter(left_behind.filter(|it| view.lacks(it)).cloned());
+        let is_same = |it: &Company| Arc::ptr_eq(&it.view, view) && it.left_behind == left_behind;
+        if self.companies.get(&origin).is_some_and(is_same) {
             return;
         }
         self.vouch(view);
@@ -80,28 +68,14 @@ impl Board {
                 }
             });
         }
-        let last = before.as_ref().map(|it| it.view.clone()).filter(|it| it.call() != view.call());
-        let mut company = Company::after(before, view);
-        for (last, (device, name)) in last.iter().cycle().zip(&company.left_behind) {
-            match last.seat(device) {
-                Some(_) => company.tells_at = Some(now + FOLLOWING),
-                None => self.note_missing(view.call(), *device, name.clone()),
-            }
-        }
-        for gone in view.absent.iter().filter(|it| company.machines.contains(&it.device)) {
-            self.note_machine(view.call(), gone);
-        }
-        self.companies.insert(origin, company);
+        self.companies.insert(origin, Company { view: view.clone(), left_behind });
         self.heed_lore(now, origin);
         self.carry_cancels();
     }
 
     /// Brings the rolls of our standing notes into line with the newest view, and with the call's lore.
     pub(crate) fn heed_lore(&mut self, now: Time, origin: Origin) {
-        self.strike_machines(now, origin);
-        let Some(mut company) = self.companies.remove(&origin) else { return };
-        company.said_missing = self.review_missing(&company.view).into_iter().collect();
-        company.said_missing.retain(|it, _| company.view.seat(it).is_none());
+        let Some(company) = self.companies.remove(&origin) else { return };
         for id in Vec::from_iter(self.standing(origin, &Body::ALERT).map(|it| it.note.id())) {
             self.mark(now, id, |marks| company.note_leavers(&mut marks.more.roll));
         }
@@ -119,29 +93,6 @@ impl Board {
             self.tell_roll(id);
         }
         self.companies.insert(origin, company);
-    }
-
-    /// Whether the person is in some branch of that call.
-    pub(crate) fn is_in(&self, origin: Origin) -> bool {
-        self.companies.contains_key(&origin)
-    }
-
-    /// Takes those off our rolls whom others have known to be no people.
-    fn strike_machines(&mut self, now: Time, origin: Origin) -> Option<()> {
-        let Company { view, machines, seen, .. } = self.companies.get(&origin)?;
-        let is_unknown = |it: &DeviceId| !machines.contains(it) && !seen.contains(it);
-        let unknown = view.absent.iter().filter(|it| it.dropped && is_unknown(&it.device));
-        let new = unknown.filter(|it| self.is_machine(view.call(), it)).map(|it| it.device);
-        let new = Some(Devices::from_iter(new)).filter(|it| !it.is_empty())?;
-        self.companies.get_mut(&origin)?.machines.extend(&new);
-        let notes = self.all().filter(|it| it.note.origin == origin);
-        for id in Vec::from_iter(notes.map(|it| it.note.id())) {
-            if self.mark(now, id, |marks| marks.more.roll.retain(|it, _| !new.contains(it))) {
-                self.tell_roll(id);
-                self.tell_count(id);
-            }
-        }
-        Some(())
     }
 
     /// What we hold of somebody whom `view` bars is from before that, if we have kept our seat.
@@ -170,9 +121,7 @@ impl Board {
                 let listed =
                     company.and_then(|it| it.view.absentee(device)).map(|it| it.name.clone());
                 if let Some(name) = listed.or(format!("{device:.8}").parse().ok())
-                    && company.map_or(held.note.body == Body::RollCall, |it| {
-                        !it.machines.contains(device)
-                    })
+                    && company.map_or(held.note.body == Body::RollCall, |it| !it.is_machine(device))
                 {
                     roll.entry(*device).or_insert(RollLine::new(&name));
                 }
@@ -256,72 +205,19 @@ impl Held {
 impl Company {
     /// All who have a seat, or may come back to one.
     pub fn listed(&self) -> Devices {
-        listed(&self.view).chain(self.left_behind.keys().copied()).collect()
+        let elsewhere = self.view.elsewhere.iter().map(|it| &**it).chain(&self.left_behind);
+        listed(&self.view).chain(elsewhere.map(|it| it.stay.device)).collect()
     }
 
-    fn after(before: Option<Self>, view: &Arc<View>) -> Self {
-        let (mut left_behind, mut machines, mut seen) =
-            <(BTreeMap<_, _>, Devices, Devices)>::default();
-        let tells_at = before.as_ref().and_then(|it| it.tells_at);
-        if let Some(before) = before {
-            let same = view.absent.iter().filter(|it| it.dropped && before.has_listed(view, it));
-            for device in same.map(|it| it.device) {
-                let was_seen = before.seen.contains(&device) || before.view.seat(&device).is_some();
-                seen.extend(was_seen.then_some(device));
-                machines.extend(before.machines.get(&device));
-            }
-            if before.view.call() != view.call() {
-                let people = before.people().filter(|it| !before.is_outdated_by(view, &it.0));
-                left_behind.extend(people.map(|(device, line)| (device, line.name)));
-            }
-            left_behind.extend(before.left_behind);
-            left_behind.retain(|it, _| view.seat(it).is_none() && view.absentee(it).is_none());
-            left_behind.retain(|it, _| !view.barred.contains(it));
-        }
-        machines.extend(view.seats.iter().filter(|it| !it.kind.is_person()).map(|it| it.device));
-        Self {
-            view: view.clone(),
-            left_behind,
-            tells_at,
-            said_missing: BTreeMap::new(),
-            machines,
-            seen,
-        }
-    }
-
-    /// Whether another branch's `view` stems from the list that we know somebody from, or from a later
-    /// one. If it lacks them, they have then hung up.
-    fn is_outdated_by(&self, view: &View, device: &DeviceId) -> bool {
-        let is_inherited = self.view.absentee(device).is_some_and(|it| it.since == ViewNumber(0));
-        let parent =
-            self.view.charter.ancestors.first().filter(|it| is_inherited && it.1.print.is_some());
-        let lists = [(self.view.call(), self.view.number)].into_iter();
-        let mut lists = lists.chain(parent.map(|(call, parting)| (*call, parting.number)));
-        !self.said_missing.contains_key(device)
-            && lists.any(|(call, number)| moves_since(view, call, number).is_some())
-    }
-
-    /// Whether somebody who is absent from a `later` view has had no seat since the one that we know of.
-    fn has_listed(&self, later: &View, gone: &Absentee) -> bool {
-        let seat = self.view.seat(&gone.device).map(|it| it.since);
-        let known = seat.or(self.view.absentee(&gone.device).map(|it| it.since));
-        // A successor lists all alike, so we must know the view from which it went on.
-        let mut partings =
-            later.charter.ancestors.iter().take(1).filter(|it| it.0 == self.view.call());
-        match partings.next().filter(|_| gone.since == ViewNumber(0)).zip(known) {
-            Some(((_, parting), since)) => (since..=self.view.number).contains(&parting.number),
-            None => later.call() == self.view.call() && known == Some(gone.since),
-        }
+    /// Whether the view has `device` as a recorder or a gateway.
+    fn is_machine(&self, device: &DeviceId) -> bool {
+        self.view.seat(device).is_some_and(|it| !it.kind.is_person())
+            || self.view.absentee(device).is_some_and(|it| it.dropped && !it.is_person)
     }
 
     fn dropped(&self) -> impl Iterator<Item = (DeviceId, RollLine)> {
-        let listed =
-            self.view.absent.iter().filter(|it| it.dropped).map(|it| (&it.device, &it.name));
-        let all = listed
-            .chain(&self.left_behind)
-            .chain(&self.said_missing)
-            .filter(|it| !self.machines.contains(it.0));
-        all.map(|(device, name)| (*device, RollLine::new(name)))
+        let missing = self.view.missing().chain(self.left_behind.iter().cloned());
+        missing.filter(|it| it.is_person).map(|it| (it.stay.device, RollLine::new(&it.name)))
     }
 
     fn people(&self) -> impl Iterator<Item = (DeviceId, RollLine)> {
@@ -335,15 +231,17 @@ impl Company {
             roll.entry(device).or_insert(line).has_left = false;
         }
         self.note_leavers(roll);
-        roll.retain(|device, _| !self.machines.contains(device));
+        roll.retain(|device, _| !self.is_machine(device));
     }
 
     fn note_leavers(&self, roll: &mut Roll) {
-        let Self { view, said_missing, .. } = self;
+        let Self { view, left_behind } = self;
         for (device, line) in roll {
             line.has_left |=
                 view.absentee(device).is_some_and(|it| !it.dropped) || view.barred.contains(device);
-            line.has_left &= view.seat(device).is_none() && !said_missing.contains_key(device);
+            line.has_left &= view.seat(device).is_none()
+                && !view.is_elsewhere(device)
+                && left_behind.iter().all(|it| it.stay.device != *device);
         }
     }
 }

@@ -19,8 +19,6 @@ use crate::{Body, NoteId};
 const BATCHES: [usize; 2] = [3, 10];
 /// The least time between two envelopes for one member, which makes about 32 kbit/s.
 const REST: Duration = ms(200);
-/// So many are told besides the leader by somebody who steps out.
-const SENIORS: usize = 2;
 
 /// What one incarnation of another member knows.
 #[derive(Default)]
@@ -67,21 +65,6 @@ impl Courier {
             self.send(cx, &[seat], delivery, &[Word::Lore(facts)]);
         }
         self.flight(seat, queue).tries < STUCK
-    }
-
-    /// We give up a seat in a relative that we were only trying. Its members would take that for a hang-up.
-    /// True if that has been sent just now.
-    pub fn step_out(&mut self, mut cx: Scope) -> bool {
-        let Some(view) = self.key().map(|it| it.view.clone()) else { return false };
-        let own = view.seat(&self.me.0).filter(|it| it.kind.is_person());
-        let Some(own) = own.filter(|_| !self.has_stepped_out && cx.board.is_in(cx.origin)) else {
-            return false;
-        };
-        self.has_stepped_out = true;
-        let others = view.seats.iter().filter(|it| it.device != self.me.0).enumerate();
-        let to = others.filter(|(place, it)| *place < SENIORS || it.device == view.leader);
-        let word = Word::Lore(vec![Fact::stepped_out(view.call(), own)]);
-        self.send(&mut cx, &Vec::from_iter(to.map(|it| &**it.1)), Delivery::Reliable, &[word]) > 0
     }
 
     /// Gives the reply.

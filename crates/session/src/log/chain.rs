@@ -60,9 +60,12 @@ impl Auditor {
 
     /// A file whose first line is damaged passes for one of today's `version`. Its links tell better.
     pub fn follow(&mut self, version: u32, link: &[u8], verify: bool) -> Result<LinkFacts, Flaw> {
-        let facts = match link.first() {
-            Some(..ChainLink::FORMAT) => {
+        let facts = match link.split_first() {
+            Some((&format, _)) if u32::from(format) <= LAST_UNMARKED => {
                 self.follow_earlier(version.min(LAST_UNMARKED), link, verify)
+            }
+            Some((&format @ ..ChainLink::FORMAT, link)) => {
+                self.follow_earlier(format.into(), link, verify)
             }
             _ => self.follow_todays(link, verify),
         };
@@ -121,12 +124,20 @@ impl Auditor {
             let event = match fate {
                 frozen::Fate::Joined => Happening::Joined,
                 frozen::Fate::Returned => Happening::Returned,
-                frozen::Fate::Left => Happening::Left,
+                frozen::Fate::Left | frozen::Fate::SteppedOut => Happening::Left,
                 frozen::Fate::Dropped => Happening::Dropped,
-                frozen::Fate::Expelled | frozen::Fate::Upheld => Happening::Expelled,
+                frozen::Fate::Expelled(_) | frozen::Fate::Upheld => Happening::Expelled,
             };
-            let is_upheld = matches!(fate, frozen::Fate::Upheld);
-            Outcome { device, event, cause: None, is_upheld, elsewhere: false, yeses }
+            let cause = match fate {
+                frozen::Fate::Expelled(Some(frozen::Cause::Person)) => Some(Cause::Person),
+                frozen::Fate::Expelled(Some(frozen::Cause::Bar)) => Some(Cause::Bar),
+                frozen::Fate::Expelled(Some(frozen::Cause::Notice)) => Some(Cause::Notice),
+                _ => None,
+            };
+            let is_upheld =
+                matches!(fate, frozen::Fate::Upheld) || cause.is_some_and(|it| it != Cause::Person);
+            let elsewhere = matches!(fate, frozen::Fate::SteppedOut);
+            Outcome { device, event, cause, is_upheld, elsewhere, yeses }
         };
         let frozen::Finding { call, name, hash, seats, absent, barred, ancestors, voters, .. } =
             found;
@@ -142,7 +153,7 @@ impl Auditor {
             barred,
             ancestors,
             people: None,
-            parted_at: None,
+            parted_at: found.parted_at.filter(|_| format > LAST_UNMARKED).map(ViewNumber),
             voters,
             outcomes,
         })

@@ -224,6 +224,7 @@ impl Story {
             incarnation.0[0] = self.life(*peer, ms(change.at)) as u8;
             let kept = before.and_then(|before| before.seat(&device(peer)).cloned());
             let new = Seat {
+                stay: Default::default(),
                 device: device(peer),
                 incarnation,
                 key: recode(&(seat_secret(incarnation).device(), vec![0_u8; 48])),
@@ -235,6 +236,8 @@ impl Story {
         };
         let absentee = |peer| {
             Arc::new(Absentee {
+                is_person: true,
+                stay: Default::default(),
                 device: device(peer),
                 name: name.clone(),
                 since: number,
@@ -242,6 +245,8 @@ impl Story {
             })
         };
         Arc::new(View::unchecked(Content {
+            elsewhere: Vec::new(),
+            hang_ups: 0,
             charter: Charter {
                 call: CALL,
                 name: name.clone(),

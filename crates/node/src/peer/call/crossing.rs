@@ -112,6 +112,7 @@ impl Call {
         }
         // It must be in the first write: a restart may leave us only the new branch.
         trial.membership.take_over(&own.membership);
+        trial.membership.bring_stay(&own.membership);
         trial.membership.come_with(own.membership.fellows(now, &own.links));
         trial.lend(|it, net| {
             it.take_over_post(now, net, own.membership.post());
@@ -299,7 +300,6 @@ impl Crossing {
         }
         trial.lend(|it, net| it.renew_ticket(cx.now, net, &own.membership));
         trial.membership.note_disk_of(&own.membership);
-        trial.membership.note_leavers(&own.membership);
         let status = trial.membership.status(cx.now);
         let is_merge = matches!(self.cause, Cause::Merge(_));
         // Our own full disk may be what freezes it, and those whom we follow are there.

@@ -50,7 +50,7 @@ impl Call {
         let (kept, given_up) = if keeps_old { (old, new) } else { (new, old) };
         given_up.role = Role::Tried(None);
         kept.membership.inherit_addresses(&given_up.membership);
-        kept.membership.note_leavers(&given_up.membership);
+        kept.membership.take_book(cx.now, &given_up.membership, given_up.membership.is_off_hook());
         if given_up.membership.was_retired() || kept.membership.closes(&given_up.membership) {
             given_up.close(cx.actions);
         } else if given_up.membership.awaits_press() {

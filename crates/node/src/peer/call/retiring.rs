@@ -39,6 +39,7 @@ impl Call {
         let is_own = self.own().is_some_and(|own| own.id() == from);
         let [old, next] = self.pair(from, to).expect("the successor is entered first");
         next.membership.take_over(&old.membership);
+        next.membership.take_book(cx.now, &old.membership, true);
         next.lend(|it, net| it.take_over_gates(cx.now, net, &old.membership));
         next.membership.stay_uninvited(&old.membership);
         next.membership.keep_vote_of(&old.membership);
