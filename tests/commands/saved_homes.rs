@@ -47,6 +47,11 @@ const NOTES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/5-notes");
 /// In a later call with Cal, Xen invited Zed. Dee came, and had Xen expelled there too.
 const GUESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/7-guests");
 
+/// Of format 8. Nineteen were in the call Merged, of whom Fay and the recorder Rec died. Bob and three others
+/// regrouped, and expelled Fay. Eve joined them and died, and Dan hung up. After the merge, Fay was expelled there too.
+/// Then came a blackout, and M0 hung up.
+const MERGED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/8-merged");
+
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
@@ -178,7 +183,7 @@ fn open_whole(format: &str) {
     let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
     bobs.args(["--via", &address]);
     let mut bobs = Process::spawn(bobs);
-    if [FIFTH, SIXTH, SEVENTH, EIGHTH, TODAYS].contains(&format) {
+    if format == TODAYS {
         // These are copies of the homes that held the seats, so they cannot close the call.
         anns.until("refused", |event| event["reason"] == "cut_off");
         ann.ask(&["regroup", "Saved"]);
@@ -223,14 +228,11 @@ fn a_bar_and_a_backup_of_format_2_still_hold() {
 fn the_notes_bars_and_notices_of_format_5_still_hold() {
     let [ann, bob, cat] = ["Ann", "Bob", "Cat"].map(|name| saved_in(NOTES, name));
     assert_eq!(bob.ask(&["notice"])["notices"][0]["callsign"], "L1");
-    let (mut anns, address) = ann.up(&[]);
+    let (_anns, address) = ann.up(&[]);
     let _others = [&bob, &cat].map(|it| it.up(&["--via", &address]));
-    anns.until("refused", |event| event["reason"] == "cut_off");
-    ann.ask(&["regroup"]);
     for device in [&bob, &cat] {
         let call = || device.ask(&["status"])["calls"][0].clone();
-        eventually(|| (!call()["regroup_offer"].is_null()).then_some(()));
-        device.ask(&["regroup"]);
+        eventually(|| (call()["members"].as_array().map(Vec::len) == Some(3)).then_some(()));
         let counts =
             || ["texts", "alerts", "roll_calls"].map(|it| call()[it].as_array().map(Vec::len));
         eventually(|| (counts() == [3, 1, 1].map(Some)).then_some(()));
@@ -251,8 +253,7 @@ fn a_roll_call_of_format_5_keeps_its_missing() {
     drop(home);
     let (mut anns, address) = ann.up(&[]);
     let _bobs = bob.up(&["--via", &address]);
-    anns.until("refused", |event| event["reason"] == "cut_off");
-    ann.ask(&["regroup"]);
+    anns.until("view", |view| view["members"].as_array().unwrap().len() == 2);
     let status = ann.words(&["status"]);
     assert!(status.contains("1 of 2 have answered"), "{status}");
 }
@@ -383,6 +384,26 @@ fn an_expulsion_that_format_4_left_unfinished_holds() {
     pam.start(&["join", "MED", "--via", &address]).fails(15, "barred");
 }
 
+#[test]
+fn a_log_of_format_8_verifies_as_its_own_release_had_it() {
+    let (bob, audit) = (saved_in(MERGED, "Bob"), format!("{MERGED}/Bob.audit"));
+    assert_eq!(bob.words(&["log", "--verify", "--json"]), fs::read_to_string(audit).unwrap());
+}
+
+#[test]
+fn a_roll_call_after_format_8_misses_whom_a_merge_left_behind_and_no_recorder() {
+    let bob = saved_in(MERGED, "Bob");
+    let (mut bobs, _) = bob.up(&[]);
+    bobs.next("view");
+    bob.ask(&["roll-call"]);
+    let status = bob.ask(&["status"]);
+    let calls = status["calls"][0]["roll_calls"].as_array().unwrap();
+    let roll = calls.iter().find(|it| it["mine"] == true).unwrap().to_string();
+    let listed =
+        ["Eve", "Ann", "Rec", "Fay", "M0"].map(|name| roll.contains(&format!("\"{name}\"")));
+    assert_eq!(listed, [true, true, false, false, false], "{roll}");
+}
+
 /// Starts those homes of [`GUESTS`], and waits until they are one call.
 fn with_guests<const N: usize>(names: [&'static str; N]) -> [(Device, Process); N] {
     let mut first = None::<String>;
@@ -399,11 +420,6 @@ fn with_guests<const N: usize>(names: [&'static str; N]) -> [(Device, Process); 
         };
         (device, process)
     });
-    // Copies cannot close a call.
-    for (at, (device, process)) in all.iter_mut().enumerate() {
-        process.next(if at == 0 { "refused" } else { "regroup_offered" });
-        device.ask(&["regroup"]);
-    }
     for (_, process) in &mut all {
         process.until("view", |view| view["members"].as_array().unwrap().len() == N);
     }

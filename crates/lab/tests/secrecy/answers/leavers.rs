@@ -77,7 +77,54 @@ fn nor_once_the_signers_of_the_closing_have_lost_their_disks() {
         call.restart(peer, "empty").join(peer, &ticket).advance(3_000);
     }
     call.heal().becomes_call_of("0-5", 20_000).advance(4_000).restart("6", "intact");
-    muster_known::issue("A merge can misplace a hang-up", "is cut off", || {
-        assert!(call.advance(20_000).is_call_of("0-6"), "it is cut off");
-    });
+    assert!(call.advance(20_000).is_call_of("0-6"), "it is cut off");
+}
+
+/// Merges, cancels the tickets, and says whether peer 6 can come back on its old `ticket`.
+fn is_back_unasked(call: &mut Incident, ticket: &Ticket) -> bool {
+    call.heal().becomes_call_of("0-5", 20_000).advance(1_000);
+    call.command(0, Peer::cancel_tickets).unwrap();
+    !call.advance(200).join("6", ticket).advance(10_000).is_call_of("0-5")
+}
+
+#[test]
+fn a_hang_up_outlives_the_disks_of_all_who_saw_it() {
+    let mut call = call_of(7, 7);
+    let ticket = call.advance(1_000).invite(0);
+    call.split(&["0-2", "3-6"]).advance(6_000);
+    (0..3).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+    call.advance(2_000).command(6, Peer::leave).unwrap();
+    rank_last(call.advance(20_000), "3-5");
+    for (peer, host) in [("3", 4), ("4", 3), ("5", 3)] {
+        let fresh = call.invite(host);
+        call.restart(peer, "empty")
+            .join(peer, &fresh)
+            .becomes_call_of("3-5", 10_000)
+            .advance(3_000);
+    }
+    assert!(!is_back_unasked(&mut call, &ticket), "it is back");
+}
+
+#[test]
+fn a_hang_up_also_ends_the_stay_that_was_lost_with_a_disk() {
+    let mut call = call_of(7, 7);
+    let ticket = call.advance(1_000).invite(0);
+    call.split(&["0-3", "4-6"]).advance(6_000);
+    (4..7).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+    let fresh = call.advance(2_000).invite(4);
+    call.restart("6", "empty").join("6", &fresh).becomes_call_of("4-6", 5_000).advance(1_000);
+    call.command(6, Peer::leave).unwrap();
+    assert!(!is_back_unasked(call.advance(20_000), &ticket), "it is back");
+}
+
+/// No side has a majority, so the call still seats the leaver when it comes back to life.
+#[test]
+fn a_hang_up_holds_in_a_call_that_was_frozen_meanwhile() {
+    let mut call = call_of(7, 7);
+    let ticket = call.advance(1_000).invite(0);
+    call.split(&["0,1", "2,3", "4-6"]).advance(6_000);
+    (4..7).for_each(|peer| _ = call.advance(1_000).command(peer, Peer::regroup).unwrap());
+    call.advance(2_000).command(6, Peer::leave).unwrap();
+    call.advance(20_000).heal().advance(5_000);
+    assert!(!is_back_unasked(&mut call, &ticket), "it is back");
 }

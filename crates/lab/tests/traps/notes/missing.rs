@@ -90,10 +90,8 @@ fn the_chain_tells_a_scout_that_gave_up_from_a_hang_up() {
 fn a_scout_that_restarts_has_not_hung_up() {
     let mut call = with_a_scout_seated();
     call.split(&["0-3", "4"]).advance(500).restart("3", "intact").advance(20_000);
-    let left = have_left(&mut call, [3]);
-    muster_known::issue("The log can have a wrong row", "the scout has left", || {
-        assert_eq!(left, [false], "the scout has left")
-    });
+    assert_eq!(have_left(&mut call, [3]), [false], "the scout has left");
+    assert_eq!(missed(&mut call, 0, [3]), [true]);
 }
 
 #[test]
