@@ -1,6 +1,7 @@
 //! Gaps in audio on links that have room.
 
 found! {
+    late_envoy_after_a_split;
     stalls_mute_a_call;
     false_hold;
     false_hold_1;
