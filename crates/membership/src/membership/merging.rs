@@ -11,7 +11,7 @@ use std::time::Duration;
 use muster_base::{CallId, DeviceId, Time, ms, wire};
 use muster_consensus::{Act, Heading, MAX_BARRED, Voucher};
 use muster_keys::Holder;
-use muster_net::{Delivery, Net};
+use muster_net::{Delivery, Door, Net};
 
 use super::leaving::Intent;
 use crate::campaign::Campaign;
@@ -176,6 +176,14 @@ impl Membership {
     pub fn share_lead(&mut self, now: Time, net: &mut dyn Net, trial: &Self) {
         if let Some(way) = trial.invitation.ticket().map(Ticket::without_secret) {
             self.send_to_members(now, net, &Message::Merge(way, None));
+        }
+    }
+
+    /// Asks who is there at the door of `trial`, which was tried from the branch that this one has closed.
+    /// Another member's answer would start its download again, so the spare knock goes there too.
+    pub fn knock_after(&self, now: Time, net: &mut dyn Net, trial: &Self) {
+        if let Some(door) = trial.invitation.ticket().and_then(|it| it.addresses().next()) {
+            (0..2).for_each(|_| net.knock(now, self.family(), Door::Known(door), &Self::enquiry()));
         }
     }
 

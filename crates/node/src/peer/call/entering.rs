@@ -223,7 +223,12 @@ impl Call {
         }
         self.add(cx, heir);
         if is_shown {
+            let tried = self.trying(closed);
             self.retire(cx, closed, id);
+            // That ends the crossing, but its seat may be on the way. The successor judges that branch anew.
+            if let Some([heir, trial]) = tried.and_then(|tried| self.pair(id, tried)) {
+                heir.lend(|it, net| it.knock_after(cx.now, net, &trial.membership));
+            }
             return true;
         }
         let mut fellows = None;
