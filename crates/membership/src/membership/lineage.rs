@@ -107,7 +107,8 @@ impl Membership {
             self.wake_by(at);
         }
         if self.book.is_fetching(seat) && self.has_followers() {
-            let due = self.book.fetch_at(now).max(now + net.pace(now, Work::Idle));
+            let due =
+                self.book.fetch_at(now, self.round.began_at).max(now + net.pace(now, Work::Idle));
             let others = Vec::from_iter(self.others_in_touch().map(|it| it.voice));
             if now < due {
                 self.wake_by(due);

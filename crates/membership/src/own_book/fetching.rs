@@ -89,9 +89,9 @@ impl OwnBook {
         seat < HOLDERS && self.fetching.gap.is_some()
     }
 
-    /// When the next request is due.
-    pub fn fetch_at(&mut self, now: Time) -> Time {
-        *self.fetching.due.get_or_insert(now + PATIENCE)
+    /// When the next request is due, if the newest view came at `changed_at`. Others may be on their way to the air.
+    pub fn fetch_at(&mut self, now: Time, changed_at: Time) -> Time {
+        (changed_at + PATIENCE).max(*self.fetching.due.get_or_insert(now + PATIENCE))
     }
 
     /// That request, and which of the `others` it is for. They are in touch, and the most senior is first.
