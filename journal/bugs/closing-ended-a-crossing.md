@@ -24,6 +24,6 @@ To carry the crossing over to the successor was not tried: it would move a micro
 **Test.** That seed was seen to fail. It is no directed test: a change of timing could make it pass too.
 
 **What is left.** A successor that does not give way to the relative, or is slow to vote, still leaves the seat silent, and the checker counts that gap from the view that gave the seat.
-Before the fix, seed 15 also broke `time` (640 ms, at 6.6 s), which is **not traced**.
+Of seeds 1 to 60, seed 15 breaks `time` before and after (640 ms, at 6.6 s), which is **not traced**.
 
 **Cost.** Two knocks, only when a call closes during a crossing.

@@ -16,8 +16,12 @@ From then on the talker sent every bundle to the dead relay, and none to the lis
 | Runs that break `time` | 20 | 6 |
 | Those whose first gap is at the camp's remaining member | 13 | 0 |
 
-The scenario that found it broke `time` on only 1 of seeds 1 to 60, too few to show a rate.
+The scenario that found it shows **no gain** on seeds 1 to 60. It broke `time` on seed 22 before, and on 22 and 48 with this fix and [the next](closing-ended-a-crossing.md). Seed 22 is not traced.
 
-**What is left.** In the six (21, 105, 106, 174, 194 and 210), peer 5 misses 520 to 820 ms of a talker in the camp, on the other side of the split. They are the same before and after, and are **not traced**.
+**What is left.** In the six (21, 105, 106, 174, 194 and 210), peer 5 misses 520 to 820 ms of a talker in the camp who is on its own side of the split. They are the same before and after, and are **not traced**.
+
+Seed 48 is a sibling, and is **not mended**. With nobody of the camp behind a relay, the talker sends every bundle straight to the envoy that has gone, and none to the one whom it hears: 980 ms.
+[One more line](late-envoy-was-left-to-a-failed-one.patch) applies the fix there too. Seed 48 then holds, and the table's 6 become 5.
+It is left out because it also acts wherever a full backhaul makes all envoys late, and neither the other tests nor a comparison on radios were run with it.
 
 **Cost.** One more packet for each bundle while a camp has only failed envoys.
