@@ -2,7 +2,7 @@
 
 use muster_base::{CallId, Time};
 use muster_consensus::{MAX_ANCESTORS, Parting};
-use muster_net::{Fact, Net, Work};
+use muster_net::{Fact, Jam, Net, Work};
 
 use super::Membership;
 use crate::message::Message;
@@ -106,7 +106,10 @@ impl Membership {
         if let Some(at) = self.book.review(now, view, has_dropped_the_dead, &self.who.identity) {
             self.wake_by(at);
         }
-        if self.book.is_fetching(seat) && self.has_followers() {
+        if self.book.is_fetching(seat)
+            && self.has_followers()
+            && net.pressure(now).jam == Jam::Clear
+        {
             let due =
                 self.book.fetch_at(now, self.round.began_at).max(now + net.pace(now, Work::Idle));
             let others = Vec::from_iter(self.others_in_touch().map(|it| it.voice));
