@@ -270,6 +270,10 @@ impl Branch {
     /// Hands what has arrived to its layer. Nobody takes any initiative, or judges a silence.
     pub fn take_in(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {
         self.media.set_off_hook(self.membership.is_off_hook());
+        // Only a branch that the person has left has members who hear them elsewhere.
+        if !matches!(self.role, Role::Left { .. }) {
+            self.media.exclude(&[]);
+        }
         self.awaits_bars &= matches!(self.role, Role::Tried(_));
         self.media.set_listening(self.listening && !self.awaits_bars);
         self.media.set_quorate(now, self.membership.is_quorate());

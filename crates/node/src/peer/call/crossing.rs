@@ -237,7 +237,6 @@ impl Call {
 
     fn arrive(&mut self, cx: &mut Context, from: CallId, to: CallId) {
         let [own, trial] = self.pair(from, to).expect("both are held");
-        trial.media.exclude(&[]);
         trial.membership.follow_heading(None, Lead::Headed);
         trial.membership.answer_again(cx.now, &own.membership);
         self.retire(cx, from, to);
