@@ -47,6 +47,13 @@ impl Membership {
         net.way(now, &leader).abroad.then_some(leader)
     }
 
+    /// Whether `peer` is at our site, and the views of a large call come to both of us across a backhaul.
+    pub(super) fn shares_a_long_way(&self, now: Time, net: &dyn Net, peer: &Incarnation) -> bool {
+        self.presence.is_large()
+            && net.way(now, peer).near
+            && self.leader_abroad(now, net).is_some()
+    }
+
     /// Sends each of `to` a short message, on which all will act at once. A camp's copies and their acks
     /// would stand in the way of that, so it gets two multicasts.
     pub(super) fn tell_camp(
