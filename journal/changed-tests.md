@@ -1199,3 +1199,9 @@ Nobody else has judged these.
 
 **Taken back since:** the changes of checker and tests that came with [a text's seats](who-had-a-seat.md#why-it-was-taken-back). Those files are as they were before, the one looser rule included, and the old mark is back with its bug.
 **Not judged by anybody else:** that, and the homes of format 9, which were written again.
+
+## Stays, and texts by stays
+
+- The calls of homes 5 to 8 go on as successors, as those of homes 1 to 4 do. Four tests in `saved_homes.rs` waited to be told `cut_off`, and regrouped by hand. They now demand that the same members come together with no act, and then all that they did before.
+- Two marks of expected failure are gone, and their assertions stay: `nor_once_the_signers_of_the_closing_have_lost_their_disks` and `a_scout_that_restarts_has_not_hung_up`. The pin of the wire also reads `crates/book`.
+- The tests of [who gets a text from a dead spot](#who-gets-a-text-from-a-dead-spot) are back. The checker's one loose rule is replaced by [the strict form](who-had-a-seat.md#the-checker).

@@ -25,7 +25,7 @@ On 235 fresh seeds with notes and up to 14 peers, from 30,000,000,070,000, five 
 ## The way back
 
 A tester (a model) then found that nothing came back: the far end acknowledged, and the sender read "Nobody has acknowledged it". The texts also stayed owed, and would in the end have had their sender refused.
-**What follows was [taken back](who-had-a-seat.md#why-it-was-taken-back).** Receipts and answers now go back along the tree by which the note came, for two small packets a hop. The first try used the giver only while the author was out of touch, and failed: a member can seem in touch, by others' word, and get no message.
+Receipts and answers now go back along the tree by which the note came, for two small packets a hop. The first try used the giver only while the author was out of touch, and failed: a member can seem in touch, by others' word, and get no message.
 A tally could not serve: a reader also leaves its list by being struck, and a count needs a receipt.
 
 If a chain forms after the note has arrived, or a giver goes, the answer waits until the author is in reach. Telling everybody in touch would cost 3,600 packets for each answer in a split call of 60.

@@ -1,6 +1,6 @@
 # What a tester found in 0.8.0
 
-The last build that was tried had [a new rule for dead-spot texts, and receipts along a chain](who-had-a-seat.md#why-it-was-taken-back). Both were then taken back, so the finds that they mended are open again.
+The last build that was tried had [a new rule for dead-spot texts, and receipts along a chain](who-had-a-seat.md#why-it-was-taken-back). Both were taken back for a while, and the rule now goes by stays.
 
 The tester was a model that had written none of the code. It used real processes, each in a network namespace, through the commands, their JSON, the page in Chromium and the terminal.
 The machine was overloaded, so it judged answers and not times. It tried builds from along the way, some of them a developer's own. The control was 0.7.0.

@@ -1,7 +1,5 @@
 # Who had a seat when a text was written
 
-**This design was built and tested, and then taken back.** [The last section](#why-it-was-taken-back) says why. Receipts along a chain, which [came with it](notes-along-a-chain.md), went with it.
-
 ## The problem
 
 A text names the readers of its author's newest view. From a dead spot that view is old: some readers have hung up, and some members are new.
@@ -15,8 +13,8 @@ With real processes a leaver read it after 128 views, which a busy call makes in
 
 | Proof | Why it holds | Who can use it |
 | --- | --- | --- |
-| The reader knows that it has not hung up since the seat that the author's view gave it | Its process has seen that seat, or its disk still held it at the start. A hang-up ends both | The reader. Each copy bears the seats, at a bit for each that is unchanged |
-| A majority of a view has answered the text, and the reader has that seat there | They had no later view after the writing. So the reader keeps its claim if it then hangs up | The author, who tells the holders |
+| The reader is still in the [stay](stays.md) that the author's view listed | A hang-up ends a stay, and so does the loss of a disk | Any holder. Each copy bears the stays, at a bit for each that is unchanged |
+| A majority of a view has answered the text, and the reader has that stay there | They had no later view after the writing. So the reader keeps its claim if it then hangs up | The author, who tells the holders |
 | The member has held its seat for longer than the text is old | See below | Only the process that wrote it, in the same branch |
 
 In a healthy call the second holds after one round trip, and nothing more is sent.
@@ -32,7 +30,7 @@ Only the first was built.
 
 | Option | Why |
 | --- | --- |
-| Each seat names a lasting stay, and the giver compares it. It is on the branch `side/notes-stays` | It is better: no copy reaches a leaver's device, and a restart costs a reader nothing. But it needs stays in the view, which were not ready. Take it up with them |
+| The reader vouches that it has not hung up since its seat, or declines. [Built](who-had-a-seat.patch), before views had stays | A copy reached the leaver's device, which only declined to show it. And a restart in a later seat cost a reader the text |
 | No time at all: every newcomer is only offered the text | The simplest. But somebody who has sat in the call for an hour would miss a text from a sender who had been out of range for longer |
 | The first proof alone | Whoever is out of reach for a moment and then hangs up would lose a text from a healthy call, which was promised and can be known |
 | One receipt in place of a majority, as 0.7.0 had | A companion in the same dead spot gives it |
@@ -41,10 +39,12 @@ Only the first was built.
 
 ## What it costs
 
-- Somebody who hung up just *after* a text from a dead spot, a newcomer who has since dropped out or restarted, and a reader who has lost its disk or restarted in a later seat used to get it mostly. Now the sender must tap.
+- Somebody who hung up just *after* a text from a dead spot, a newcomer who has since dropped out or restarted, and a reader who has lost its disk used to get it mostly. Now the sender must tap.
 - A sender who has been away counts every newcomer as lacking it, even one who came later: that one may have had an earlier seat.
 - A text that 0.7.0 had saved, and that no receipt had confirmed, names no seats. After the upgrade it is only offered. So is one that is salvaged from a damaged file.
-- A reader can still be wrong about itself: if it comes back on a disk from before its hang-up, or never learnt that its hang-up was recorded and asks again with that record. That is a known issue. It has been shown only with a regroup: in a call that knew of the hang-up, the leaver did not take the text.
+- Somebody who asks a second branch for a seat before the first has told them of theirs begins another stay, and is only offered a text from the first.
+- An old disk can bring an ended stay back, in a regroup whose members know nothing of the hang-up. That is a known issue. The branch that recorded the hang-up gives such a device a new stay.
+  Nothing tells that disk from an intact one. So the only rule that closes it trusts no stay across a restart and a move, and then every blackout would leave its unanswered texts to be sent again by hand.
 
 ## Texts of the expelled
 
@@ -57,9 +57,14 @@ These runs were of the design with stays. The first raised five alarms in 310 se
 In 30,000,000,070,135 and 242 it took a majority of a closing's successor for one of the closed view. The readers who were struck there had lost a disk, or hung up.
 In 30,000,000,070,400, of the next run, an author woke and sealed a text under its old view, for a seat whose process had long forgotten the call. Voice does the same, so the rule now covers only what is shown.
 
+## The checker
+
+The first version excused a reader from the end of its stay on. A judge (a model) found that too loose: the search could not see a text that was lost with no word.
+The record now has whom each count names. A reader is excused only while the count names it, only if its stay has ended, and not once the text is sent again. Two older forgeries take their first victim again, and three new ones try those three conditions.
+
 ## Why it was taken back
 
-With it, `left_call_gains_a_companion` fails on two of its nine seeds: gaps of up to 1,760 ms behind a full backhaul on seed 6, and a wait of 10,061 ms on seed 7.
+This is of the first version, in which the reader vouched for itself. With it, `left_call_gains_a_companion` fails on two of its nine seeds: gaps of up to 1,760 ms behind a full backhaul on seed 6, and a wait of 10,061 ms on seed 7.
 That scenario sends texts, so any change to their bytes deals it anew. It failed for [stays](stays.md) too.
 
 | Seeds 1 to 40 | 0.7.0 | With this design |
@@ -77,5 +82,4 @@ So the test passes on about three rolls in ten, whatever the change. The second 
 
 **The wrong guess** was that a change to texts could not disturb the tests of voice, so the whole lab was not run before it landed.
 
-**What to do first.** Mend that scenario's kind: it now holds back two fixes of wrong answers. Then apply [the patch](who-had-a-seat.patch), which has the code, tests, checker and manual,
-or cherry-pick `fb8f8da8`, `e03704f0`, `82156e7d` and `746c8528`. Write the homes of format 9 again after it.
+It came back together with [stays](stays.md#the-three-red-tests).

@@ -14,7 +14,7 @@ These files have the causes and the failed tries for each of the README's [known
 | Calls stay stuck or apart | [outside-for-over-ten-seconds](outside-for-over-ten-seconds.md), [shift-hangs-up-in-order](shift-hangs-up-in-order.md), [queue-that-has-gone](queue-that-has-gone.md), [stuck-without-a-full-link](stuck-without-a-full-link.md) |
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
 | A radio can fill itself | [faults-that-keep-a-radio-full](faults-that-keep-a-radio-full.md), [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [multicast-stops-after-a-stall](multicast-stops-after-a-stall.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |
-| A text from a dead spot can go to an old list | [text-misplaced-without-memory](text-misplaced-without-memory.md) |
+| A leaver's old record can take a text | [who-had-a-seat](../who-had-a-seat.md#what-it-costs) |
 | An alert can miss a channel's old call | [alert-misses-an-old-call](alert-misses-an-old-call.md) |
 | Old disks forget a bar | [bar-lost-with-old-disks](bar-lost-with-old-disks.md) |
 | Altered code can use a revoked device's ticket | [revoked-device-invites-a-listener](revoked-device-invites-a-listener.md) |

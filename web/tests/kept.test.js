@@ -64,7 +64,7 @@ test("a returner is alerted though the sender is lost, and a text's sender sees 
   cy.child?.kill("SIGSTOP");
   for (const peer of [ana, dee]) await seats(peer, 4);
   ana.ask("text", "first");
-  await sees(writer, "3 of 4. Dropped out: Cy.");
+  await sees(writer, "3 of 4. Out of touch then: Cy.");
   dee.ask("alert");
   await button(writer, "Acknowledge").tap();
   await dee.stop("SIGKILL");

@@ -1,12 +1,13 @@
 //! The notes that a device holds, of all its calls, and who has yet to get each.
 
-mod absence;
 mod cancels;
+mod errands;
 mod lore;
 mod order;
 mod roll;
 mod room;
 mod saving;
+mod stays;
 mod twins;
 mod writing;
 
@@ -18,8 +19,9 @@ use muster_base::{CallId, DeviceId, Digest, Name, Origin, Time};
 use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
-use self::absence::Absence;
 pub use self::cancels::{Cancel, Ending};
+pub(crate) use self::errands::Errand;
+use self::errands::Errands;
 pub(crate) use self::lore::Fact;
 use self::lore::Lore;
 pub(crate) use self::order::Moment;
@@ -29,6 +31,8 @@ pub(crate) use self::roll::{listed, tenure};
 use self::room::MAX_HELD;
 pub use self::saving::Page;
 use self::saving::Saving;
+use self::stays::Inquiry;
+pub(crate) use self::stays::{Doubts, Stays};
 use self::writing::Allowance;
 pub use self::writing::{NoteError, Writer};
 use crate::note::{Body, Devices, Note, NoteId, Position};
@@ -52,8 +56,8 @@ pub struct Board {
     /// How often the notes of each call have changed.
     revisions: BTreeMap<Origin, u64>,
     companies: BTreeMap<Origin, Company>,
-    absences: BTreeMap<Origin, Absence>,
     lore: Lore,
+    lore_revision: u64,
     /// What each call was last known as. Its notes may outlive it.
     titles: BTreeMap<Origin, (CallId, String)>,
     allowance: Allowance,
@@ -88,8 +92,10 @@ pub struct Held {
     pub(crate) vouched_in: Option<(CallId, ViewNumber)>,
     /// The last seat in which we have held it while its author was surely in good standing.
     pub(crate) trusted_in: Option<(CallId, ViewNumber)>,
-    /// A reader has had no newer view either.
-    pub(crate) was_taken_in_its_view: bool,
+    pub(crate) inquiry: Inquiry,
+    /// The first who has given it to us in this run, other than its author.
+    pub(crate) giver: Option<DeviceId>,
+    pub(crate) errands: Errands,
     /// How old its giver said that it was. A restart loses that.
     pub(crate) age_at_coming: Option<Duration>,
 }
@@ -115,6 +121,8 @@ pub(crate) struct Marks {
     /// Of an alert: where its author has last been seen since, and the date of that.
     #[serde(skip)]
     pub last_seen: Option<(Position, i64)>,
+    #[serde(skip)]
+    pub doubts: Doubts,
 }
 
 /// Marks that are saved apart, since homes of format 5 lack them.
@@ -123,8 +131,8 @@ pub(crate) struct MoreMarks {
     /// A text that has yet to be announced.
     pub untold: bool,
     pub roll: Roll,
-    /// Those to whom nobody may pass it: a text's readers who had hung up when it was written, unknown
-    /// to its author, and the members whom an alert's author shuts out.
+    /// Those to whom nobody may pass it: a text's readers who may have hung up before it was
+    /// written, and the members whom an alert's author shuts out.
     pub struck: Devices,
     /// It is older than its author's bar, whatever becomes of our seat.
     pub predates_bar: bool,
@@ -135,7 +143,7 @@ pub(crate) struct MoreMarks {
 pub(crate) struct Memory {
     /// Our person has answered it, and its author is not known to have that.
     pub owes_answer: bool,
-    /// Of a text: the view that named its readers, until that is known not to have been out of date.
+    /// Only of a text that release 0.7 has saved: the view that named its readers, which may have been old.
     pub written_in: Option<(CallId, ViewNumber)>,
     pub moment: Option<(CallId, Moment)>,
     /// Those who have shown a text that they could not save, and whether their people have read it.
@@ -161,6 +169,8 @@ pub enum News {
     Counted(NoteId, usize, usize),
     /// These are now on our own roll call.
     Listed(NoteId, Vec<DeviceId>),
+    /// Only for the lab: the next count of our own text names these, to whom it is not on its way.
+    Offered(NoteId, Vec<DeviceId>),
     /// Only for the lab: it was sealed under this view, so that these could open it.
     Sealed(NoteId, ViewNumber, Digest, Vec<DeviceId>),
 }
@@ -169,7 +179,7 @@ impl Board {
     /// The empty board of this device.
     pub fn new(me: DeviceId) -> Self {
         let (held, places, gone, revisions, allowance, written, saving, news) = Default::default();
-        let (companies, absences, lore, titles) = Default::default();
+        let (companies, lore, titles) = Default::default();
         Self {
             me,
             held,
@@ -178,8 +188,8 @@ impl Board {
             given_back: Vec::new(),
             revisions,
             companies,
-            absences,
             lore,
+            lore_revision: 0,
             titles,
             allowance,
             kept_since: None,
@@ -367,6 +377,7 @@ impl Board {
         let is_ours = self.get(id).is_some_and(|held| held.note.author == self.me);
         let is_news = self.mark(now, id, |marks| {
             marks.memory.shown.remove(&device);
+            marks.doubts.stays.remove(&device);
             if marks.owed.remove(&device) && is_ours {
                 marks.got.insert(device);
             }
@@ -403,9 +414,12 @@ impl Board {
     }
 
     pub(crate) fn tell_count(&mut self, id: NoteId) {
-        if let Some((origin, (got, of))) = self.get(id).map(|it| (it.note.origin, it.count())) {
-            self.tell(origin, News::Counted(id, got, of));
+        let Some(held) = self.get(id) else { return };
+        let (origin, (got, of)) = (held.note.origin, held.count());
+        if held.note.body.length() > 0 && !held.roll().is_empty() {
+            self.tell(origin, News::Offered(id, held.absent().map(|it| *it.0).collect()));
         }
+        self.tell(origin, News::Counted(id, got, of));
     }
 
     /// Whether one of its kind stands in its call, by its author.
@@ -487,7 +501,9 @@ impl Held {
             is_tallied: false,
             vouched_in: None,
             trusted_in: None,
-            was_taken_in_its_view: false,
+            inquiry: Inquiry::default(),
+            giver: None,
+            errands: Errands::new(),
             age_at_coming: None,
         }
     }
@@ -495,6 +511,19 @@ impl Held {
     /// How long ago it was written, less its time on the network.
     pub fn age(&self, now: Time) -> Option<Duration> {
         Some((now - self.came_at).saturating_add(self.age_at_coming?))
+    }
+
+    /// The same to the instant, of a text that this process has written.
+    pub(crate) fn own_age(&self, now: Time) -> Option<Duration> {
+        self.inquiry.written_in.map(|_| now - self.came_at)
+    }
+
+    /// Whether anything is still to be found out about the readers of a text.
+    pub(crate) fn has_doubts(&self) -> bool {
+        let Doubts { stays, is_open } = &self.marks.doubts;
+        *is_open
+            || !self.inquiry.asked.is_empty()
+            || stays.keys().any(|it| self.owed().contains(it))
     }
 
     /// When it came, or was read from the disk.

@@ -6,9 +6,11 @@
 //! to get a receipt tells the rest. So a note that anybody has reaches everybody, along any chain, and a
 //! fault costs a member a few copies and receipts.
 
-mod dating;
+mod errands;
 mod giving;
 mod lore;
+mod moments;
+mod newcomers;
 mod pace;
 mod ring;
 mod taking;
@@ -26,7 +28,7 @@ use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 use self::giving::{Flight, Queue};
 use self::lore::Knowledge;
 use self::pace::Pace;
-use crate::board::listed;
+use crate::board::{Errand, listed};
 use crate::envelope::{Audience, TAG, ViewKey, Word};
 use crate::note::Devices;
 use crate::{Board, Held, Note, NoteId};
@@ -38,8 +40,6 @@ const MAX_WAITING: usize = 256 * 1024;
 const MAX_ENVELOPE: usize = 32 * 1024;
 /// A text that has waited for more views goes to each reader apart.
 const MAX_AUDIENCES: usize = 128;
-/// A text that has waited for more views cannot be dated.
-const MAX_DATED: usize = 8_192;
 /// For how long a link may go on repeating an envelope, and how often we look whether it still should.
 const REPEATING: [Duration; 2] = [ms(120_000), ms(20)];
 
@@ -55,8 +55,8 @@ pub struct Courier {
     keys: Vec<(ViewKey, Option<Time>)>,
     /// Those of the last views whose keys we have had, oldest first.
     audiences: VecDeque<Audience>,
-    /// When we got each key, oldest first.
-    keyed_at: VecDeque<(Time, ViewNumber)>,
+    /// The view that gave our seat, and when we first had a key in it.
+    seated: Option<(ViewNumber, Time)>,
     sealed: u64,
     inbox: VecDeque<Arrival>,
     contacts: BTreeMap<DeviceId, Contact>,
@@ -73,8 +73,8 @@ pub struct Courier {
     waived: Lately,
     /// Notes that came while their author was shut out, from the author itself.
     refused: Lately,
-    /// How often we have asked who had a seat when we wrote, and when we next do.
-    dating: (u32, Time),
+    /// Those who may yet be found to be readers of our texts. No later one must overtake those.
+    asked: Devices,
     pace: Pace,
     /// The board's, when we last worked.
     revision: u64,
@@ -179,7 +179,7 @@ impl Courier {
             newest,
             keys,
             audiences: VecDeque::new(),
-            keyed_at: VecDeque::new(),
+            seated: None,
             sealed,
             inbox,
             contacts,
@@ -190,7 +190,7 @@ impl Courier {
             position,
             waived: Lately::default(),
             refused: Lately::default(),
-            dating: Default::default(),
+            asked: Devices::new(),
             pace,
             revision,
             stirred,
@@ -214,8 +214,8 @@ impl Courier {
             let key = ViewKey { view: view.clone(), secret: secret.clone(), seat };
             self.audiences.drain(..(self.audiences.len() + 1).saturating_sub(MAX_AUDIENCES));
             self.audiences.push_back(Audience::of(now, &key));
-            self.keyed_at.drain(..(self.keyed_at.len() + 1).saturating_sub(MAX_DATED));
-            self.keyed_at.push_back((now, view.number));
+            let since = view.seats[usize::from(seat)].since;
+            self.seated = self.seated.filter(|it| it.0 == since).or(Some((since, now)));
             self.keys.push((key, until));
             self.stirred = true;
         }
@@ -307,7 +307,10 @@ impl Courier {
         }
         let is_open = |it: &&Held| {
             it.stands()
+                || it.has_doubts() && it.note.author == self.me.0
                 || it.owed().iter().any(|it| self.listed.contains(it))
+                || it.vouched_in.is_some() && !it.marks.more.predates_bar
+                || it.errands(self.me.0).any(|it| it.1 != Errand::Done)
                 || wanted.contains(&it.note.id())
         };
         cx.board.notes(cx.origin).filter(is_open).map(|it| it.note.id()).collect()

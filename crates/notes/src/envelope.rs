@@ -12,7 +12,7 @@ use muster_keys::EpochSecret;
 use serde::{Deserialize, Serialize};
 
 use crate::Board;
-use crate::board::{Fact, Moment};
+use crate::board::{Fact, Moment, Stays};
 use crate::note::{Content, Devices, NoteId};
 
 /// The first byte of every envelope. No message of membership's begins with it.
@@ -40,21 +40,28 @@ pub(crate) enum Word {
     Tally(NoteId, Tally),
     /// The sender would give this note. The reply is that one has it, or wants it.
     Offers(NoteId),
-    /// This text was written in that view, between these two times ago. Who had a seat then?
-    Dates(NoteId, ViewNumber, [Duration; 2]),
-    /// The reply, with those who had hung up, and those of whom it cannot be said. It holds if the text is
-    /// not yet older than `age`.
-    Dated { id: NoteId, age: Duration, seated: Packed, left: Packed, doubtful: Packed },
-    /// As [`Self::Dates`], from somebody who has lost the text's age. The reply names nobody as seated.
-    Recalls(NoteId, ViewNumber, Moment),
+    /// From a text's author, with its age: how long has the receiver had its seat?
+    HowLong(NoteId, Duration),
+    /// The reply, which repeats that age. The sender may have the text already.
+    Seated { id: NoteId, age: Duration, time: Duration, has_it: bool },
     /// The sender has shown this text, which it cannot save, and its person has read it or not.
     Shown(NoteId, bool),
+    /// For the notes' authors, who may be out of these readers' reach.
+    Brings(Vec<Receipt>),
+    /// The reply.
+    Brought(Vec<Receipt>),
     /// Some of the call's lore.
     Lore(Vec<Fact>),
     /// The reply: the prints of those facts, and the sum of all that the sender has.
     Learnt(Vec<NoteId>, u64),
-    /// The sender had hung up when this text was written.
-    Declines(NoteId),
+}
+
+/// This device has saved that note, and its person has answered it or not.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub id: NoteId,
+    pub device: DeviceId,
+    pub answered: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +70,8 @@ pub(crate) struct Tally {
     pub lacking: Packed,
     /// Of a standing alert: the very incarnations that hold it. It is for others than its readers too.
     pub holders: Seats,
+    /// Of a text: all its readers but these are known to have been in the call when it was written.
+    pub doubted: Packed,
 }
 
 /// What the giver of a note says of it.
@@ -72,8 +81,8 @@ pub(crate) struct Gloss {
     pub predates_bar: bool,
     /// See [`crate::board::MoreMarks`].
     pub struck: Devices,
-    /// The view of this call that named a text's readers, if that may have been out of date.
-    pub written: Option<ViewNumber>,
+    /// See [`crate::board::Doubts`].
+    pub stays: PackedStays,
     pub age: Option<Duration>,
     pub moment: When,
     /// See [`crate::board::Memory`].
@@ -93,6 +102,10 @@ pub(crate) enum When {
 /// A set of devices. Those that the envelope's view seats take a bit each.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Packed(Seats, Vec<DeviceId>);
+
+/// Devices, each with a stay. Those that the envelope's view seats in that stay take a bit each.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PackedStays(Seats, Stays);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope<'a> {
@@ -145,7 +158,7 @@ impl Word {
             stands: it.stands(),
             predates_bar: it.predates_bar(view, me),
             struck: it.marks.more.struck.clone(),
-            written: in_call(view, it.marks.memory.written_in),
+            stays: PackedStays::new(view, &it.marks.doubts.stays),
             age: it.age(now),
             moment: When::new(view, it.moment()),
             shown: it.marks.memory.shown.clone(),
@@ -157,11 +170,6 @@ impl Word {
             gloss.unwrap_or_default(),
         )
     }
-}
-
-/// What belongs to a call, if that is the one of `view`.
-pub(crate) fn in_call<T>(view: &View, it: Option<(CallId, T)>) -> Option<T> {
-    it.filter(|(call, _)| *call == view.call()).map(|(_, it)| it)
 }
 
 impl When {
@@ -190,6 +198,18 @@ impl Packed {
 
     pub fn unpack(&self, view: &View) -> Devices {
         self.0.of(view).map(|(_, seat)| seat.device).chain(self.1.iter().copied()).collect()
+    }
+}
+
+impl PackedStays {
+    fn new(view: &View, stays: &Stays) -> Self {
+        let seats = Seats::matching(view, |it| stays.get(&it.device) == Some(&Some(it.stay)));
+        let is_other = |it: &DeviceId| view.index(it).is_none_or(|seat| !seats.contains(seat));
+        Self(seats, stays.iter().filter(|it| is_other(it.0)).map(|it| (*it.0, *it.1)).collect())
+    }
+
+    pub fn unpack(&self, view: &View) -> Stays {
+        self.0.of(view).map(|(_, it)| (it.device, Some(it.stay))).chain(self.1.clone()).collect()
     }
 }
 

@@ -120,7 +120,7 @@ fn no_count_is_whole_without_the_dropped_and_the_screens_offer_them_the_text() {
     drop(cy);
     ann.view_of(&["Ann", "Bob"]);
     let said = devices[0].words(&["text", "bridge closed"]);
-    assert!(said.contains(" of 2. Dropped out: Cy."), "{said}");
+    assert!(said.contains(" of 2. Out of touch then: Cy."), "{said}");
     let mut cy = devices[2].start(&["join"]);
     let offer = || card(&devices[0], "Not everybody has your text")["choices"][0]["verb"].clone();
     eventually(|| (offer() == "Send it now").then_some(()));

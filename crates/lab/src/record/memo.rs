@@ -40,6 +40,8 @@ pub(crate) enum Memo {
     Listed(Vec<DeviceId>),
     /// These stood at the peer once a branch of the call had ended. It has no id.
     Outlasted(Vec<NoteId>),
+    /// From now on the peer's count of its text names these, to whom that is not on its way.
+    Offered(Vec<DeviceId>),
 }
 
 /// What a note says, and who says so.
@@ -61,6 +63,7 @@ impl Memo {
             // It is among the restored.
             NoteNews::Recalled(_) => return None,
             NoteNews::Listed(id, names) => (*id, Self::Listed(names.clone())),
+            NoteNews::Offered(id, names) => (*id, Self::Offered(names.clone())),
             NoteNews::Came(note) => (note.id(), Self::Came(Wording::of(&note.author, &note.body))),
             NoteNews::Answered(note, by, _) => (note.id(), Self::Answered(*by)),
             NoteNews::Over(note) => (note.id(), Self::Over),

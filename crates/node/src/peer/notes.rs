@@ -6,7 +6,7 @@ use muster_base::{CallId, DeviceId, Incarnation, Origin, Time};
 use muster_membership::{KeyEvent, Write};
 use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
 
-use super::branch::{Line, Role};
+use super::branch::Line;
 use super::{Action, Branch, Peer};
 
 impl Peer {
@@ -99,7 +99,7 @@ impl Peer {
         let (origin, (readers, withheld)) = (call.origin(), Default::default());
         write(
             &mut self.board,
-            Writer { identity, name, incarnation, origin, readers, withheld, stamp },
+            Writer { identity, name, incarnation, origin, view: None, readers, withheld, stamp },
         )
     }
 
@@ -111,7 +111,6 @@ impl Peer {
     /// Lets each courier work. True if one did, so that its links may have something to send.
     pub(super) fn carry_notes(&mut self, now: Time) -> bool {
         let mut has_worked = false;
-        self.calls.branches().for_each(|call| call.show_hook(now, &mut self.board));
         for call in self.calls.branches_mut().filter(|call| !call.is_over()) {
             let (origin, gives) = (call.id().origin(), call.is_shown());
             if gives {
@@ -168,22 +167,21 @@ impl Peer {
         let withheld = others.filter(|it| line.may_yet_reach(it)).collect();
         let (identity, name, incarnation) =
             (&self.who.identity, &self.who.name, links.incarnation());
-        let writer =
-            Writer { identity, name, incarnation, origin: call.origin(), readers, withheld, stamp };
+        let writer = Writer {
+            identity,
+            name,
+            incarnation,
+            origin: call.origin(),
+            view: view.map(|it| &**it),
+            readers,
+            withheld,
+            stamp,
+        };
         write(&mut self.board, writer)
     }
 }
 
 impl Branch {
-    fn show_hook(&self, now: Time, board: &mut Board) {
-        match self.membership.view() {
-            _ if !matches!(self.role, Role::Own) => {}
-            Some(view) if !self.membership.wants_in() => board.note_out(now, view),
-            _ if self.is_over() => {}
-            _ => board.note_in(now, self.id().origin()),
-        }
-    }
-
     fn show_view(&self, now: Time, board: &mut Board, me: DeviceId) {
         match self.membership.view() {
             _ if !self.membership.is_off_hook() => board.part(self.id()),

@@ -156,7 +156,7 @@ mod tests {
     fn writer<'a>(identity: &'a Identity, name: &'a Name) -> Writer<'a> {
         let (incarnation, origin) = (Incarnation([4; 32]), CallId([3; 16]).origin());
         let (readers, withheld) = Default::default();
-        Writer { identity, name, incarnation, origin, readers, withheld, stamp: 7 }
+        Writer { identity, name, incarnation, origin, view: None, readers, withheld, stamp: 7 }
     }
 
     #[test]

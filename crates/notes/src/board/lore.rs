@@ -116,6 +116,11 @@ impl Board {
         self.lore.0.get(&origin).into_iter().flat_map(BTreeMap::values)
     }
 
+    /// How many facts have been learnt in this run.
+    pub(crate) fn lore_revision(&self) -> u64 {
+        self.lore_revision
+    }
+
     /// Its author's word that a note which we hold has been ended.
     pub(crate) fn cancel_of(&self, id: NoteId) -> Option<Fact> {
         self.lore.about(id).next().map(|(_, fact)| fact.clone())
@@ -221,6 +226,7 @@ impl Board {
         }
         if self.lore.insert(origin, fact.clone()) {
             *self.revisions.entry(origin).or_default() += 1;
+            self.lore_revision += 1;
             self.saving.note_fact(origin, fact);
         }
     }

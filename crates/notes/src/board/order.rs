@@ -91,8 +91,16 @@ mod tests {
         let [mut author, mut old, mut new] = [identity.device(), reader, reader].map(Board::new);
         let texts = [[].into(), [reader].into()].map(|readers| {
             let (incarnation, withheld) = (Incarnation([4; 32]), [].into());
-            let writer =
-                Writer { identity, name, incarnation, origin, readers, withheld, stamp: 0 };
+            let writer = Writer {
+                identity,
+                name,
+                incarnation,
+                origin,
+                view: None,
+                readers,
+                withheld,
+                stamp: 0,
+            };
             author.write(now, writer, Body::Text("road".into())).unwrap()
         });
         texts.iter().rev().for_each(|text| old.add(now, text.clone(), false));

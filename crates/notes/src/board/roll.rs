@@ -139,11 +139,27 @@ impl Board {
         self.companies.retain(|_, it| it.view.call() != call);
     }
 
+    /// The people of that call who have dropped out.
+    pub(crate) fn dropped_people(&self, origin: Origin) -> impl Iterator<Item = DeviceId> {
+        self.companies.get(&origin).into_iter().flat_map(Company::dropped).map(|it| it.0)
+    }
+
     /// No count of our text is whole without these members, though it is not on its way to them.
     pub(crate) fn count_in(&mut self, now: Time, id: NoteId, view: &View, members: &Devices) {
-        let name = |it| view.seat(it).map(|it| &it.name).or(view.absentee(it).map(|it| &it.name));
-        let lines = members.iter().filter_map(|it| Some((*it, RollLine::new(name(it)?))));
-        self.mark(now, id, |marks| marks.more.roll.extend(lines));
+        let is_new =
+            |it: &&DeviceId| self.get(id).is_some_and(|held| !held.roll().contains_key(it));
+        let line = |device: &DeviceId| {
+            let (seat, gone) = (view.seat(device), view.absentee(device));
+            let name = seat.map(|it| &it.name).or(gone.map(|it| &it.name));
+            let elsewhere = || view.elsewhere.iter().find(|it| it.stay.device == *device);
+            Some((*device, RollLine::new(name.or_else(|| elsewhere().map(|it| &it.name))?)))
+        };
+        let lines = Vec::from_iter(members.iter().filter(is_new).filter_map(line));
+        if !lines.is_empty() {
+            self.mark(now, id, |marks| marks.more.roll.extend(lines));
+            self.save_by(now, id);
+            self.tell_count(id);
+        }
     }
 
     /// Keeps what is known of somebody on the roll of our note.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use muster_base::{CallId, DeviceId, Origin, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
-use super::{Board, Fact, Held, Marks, Memory, MoreMarks, News};
+use super::{Board, Doubts, Fact, Held, Marks, Memory, MoreMarks, News};
 use crate::note::{Note, NoteId, Position};
 
 /// How long marks wait.
@@ -48,6 +48,8 @@ enum Change {
     Fact(Origin, Fact),
     /// It follows the note's [`Self::Marks`].
     LastSeen(NoteId, (Position, i64)),
+    /// It follows the note's [`Self::Marks`].
+    Doubts(NoteId, Doubts),
 }
 
 #[derive(Default)]
@@ -105,6 +107,9 @@ impl Board {
                 Change::LastSeen(id, seen) => {
                     self.get_mut(id).into_iter().for_each(|it| it.marks.last_seen = Some(seen))
                 }
+                Change::Doubts(id, doubts) => {
+                    self.get_mut(id).into_iter().for_each(|it| it.marks.doubts.clone_from(&doubts))
+                }
                 Change::Fact(origin, fact) => {
                     *self.revisions.entry(origin).or_default() += 1;
                     self.lore.insert(origin, fact);
@@ -128,7 +133,9 @@ impl Board {
     pub fn salvage(&mut self, now: Time, file: &[u8]) {
         let notes = Vec::from_iter((0..file.len()).filter_map(|at| Note::from_signed(&file[at..])));
         for note in notes.into_iter().map(Arc::new) {
+            let is_new = self.get(note.id()).is_none();
             self.take_back(now, &note);
+            self.get_mut(note.id()).filter(|_| is_new).into_iter().for_each(Held::doubt_all);
         }
         let ends = self.all().flat_map(|it| it.note.ends.iter().map(|id| (it.note.author, *id)));
         let ended = BTreeSet::from_iter(ends);
@@ -147,7 +154,12 @@ impl Board {
     fn settle_restored(&mut self, now: Time, saved: bool) {
         self.fill_lost_rolls(now);
         self.order_old_texts();
-        self.held.values_mut().for_each(|held| held.saved = saved);
+        for held in self.held.values_mut() {
+            held.saved = saved;
+            if held.marks.memory.written_in.take().is_some() && held.got().is_empty() {
+                held.doubt_all();
+            }
+        }
         if !saved && !self.held.is_empty() {
             self.saving.due_at = Some(now);
         }
@@ -314,6 +326,9 @@ impl Board {
             }
             if held.marks.memory != Memory::default() {
                 changes.push(Change::Memory(held.note.id(), held.marks.memory.clone()));
+            }
+            if held.marks.doubts != Doubts::default() {
+                changes.push(Change::Doubts(held.note.id(), held.marks.doubts.clone()));
             }
             changes.extend(held.marks.last_seen.map(|it| Change::LastSeen(held.note.id(), it)));
         }

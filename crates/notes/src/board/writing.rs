@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{Buckets, DeviceId, Identity, Incarnation, Name, Origin, Time};
-use muster_consensus::MAX_MEMBERS;
+use muster_consensus::{MAX_MEMBERS, View};
 
-use super::{Board, Held, MAX_HELD};
+use super::{Board, Doubts, Held, MAX_HELD};
 use crate::note::{Body, Content, Devices, MAX_ENDED, MAX_READERS, MAX_TEXT, Note, NoteId};
 
 /// What a note costs its author's allowance, besides its bytes.
@@ -26,7 +26,9 @@ pub struct Writer<'a> {
     pub incarnation: Incarnation,
     /// The call.
     pub origin: Origin,
-    /// The others whom its newest view seats, and who may hear it.
+    /// Its newest view there.
+    pub view: Option<&'a View>,
+    /// The others whom that seats, and who may hear it.
     pub readers: Devices,
     /// Those of whom it does not yet know that. They are owed the note, and counted.
     pub withheld: Devices,
@@ -175,9 +177,8 @@ impl Board {
         let seated = writer.readers.union(&writer.withheld);
         let away = Vec::from_iter(seated.filter(|it| !held.is_meant_for(it)).copied());
         self.spend(now, &writer, &held.note.clone().body)?;
-        self.mark(now, id, |marks| marks.owed.extend(&away));
+        self.add_readers(now, id, &away);
         self.save_now(id);
-        self.tell_count(id);
         Ok(away)
     }
 
@@ -231,7 +232,7 @@ impl Board {
         ends: Vec<NoteId>,
         body: Body,
     ) -> Arc<Note> {
-        let Writer { identity, name, origin, readers, withheld, stamp, .. } = writer;
+        let Writer { identity, name, origin, view, readers, withheld, stamp, .. } = writer;
         let texts = self.held.values().rev().filter(|held| held.is_like(origin, self.me, &body));
         let unsettled =
             Vec::from_iter(texts.filter(|it| body.length() > 0 && !it.owed().is_empty()));
@@ -249,12 +250,15 @@ impl Board {
         let (author, name) = (self.me, name.clone());
         let content = Content { origin, author, name, stamp, salt, readers, ends, body };
         let note = Arc::new(Note::sign(identity, content));
-        let (roll, written_in) = (self.first_roll(&note), self.newest_view(origin));
+        let roll = self.first_roll(&note);
         self.add(now, note.clone(), false);
         if let Some(held) = self.get_mut(note.id()) {
             held.marks.more.roll = roll;
             held.age_at_coming = Some(Default::default());
-            held.marks.memory.written_in = written_in.filter(|_| note.body.length() > 0);
+            if note.body.length() > 0 {
+                held.marks.doubts = Doubts::new(view, held.owed().iter());
+                held.inquiry.written_in = view.map(View::call);
+            }
         }
         self.tell_roll(note.id());
         note

@@ -107,12 +107,14 @@ impl Courier {
         self.repeat_standing(cx, &members, &open);
         self.strike_shut_out(cx, view, &open);
         self.vouch(cx, view, &open);
-        self.settle_vouches(cx, view, &members);
+        self.settle_vouches(cx, view, &members, &open);
+        self.review_readers(cx, (view, &members, &open));
         let debts = self.debts(cx, view, &members, &open);
         for lane in [URGENT, ORDINARY] {
             self.fly(cx, (view, &members, &open), lane, &debts[lane]);
         }
         self.report(cx, &members, &open);
+        self.run_errands(cx, &members, &open);
         self.hand_on(cx, view, &members);
         self.tell_tallies(cx, view, &members);
         if let Some((note, _)) = self.position.take().filter(|(_, at)| cx.now - *at < GRACE) {
@@ -177,14 +179,13 @@ impl Courier {
         members: &Members,
         open: &[NoteId],
     ) -> [Debts; 2] {
-        let undated = self.date_texts(cx, view, members);
         let mut debts: [Debts; 2] = Default::default();
         let mut wants = BTreeMap::<_, BTreeSet<_>>::new();
         for (to, contact) in &self.contacts {
             contact.wants.iter().for_each(|id| _ = wants.entry(*id).or_default().insert(*to));
         }
         let mut asked = BTreeSet::new();
-        for held in cx.board.pick(open).filter(|it| !undated.contains(&it.note.id())) {
+        for held in cx.board.pick(open) {
             let id = held.note.id();
             let mut to = wants.remove(&id).unwrap_or_default();
             // An alert that ends another waits for a press, like any that goes beyond its readers.
@@ -201,6 +202,7 @@ impl Courier {
                 // A new incarnation may have lost it.
                 to.extend(held.got().iter().filter(|_| held.stands()));
             }
+            to.retain(|it| self.may_go(view, held, it));
             for (seat, present) in to.iter().filter_map(|device| members.get(device)) {
                 let Contact { holds, unsaved: (unsaved, asks_at), .. } = self.contact(seat);
                 if holds.contains(&id) {
@@ -216,6 +218,12 @@ impl Courier {
             }
         }
         debts
+    }
+
+    /// Whether a note that is meant for `device` may go to it now.
+    fn may_go(&self, view: &View, held: &Held, device: &DeviceId) -> bool {
+        let is_own_text = held.note.author == self.me.0 && held.note.body.length() > 0;
+        held.may_go_to(view, device) && !(is_own_text && self.asked.contains(device))
     }
 
     /// Sends each member the first of its debts, if they are new or have gone unanswered.
@@ -316,7 +324,8 @@ impl Courier {
         }
         let spread = |held: &Held| {
             let readers = readers.get(&held.note.id()).filter(|it| it.len() > FEW)?;
-            let audience = self.audience_of(view, members, |device| held.is_meant_for(device))?;
+            let may_read = |it: &DeviceId| held.is_meant_for(it) && self.may_go(view, held, it);
+            let audience = self.audience_of(view, members, may_read)?;
             readers.iter().filter(|it| it.is_of(&audience, view)).nth(FEW)?;
             Some(Spread { note: held.note.clone(), audience })
         };

@@ -25,6 +25,8 @@ const REST: Duration = ms(200);
 pub(super) struct Knowledge {
     prints: BTreeSet<NoteId>,
     rests_until: Time,
+    /// The revision of our lore of which it knows all.
+    is_whole_at: Option<u64>,
 }
 
 impl Courier {
@@ -44,17 +46,27 @@ impl Courier {
 
     /// Sends a member what it may not know. Says whether it can be relied on to hand that on.
     fn teach(&mut self, cx: &mut Scope, seat: &Seat, since: Time) -> bool {
-        let (queue, on_their_way) = ((REPORTS, self.me.0), on_their_way(cx, &seat.device, since));
-        let Knowledge { prints, rests_until } = &self.contact(seat).knowledge;
-        let is_new =
-            |it: &&Fact| !prints.contains(&it.print()) && !on_their_way.contains(&it.about);
-        let mut facts = Vec::from_iter(cx.board.facts(cx.origin).filter(is_new).cloned());
+        let queue = (REPORTS, self.me.0);
+        let (knowledge, lore) = (&mut self.contact(seat).knowledge, cx.board.lore_revision());
+        if knowledge.is_whole_at == Some(lore) {
+            return true;
+        }
+        let unknown =
+            cx.board.facts(cx.origin).filter(|it| !knowledge.prints.contains(&it.print()));
+        let mut facts = Vec::from_iter(unknown);
+        if facts.is_empty() {
+            knowledge.is_whole_at = Some(lore);
+            return true;
+        }
+        let on_their_way = on_their_way(cx, &seat.device, since);
+        facts.retain(|it| !on_their_way.contains(&it.about));
         if facts.is_empty() {
             return true;
         }
         facts.sort_by_key(|it| std::cmp::Reverse(it.rank));
-        facts.truncate(BATCHES[usize::from(!prints.is_empty())]);
-        let free_at = (cx.now + cx.net.pace(cx.now, Work::Bulk)).max(*rests_until);
+        let batch = BATCHES[usize::from(!knowledge.prints.is_empty())];
+        let facts = Vec::from_iter(facts.into_iter().take(batch).cloned());
+        let free_at = (cx.now + cx.net.pace(cx.now, Work::Bulk)).max(knowledge.rests_until);
         let ids = facts.iter().map(Fact::print).collect();
         if cx.now < free_at {
             self.wake_by(free_at);
@@ -70,8 +82,11 @@ impl Courier {
     /// Gives the reply.
     pub(super) fn take_lore(&mut self, cx: &mut Scope, from: &Seat, facts: &[Fact]) -> Word {
         let facts = &facts[..facts.len().min(BATCHES[1])];
+        let before = cx.board.lore_revision();
         cx.board.learn(cx.now, cx.origin, facts);
-        cx.board.heed_lore(cx.now, cx.origin);
+        if cx.board.lore_revision() != before {
+            cx.board.heed_lore(cx.now, cx.origin);
+        }
         let prints = Vec::from_iter(facts.iter().map(Fact::print));
         self.contact(from).knowledge.prints.extend(&prints);
         Word::Learnt(prints, sum(cx))

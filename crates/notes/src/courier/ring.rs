@@ -65,6 +65,7 @@ impl Courier {
         let mut turns = Vec::from_iter(witness.map(|it| (it, Passed::default())));
         let reads = |(device, _): &(DeviceId, _)| {
             *device != author
+                && held.may_go_to(view, device)
                 && (is_for_all && !held.marks.more.struck.contains(device) || held.is_for(device))
         };
         let mut passed = Passed::default();
@@ -176,7 +177,13 @@ impl Courier {
     }
 
     /// What we vouch for is so for good, once a majority is seen not to have left us behind.
-    pub(super) fn settle_vouches(&mut self, cx: &mut Scope, view: &View, members: &Members) {
+    pub(super) fn settle_vouches(
+        &mut self,
+        cx: &mut Scope,
+        view: &View,
+        members: &Members,
+        open: &[NoteId],
+    ) {
         let is_settled = |held: &&Held| {
             let since = members.values().filter_map(|(_, since)| *since);
             let steady = since.filter(|since| *since <= held.came_at || cx.now - *since >= SETTLED);
@@ -184,7 +191,7 @@ impl Courier {
                 && held.predates_bar(view, &self.me.0)
                 && 2 * (steady.count() + 1) > view.seats.len()
         };
-        let settled = cx.board.notes(cx.origin).filter(is_settled).map(|it| it.note.id());
+        let settled = cx.board.pick(open).filter(is_settled).map(|it| it.note.id());
         for id in Vec::from_iter(settled) {
             cx.board.mark(cx.now, id, |marks| marks.more.predates_bar = true);
             cx.board.save_by(cx.now, id);
@@ -239,7 +246,7 @@ impl Courier {
 }
 
 impl Contact {
-    fn cannot_save(&self, held: &Held) -> bool {
+    pub(super) fn cannot_save(&self, held: &Held) -> bool {
         self.unsaved.0.contains(&held.note.id())
     }
 

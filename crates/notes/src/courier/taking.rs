@@ -8,7 +8,7 @@ use muster_net::Delivery;
 
 use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
-use crate::board::{Marks, tenure};
+use crate::board::{Doubts, Marks, tenure};
 use crate::envelope::{Envelope, Gloss, Word};
 use crate::note::Content;
 use crate::{Body, Held, Note, NoteId};
@@ -98,8 +98,12 @@ impl Courier {
             contact.turn = Some(contact.turn.map_or(turn, |earlier| earlier.min(turn)));
         }
         // Whoever misses that reports again.
-        let is_routine =
-            letter.replies.iter().all(|word| matches!(word, Word::Noted(..) | Word::Learnt(..)));
+        let is_routine = letter.replies.iter().all(|word| {
+            matches!(
+                word,
+                Word::Noted(..) | Word::Learnt(..) | Word::Brought(_) | Word::Seated { .. }
+            )
+        });
         let delivery = if is_routine { Delivery::Once } else { Delivery::Reliable };
         self.send(cx, &[&from], delivery, &letter.replies);
         Some(true)
@@ -115,20 +119,19 @@ impl Courier {
                 let content = content.map(|devices| devices.unpack(letter.view));
                 return self.take_note(cx, letter, (content, signature), &gloss);
             }
-            Word::Dates(id, known, age) => {
-                return letter.replies.extend(self.tell_date(cx, id, known, age));
+            Word::HowLong(id, age) => {
+                return letter.replies.extend(self.tell_how_long(cx, id, age));
             }
-            Word::Recalls(id, known, moment) => {
-                return letter.replies.extend(self.recall_date(cx, id, known, moment));
+            Word::Seated { id, age, time, has_it } => {
+                return self.take_how_long(cx, (letter.view, from), id, [age, time], has_it);
             }
             Word::Lore(facts) => return letter.replies.push(self.take_lore(cx, from, &facts)),
             Word::Learnt(some, all) => return self.take_learnt(cx, from, &some, all),
-            Word::Dated { id, age, seated, left, doubtful } => {
-                let sets = [seated, left, doubtful].map(|it| it.unpack(letter.view));
-                return self.take_date(cx, (id, age), sets);
+            Word::Brings(receipts) => {
+                return letter.replies.push(self.take_errands(cx, letter.view, receipts));
             }
+            Word::Brought(receipts) => return self.take_brought(cx, from, &receipts),
             Word::Tally(id, tally) => return self.take_tally(cx, letter.view, id, &tally),
-            Word::Declines(id) => return self.take_decline(cx, id, letter.view, from.device),
             Word::Has { id, .. }
             | Word::Stands(id, _)
             | Word::Noted(id, _)
@@ -168,11 +171,7 @@ impl Courier {
                 if answered && is_ours {
                     take_answer(cx, id, from);
                 }
-                if let Some(held) = cx.board.get_mut(id) {
-                    held.has_left = true;
-                    held.was_taken_in_its_view |= held.marks.memory.written_in
-                        == Some((letter.view.call(), letter.view.number));
-                }
+                cx.board.get_mut(id).into_iter().for_each(|it| it.has_left = true);
             }
             Word::Shown(_, is_read) => {
                 let note =
@@ -269,15 +268,6 @@ impl Courier {
             Some(Err(id)) if !letter.is_overheard => id,
             Some(Ok(note)) if is_welcome => {
                 let age = gloss.age.filter(|_| !letter.is_old);
-                // One that is struck comes only if its author has sent it again.
-                let is_by_list = note.names(&me) && !gloss.struck.contains(&me);
-                if is_by_list
-                    && note.body.length() > 0
-                    && age.is_some_and(|age| cx.board.was_out(cx.now, cx.origin, age))
-                {
-                    self.waived.add(note.id());
-                    return letter.replies.push(Word::Declines(note.id()));
-                }
                 if let Some(earlier) =
                     note.after(&me).filter(|id| !cx.board.has_had(*id) && !self.waived.has(*id))
                 {
@@ -292,8 +282,11 @@ impl Courier {
                 if let Some(held) = cx.board.get_mut(id) {
                     held.vouched_in = vouched_in;
                     held.age_at_coming = age;
-                    let (call, memory) = (letter.view.call(), &mut held.marks.memory);
-                    memory.written_in = gloss.written.map(|view| (call, view));
+                    let mut stays = gloss.stays.unpack(letter.view);
+                    stays.remove(&me);
+                    held.marks.doubts =
+                        Doubts { is_open: author == me && !stays.is_empty(), stays };
+                    let memory = &mut held.marks.memory;
                     memory.moment = gloss.moment.unpack(letter.view);
                     if held.note.body.length() > 0 {
                         memory.shown.clone_from(&gloss.shown);
@@ -328,7 +321,13 @@ impl Courier {
             Some(held) if is_first_hand && held.note.body.can_stand() => {
                 letter.replies.extend(contact.over(cx, id));
             }
-            Some(_) if !is_first_hand && author != me => cx.board.credit(cx.now, id, from.device),
+            Some(_) if !is_first_hand && author != me => {
+                cx.board.credit(cx.now, id, from.device);
+                if let Some(held) = cx.board.get_mut(id).filter(|it| it.giver.is_none()) {
+                    held.giver = Some(from.device);
+                    held.add_errand(me, false);
+                }
+            }
             _ => {}
         }
     }
@@ -393,7 +392,7 @@ impl super::Contact {
     }
 }
 
-fn take_answer(cx: &mut Scope, id: NoteId, from: &Seat) {
+pub(super) fn take_answer(cx: &mut Scope, id: NoteId, from: &Seat) {
     if from.kind != Kind::Recorder {
         cx.board.take_answer(cx.now, id, from.device, &from.name);
     }

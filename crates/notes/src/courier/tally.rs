@@ -27,7 +27,8 @@ impl Courier {
     pub(super) fn tally(&self, cx: &Scope, view: &View, id: NoteId) -> Option<Word> {
         let held = cx.board.get(id).filter(|it| cx.board.passes(&it.note))?;
         let (lacking, holders) = (Packed::new(view, held.owed()), self.holders(view, held));
-        Some(Word::Tally(id, Tally { lacking, holders }))
+        let doubted = Packed::new(view, &held.marks.doubts.stays.keys().copied().collect());
+        Some(Word::Tally(id, Tally { lacking, holders, doubted }))
     }
 
     /// An author counts only receipts, so it takes none.
@@ -53,7 +54,11 @@ impl Courier {
         for device in held.owed().difference(&lacking) {
             self.contacts.entry(*device).and_modify(|it| it.served_at = cx.now);
         }
-        cx.board.mark(cx.now, id, |marks| marks.owed.retain(|it| lacking.contains(it)));
+        let doubted = tally.doubted.unpack(view);
+        cx.board.mark(cx.now, id, |marks| {
+            marks.owed.retain(|it| lacking.contains(it));
+            marks.doubts.stays.retain(|it, _| doubted.contains(it));
+        });
         cx.board.get_mut(id).into_iter().for_each(|it| it.is_tallied = true);
     }
 

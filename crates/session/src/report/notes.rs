@@ -66,7 +66,7 @@ pub struct TextReport {
 pub struct Count {
     pub got: usize,
     pub of: usize,
-    /// Those of them who had dropped out, and to whom it is not on its way.
+    /// Those of them to whom it is not on its way: they had dropped out, or may have had no seat.
     #[serde(default)]
     pub dropped: Vec<String>,
     /// Those who get it only after a press.

@@ -180,7 +180,7 @@ pub fn receipts(text: &TextState) -> String {
     format!(
         "{got} of {of}{}{}{}{}",
         part("Not yet", &text.waiting),
-        part("Dropped out", &dropped),
+        part("Out of touch then", &dropped),
         part("Away when it was sent", &text.away),
         uncounted(count)
     )
@@ -272,7 +272,7 @@ fn delivered(count: &Count) -> String {
         "Nothing proves who is in this call, so it waits until you press to talk. Withheld from",
         withheld,
     );
-    let (not_yet, dropped) = (part("Not yet", not_yet), part("Dropped out", dropped));
+    let (not_yet, dropped) = (part("Not yet", not_yet), part("Out of touch then", dropped));
     format!("Delivered to {got} of {of}{not_yet}{more}{dropped}{withheld}{}", uncounted(count))
 }
 

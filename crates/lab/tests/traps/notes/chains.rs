@@ -2,7 +2,7 @@
 
 use muster_lab::sim::Incident;
 
-use super::{alerts, texts};
+use super::{alerts, count, held, texts};
 
 const SILENT: &str = "media = { talk = 'turns', talkers = 0, arrivals = 'listen' }";
 
@@ -31,5 +31,20 @@ fn a_text_crosses_a_line() {
     for seed in 0..6 {
         let (mut call, end) = line_of_eight(seed);
         call.make(&end, "text").within(40_000, |call| (0..8).all(|it| texts(call, it).len() == 1));
+    }
+}
+
+#[test]
+fn receipts_and_acknowledgements_come_back_along_a_line() {
+    for seed in 0..3 {
+        let (mut call, end) = line_of_eight(seed);
+        let author = end.parse().unwrap();
+        call.make(&end, "text").make(&end, "alert").advance(7_000);
+        for reader in (0..8).filter(|it| *it != author) {
+            call.make(&reader.to_string(), "acknowledge");
+        }
+        let answers = |call: &mut _| held(call, author, |it| Some(it.answers().len()))[1];
+        call.within(3_000, |call| answers(call) == 7);
+        call.within(35_000, |call| count(call, author).0 == 7);
     }
 }

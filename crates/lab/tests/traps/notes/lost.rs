@@ -9,6 +9,19 @@ fn standing(call: &mut Incident, peers: &[usize]) -> Vec<usize> {
     peers.iter().map(|peer| alerts(call, *peer)).collect()
 }
 
+/// Nothing shows that this reader had a seat. So it lacks person 3's texts, whose counts name it, until
+/// they are sent again.
+fn is_only_offered(call: &mut Incident, reader: usize) {
+    let device = call.advance(9_000).device(reader);
+    assert_eq!(texts(call, reader), [""; 0]);
+    let named = held(call, 3, |it| it.absent().any(|it| *it.0 == device).then(|| it.note.id()));
+    assert_eq!(named.len(), texts(call, 3).len(), "its sender is not told");
+    for id in named {
+        call.command(3, |peer, now, call| peer.send_text_again(now, call, id)).unwrap();
+    }
+    call.within(2_000, |call| texts(call, reader) == texts(call, 3));
+}
+
 #[test]
 fn a_lost_senders_alert_reaches_a_returner_a_newcomer_and_an_empty_disk() {
     let mut call = Incident::with_members(6);
@@ -209,12 +222,71 @@ fn a_text_from_an_outage_too_short_for_a_drop_is_for_those_who_had_a_seat() {
 }
 
 #[test]
-fn a_text_from_a_dead_spot_finds_a_newcomer_though_that_or_the_senior_member_has_restarted() {
-    for restarted in ["0", "5"] {
+fn a_text_from_a_dead_spot_finds_a_newcomer_though_the_senior_member_has_restarted() {
+    let mut call = written_beside_a_newcomer();
+    call.advance(1_000).restart("0", "intact").advance(3_000).heal();
+    call.within(9_000, |call| texts(call, 5).len() == 1);
+    call.finish();
+}
+
+#[test]
+fn a_text_from_a_dead_spot_is_only_offered_to_a_newcomer_once_either_has_restarted() {
+    for restarted in ["3", "5"] {
+        let mut call = written_beside_a_newcomer();
+        is_only_offered(call.advance(1_000).restart(restarted, "intact").advance(3_000).heal(), 5);
+    }
+}
+
+#[test]
+fn a_text_from_a_dead_spot_misses_a_leaver_whose_disk_is_from_before_the_hang_up() {
+    muster_known::issue("A leaver's old record can take a text", "the leaver has it", || {
         let mut call = Incident::with_members(5);
-        call.split(&["3", "0-2,4-5"]).advance(4_000).make("5", "join").advance(3_000);
-        call.make("3", "text").advance(1_000).restart(restarted, "intact").advance(3_000).heal();
-        call.within(9_000, |call| texts(call, 5).len() == 1);
+        call.make("4", "snapshot").split(&["3", "0-2,4"]).advance(4_000).make("4", "leave");
+        call.advance(4_000).make("3", "text").advance(500).split(&["3-4", "0-2"]);
+        call.make("4", "join").advance(100).restart("4", "old").advance(5_000).make("3", "regroup");
+        call.advance(1_000).make("4", "regroup").advance(12_000);
+        assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
+    });
+}
+
+#[test]
+fn a_text_grows_older_while_its_sender_sleeps() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4-5"]).advance(4_000).make("3", "text").advance(100).make("3", "pause");
+    call.make("5", "join").advance(20_000).heal().make("3", "resume");
+    is_only_offered(&mut call, 5);
+}
+
+#[test]
+fn a_text_from_a_dead_spot_misses_a_leaver_after_many_views() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000).make("3", "text");
+    (0..140).for_each(|_| _ = call.advance(300).restart("2", "intact"));
+    call.make("4", "join").advance(2_000).restart("4", "intact").advance(2_000).heal();
+    is_only_offered(&mut call, 4);
+}
+
+#[test]
+fn a_text_that_a_majority_has_answered_waits_for_a_reader_who_hangs_up() {
+    for sender_dies in [false, true] {
+        let mut call = Incident::with_members(5);
+        call.split(&["4", "0-3"]).make("3", "text").advance(1_000).make("4", "leave").heal();
+        call.advance(5_000);
+        assert_eq!(texts(&mut call, 4), [""; 0], "no scene");
+        sender_dies.then(|| call.make("3", "kill"));
+        call.make("4", "join").within(9_000, |call| texts(call, 4).len() == 1);
+        call.finish();
+    }
+}
+
+#[test]
+fn no_count_names_those_who_join_just_after_a_text_in_a_healthy_call() {
+    for wait in (0..120).step_by(10) {
+        let mut call = Incident::with_members(5);
+        call.advance(2_000).make("5", "join").advance(wait).make("3", "text").advance(2_000);
+        let (named, has) =
+            (held(&mut call, 3, |it| Some(it.absent().count()))[0], texts(&mut call, 5));
+        assert!(named == 0 || has.is_empty() && wait > 0, "after {wait} ms");
         call.finish();
     }
 }
@@ -301,12 +373,11 @@ fn a_cancel_among_many_outlives_two_shifts_and_their_restarts() {
 }
 
 #[test]
-fn a_restarted_sender_still_gives_its_text_to_somebody_who_hung_up_after_it_was_written() {
+fn a_restarted_sender_offers_its_text_to_somebody_who_hung_up_after_it_was_written() {
     let mut call = Incident::with_members(5);
     call.split(&["3", "0-2,4"]).advance(4_000).make("3", "text").advance(200).make("4", "leave");
     call.advance(3_000).restart("3", "intact").make("4", "join").advance(2_000).heal();
-    call.within(9_000, |call| texts(call, 4).len() == 1);
-    call.finish();
+    is_only_offered(&mut call, 4);
 }
 
 /// Person 3 writes in a dead spot, so long after person 4 has hung up. A closing follows its return.
@@ -336,24 +407,16 @@ fn a_text_from_a_dead_spot_misses_a_leaver_though_all_the_others_restart() {
 
 #[test]
 fn a_text_from_a_dead_spot_misses_a_leaver_who_has_restarted_too() {
-    muster_known::issue(
-        "A text from a dead spot can go to an old list",
-        "the leaver has it",
-        || {
-            let mut call = written_beside_a_leaver(3_000, |call| _ = call.restart("4", "intact"));
-            assert!(texts(&mut call, 4).is_empty(), "the leaver has it");
-        },
-    );
+    is_only_offered(&mut written_beside_a_leaver(3_000, |call| _ = call.restart("4", "intact")), 4);
 }
 
 #[test]
-fn a_leaver_takes_a_text_from_before_its_hang_up_and_one_from_after_its_return() {
+fn a_leaver_is_offered_the_texts_around_its_hang_up_once_the_call_has_closed() {
     let mut call = Incident::with_members(5);
     call.split(&["3", "0-2,4"]).advance(4_000).make("3", "text").advance(100).make("4", "leave");
     call.advance(6_000).make("4", "join").advance(1_000).make("3", "text").advance(1_000);
     call.restart("0-2", "intact").advance(5_000).heal().becomes_call_of("0-4", 9_000);
-    call.within(5_000, |call| texts(call, 4).len() == 2);
-    call.finish();
+    is_only_offered(&mut call, 4);
 }
 
 #[test]
@@ -388,16 +451,6 @@ fn a_companion_gives_no_text_to_somebody_who_hung_up_just_before_it() {
     call.advance(1_000).split(&["4", "0-3,5"]).becomes_call_of("0-3", 5_000).advance(2_000);
     call.heal().advance(3_000).make("5", "join").advance(12_000);
     assert_eq!(texts(&mut call, 5), [""; 0]);
-    call.finish();
-}
-
-#[test]
-fn a_member_who_got_a_key_late_takes_no_reader_from_a_restarted_senders_text() {
-    let mut call = Incident::with_members(5);
-    call.advance(2_000).make("0", "pause").make("5", "join").advance(1_700).make("0", "resume");
-    call.advance(5_000).split(&["3", "0-2,4-5"]).make("3", "text").advance(50).make("4", "leave");
-    call.advance(4_000).make("4", "join").advance(2_000).restart("3", "intact").heal();
-    call.within(9_000, |call| texts(call, 4).len() == 1);
     call.finish();
 }
 
@@ -446,13 +499,12 @@ fn written_beside_a_newcomer() -> Incident {
 }
 
 #[test]
-fn a_text_from_a_dead_spot_finds_a_newcomer_who_has_since_dropped_out() {
+fn a_text_from_a_dead_spot_is_offered_to_a_newcomer_who_has_since_dropped_out() {
     for last in ["3", "5"] {
         let mut call = written_beside_a_newcomer();
         call.advance(2_000).split(&["3", "5", "0-2,4"]).advance(4_000);
         call.split(&[last, if last == "3" { "0-2,4-5" } else { "0-4" }]).advance(4_000).heal();
-        call.within(9_000, |call| texts(call, 5).len() == 1);
-        call.finish();
+        is_only_offered(&mut call, 5);
     }
 }
 

@@ -50,7 +50,7 @@ impl Session {
             NoteNews::Over(note) => (note, Change::Over),
             NoteNews::Saved(id, saved) => return self.handle_note_saved(cx, *id, *saved),
             NoteNews::Counted(id, ..) => return self.handle_count(cx, call, *id),
-            NoteNews::Listed(..) | NoteNews::Sealed(..) => return,
+            NoteNews::Listed(..) | NoteNews::Offered(..) | NoteNews::Sealed(..) => return,
         };
         let Some(mut report) = self.report_of(call, note, change) else { return };
         let shown = cx.peer.board().get(note.id()).filter(|it| it.was_shown_by(&self.device));
