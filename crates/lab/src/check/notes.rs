@@ -9,12 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_node::{CallId, NoteId};
 
-use super::chain::Commit;
+use super::chain::{Commit, SeatFacts};
 use super::findings::Findings;
-use super::witness::{CastIndex, Memoed};
-use super::{Case, Micros};
+use super::spans::Spans;
+use super::witness::{CastIndex, Memoed, Witness};
+use super::{Case, MS, Micros, NEVER};
+use crate::record::Deed;
 use crate::record::entry::Note;
 use crate::record::memo::{Memo, Wording};
+
+/// No majority is ignorant of a view for so long after its commit, and still answers a text.
+const SPREADING: Micros = 3_000 * MS;
 
 /// All that the people of one call wrote.
 struct Post<'a> {
@@ -36,6 +41,14 @@ struct Written {
     /// If that view was out of date: those who really had a seat, and the readers who had really hung up.
     seated: BTreeSet<CastIndex>,
     left: BTreeSet<CastIndex>,
+    /// Those of the latter who had hung up long before, and when it was first sent again while each was seated.
+    long_gone: BTreeMap<CastIndex, Micros>,
+    /// The readers whose stays in that view end, and when.
+    outstayed: BTreeMap<CastIndex, Micros>,
+    /// Whether a majority of that view was counted while it was still the author's newest.
+    is_sure: bool,
+    /// When it was last sent again while each member was seated.
+    resent: BTreeMap<CastIndex, Micros>,
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -55,6 +68,10 @@ impl<'a> Post<'a> {
                     Memo::Wrote(call, wording) => {
                         let (readers, added) = (post.others(author, it, call), BTreeMap::new());
                         let (seated, left) = post.unbeknown(author, it, call);
+                        let long_gone = left.iter().filter(|who| post.is_long_gone(**who, it.at));
+                        let long_gone = long_gone.map(|it| (*it, NEVER)).collect();
+                        let (outstayed, is_sure) =
+                            (post.outstayed(author, it, call), post.is_sure(author, it, call));
                         let written = Written {
                             author,
                             at: it.at,
@@ -64,12 +81,22 @@ impl<'a> Post<'a> {
                             added,
                             seated,
                             left,
+                            long_gone,
+                            outstayed,
+                            is_sure,
+                            resent: BTreeMap::new(),
                         };
                         post.written.entry(it.id).or_insert(written);
                     }
                     Memo::Resent(call) => {
                         let others = post.others(author, it, call);
                         let Some(written) = post.written.get_mut(&it.id) else { continue };
+                        for (_, at) in
+                            written.long_gone.iter_mut().filter(|it| others.contains(it.0))
+                        {
+                            *at = it.at.min(*at);
+                        }
+                        written.resent.extend(others.iter().map(|who| (*who, it.at)));
                         for who in others.difference(&written.readers) {
                             written.added.entry(*who).or_insert(it.at);
                         }
@@ -120,6 +147,94 @@ impl<'a> Post<'a> {
         (views.flat_map(|it| it.seats.keys().copied()).collect(), left)
     }
 
+    /// Those in the peer's view at this `memo` who hang up or lose their disks. Whoever has hung up before, or has
+    /// yet to save its seat there, may also bring another stay from a relative.
+    fn outstayed(
+        &self,
+        who: CastIndex,
+        memo: &Memoed,
+        call: CallId,
+    ) -> BTreeMap<CastIndex, Micros> {
+        let Some(known) = self.newest(who, memo, call) else { return BTreeMap::new() };
+        let later = self.case.chain.commits.iter().filter(|it| it.at >= known.at);
+        let ends = |(&reader, seat): (&CastIndex, &SeatFacts)| {
+            let Witness { device, part, notes, .. } = &self.case.cast[reader];
+            let given = self.case.chain.get(call, seat.since).unwrap_or(known).proposed;
+            let restarts = part.restarts.iter().filter(|(at, disk)| {
+                *at >= given && (!disk.is_whole() || part.full().touches(0..*at))
+            });
+            let asks =
+                part.deeds.iter().filter(|it| matches!(it.1, Deed::Leave(..))).map(|it| it.0);
+            let saved = notes.iter().find(|it| {
+                it.call == call && matches!(it.note, Note::Saved(id) if id.number >= seat.since)
+            });
+            let leaves = later.clone().filter(|it| match it.view.stay_of(device) {
+                Some(stay) => {
+                    Some(stay) != known.view.stay_of(device)
+                        && (saved.is_none_or(|saved| it.at < saved.at)
+                            || asks.clone().any(|at| at <= it.at))
+                }
+                None => it.view.absentee(device).is_some(),
+            });
+            let asks = asks.clone().filter(|at| *at >= given);
+            let ends = restarts.map(|it| it.0).chain(asks).chain(leaves.map(|it| it.at));
+            Some((reader, ends.min()?))
+        };
+        known.seats.iter().filter_map(ends).collect()
+    }
+
+    /// Whether the peer had long hung up at `time`, and no branch had seated it since.
+    fn is_long_gone(&self, who: CastIndex, time: Micros) -> bool {
+        let (commits, device) = (&self.case.chain.commits, self.case.cast[who].device);
+        let earlier = commits.iter().rev().filter(|it| it.at <= time);
+        earlier.take_while(|it| !it.seats.contains_key(&who)).any(|it| {
+            it.at + SPREADING <= time && it.view.absentee(&device).is_some_and(|it| !it.dropped)
+        })
+    }
+
+    fn is_sure(&self, who: CastIndex, memo: &Memoed, call: CallId) -> bool {
+        let Some(known) = self.newest(who, memo, call) else { return false };
+        let mut counts = self.memos(who, memo.id).filter(|it| it.life == memo.life);
+        let others =
+            self.case.chain.commits.iter().filter(|it| it.call != call && it.at > known.at);
+        let own = usize::from(known.seats.contains_key(&who));
+        let has_moved =
+            |time| others.clone().any(|it| it.at <= time && it.seats.contains_key(&who));
+        !self.has_forgotten(who, NEVER - 1)
+            && counts.any(|it| {
+                matches!(it.memo, Memo::Counted(got, _) if got + own >= known.view.majority())
+                    && self.newest(who, it, call).is_some_and(|it| it.id == known.id)
+                    && !has_moved(it.at)
+            })
+    }
+
+    /// When the author's count rightly names a `reader` whose stay has ended, and waits for its person.
+    /// That is over once they have sent it again.
+    fn offered(&self, id: NoteId, text: &Written, reader: CastIndex) -> Spans {
+        let device = self.case.cast[reader].device;
+        let lists = Vec::from_iter(self.memos(text.author, id).filter_map(|it| match &it.memo {
+            Memo::Offered(names) => Some((it.at, names.contains(&device))),
+            _ => None,
+        }));
+        let ends = lists.iter().skip(1).map(|it| it.0).chain([NEVER]);
+        let named = lists.iter().zip(ends).filter(|(it, _)| it.1).map(|(it, end)| it.0..end);
+        let resent = text.resent.get(&reader).filter(|at| self.keeps_choice(text.author, **at));
+        let from = if text.is_sure { NEVER } else { text.stays_until(reader) };
+        let until = resent.filter(|at| **at >= from).copied().unwrap_or(NEVER);
+        Spans::from_iter(named).intersect(&std::iter::once(from..until).collect())
+    }
+
+    /// The readers whom the author must still wait for at `time`.
+    fn due_readers(&self, id: NoteId, text: &Written, time: Micros) -> Vec<CastIndex> {
+        let readers = text.readers.difference(&text.left).copied();
+        readers.filter(|it| !self.offered(id, text, *it).touches(time..time + 1)).collect()
+    }
+
+    /// Whether a peer has lost nothing that it chose at `time`.
+    fn keeps_choice(&self, who: CastIndex, time: Micros) -> bool {
+        self.case.cast[who].part.restarts.last().is_none_or(|(at, _)| *at < time)
+    }
+
     /// What a peer has recorded of one note.
     fn memos(&self, who: CastIndex, id: NoteId) -> impl Iterator<Item = &'a Memoed> + use<'a> {
         self.case.cast[who].memos.iter().filter(move |it| it.id == id)
@@ -152,6 +267,10 @@ impl<'a> Post<'a> {
 }
 
 impl Written {
+    fn stays_until(&self, reader: CastIndex) -> Micros {
+        self.outstayed.get(&reader).copied().unwrap_or(NEVER)
+    }
+
     /// Whether its author has named that peer by `time`, or it had a seat at the writing.
     fn is_for(&self, who: CastIndex, time: Micros) -> bool {
         who == self.author

@@ -63,8 +63,9 @@ impl Round<'_> {
         let Some(&since) = since else { return };
         let came = self.has(reader, id).iter().next().map_or(NEVER, |span| span.start);
         // The author's choice to send it again lasts only as its disk does.
-        let is_void = !is_named && !self.keeps_choice(text.author, since);
-        let lacks: Spans = std::iter::once(since..came).collect();
+        let is_void = !is_named && !self.post.keeps_choice(text.author, since);
+        let lacks = Spans::from_iter(std::iter::once(since..came));
+        let lacks = lacks.without(&self.post.offered(id, text, reader));
         if is_void || self.overdue(&lacks).is_none() {
             return;
         }
@@ -76,7 +77,9 @@ impl Round<'_> {
         });
         let from_reader = |holder: CastIndex| {
             let able = self.has(holder, id).intersect(&self.together(holder, reader));
-            let able = Spans::from_iter(able.within(0..self.vouches_until(holder, text)));
+            let able = Spans::from_iter(
+                able.within(0..self.vouches_until(holder, text).min(text.stays_until(reader))),
+            );
             earlier.clone().fold(able, |able, (id, _)| {
                 let either = self.has(holder, *id).into_iter().chain(self.has(reader, *id));
                 able.intersect(&either.collect())
@@ -279,8 +282,8 @@ impl Round<'_> {
             let both = self.after(**reader, id, saved).intersect(&has).without(&self.traffic);
             self.overdue(&both.intersect(&self.together(text.author, **reader))).is_some()
         };
-        let readers = text.readers.difference(&text.left);
-        if got < text.readers.len() && got < readers.filter(is_due).count() {
+        let readers = self.post.due_readers(id, text, NEVER - 1);
+        if got < text.readers.len() && got < readers.iter().filter(is_due).count() {
             let detail = format!("only {got} were counted for {}", self.post.name(id));
             findings.violate(Promise::Progress, detail);
         }
@@ -325,11 +328,6 @@ impl Round<'_> {
     fn overdue(&self, owed: &Spans) -> Option<Range<Micros>> {
         let world = self.post.case.world;
         owed.iter().find(|span| world.overdue(&Spans::from_iter([span.clone()])).is_some())
-    }
-
-    /// Whether a peer has lost nothing that it chose at `time`.
-    fn keeps_choice(&self, who: CastIndex, time: Micros) -> bool {
-        self.post.case.cast[who].part.restarts.last().is_none_or(|(at, _)| *at < time)
     }
 
     /// When the two have seats and keys, and reach each other.

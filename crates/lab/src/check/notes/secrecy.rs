@@ -18,6 +18,9 @@ pub fn check(post: &Post, findings: &mut Findings) {
                 Memo::Came(_) if !was_sent(post, who, it) => {
                     ("read", Some("which nobody had sent to it".into()))
                 }
+                Memo::Came(_) if was_gone(post, who, it) => {
+                    ("read", Some("though it had hung up when that was written".into()))
+                }
                 _ => continue,
             };
             if let Some(flaw) = flaw {
@@ -51,11 +54,23 @@ fn leak(
             "whom it knew to be barred or revoked"
         } else if limited.is_some_and(|written| !written.is_for(opener, it.at)) {
             "who had no seat when it was written"
+        } else if limited.is_some_and(|written| {
+            // An earlier view is one that its sender could not know to be out of date.
+            view.at > written.at && was_gone(post, opener, it)
+        }) {
+            "who had hung up when it was written"
         } else {
             return None;
         };
         Some(format!("so that peer {} could open it, {flaw}", post.case.cast[opener].peer))
     })
+}
+
+fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
+    let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
+    // An old disk may have lost the hang-up, which is a known issue.
+    let text = text.filter(|_| !post.has_forgotten(reader, it.at));
+    text.is_some_and(|text| text.long_gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 
 /// Whether the reader is its author, or one of those for whom somebody has sealed it.

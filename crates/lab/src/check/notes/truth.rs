@@ -135,11 +135,8 @@ fn untruth(post: &Post, who: CastIndex, it: &Memoed) -> Option<(&'static str, St
         (&Memo::Counted(got, of), Some(written)) => {
             let saved = |memo: &Memo| matches!(memo, Memo::Synced | Memo::Restored { .. });
             let savers = (0..cast.len()).filter(|&other| other != who && has(other, saved)).count();
-            let least = written
-                .readers
-                .difference(&written.left)
-                .filter(|it| !post.is_accused(**it))
-                .count();
+            let due = post.due_readers(it.id, written, it.at);
+            let least = due.iter().filter(|it| !post.is_accused(**it)).count();
             let most = (0..cast.len()).filter(|&other| written.is_for(other, it.at)).count() - 1;
             let is_true =
                 got <= savers && (!written.wording.is_text || (least..=most).contains(&of));

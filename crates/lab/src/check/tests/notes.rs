@@ -389,3 +389,70 @@ fn only_its_authors_act_gives_a_text_to_a_newcomer_of_a_call_that_is_shown_again
     let unasked = forged_in(&played, 0, |memo| Vec::from_iter(Some(memo).filter(is_kept)));
     assert!(unasked.broke(Promise::Secrecy) && unasked.broke(Promise::Integrity), "{unasked}");
 }
+
+#[test]
+fn a_reader_who_had_hung_up_may_not_read_a_text_that_names_it() {
+    let played = run("
+        duration_s = 30
+        peers = 5
+        call = [{ name = 'ops', members = '0-4' }]
+        step = [
+            { at_s = 0.1, do = 'split', sides = ['3', '0-2,4'] },
+            { at_s = 4.0, do = 'leave', who = 4 },
+            { at_s = 9.0, do = 'text', who = 3 },
+            { at_s = 11.0, do = 'join', who = 4 },
+            { at_s = 13.0, do = 'heal' },
+            { at_s = 18.0, do = 'resend', who = 3 },
+        ]");
+    assert_eq!(forged_in(&played, 3, |memo| vec![memo]).exit_status(), 0);
+    let is_kept = |it: &Memo| !matches!(it, Memo::Resent(_));
+    let unasked = forged_in(&played, 3, |memo| Vec::from_iter(Some(memo).filter(is_kept)));
+    shows(unasked.clone(), Promise::Secrecy, "though it had hung up");
+    shows(unasked, Promise::Secrecy, "peer 4 could open it, who had hung up");
+}
+
+/// Peer 4 hangs up just after a text from a dead spot, and is back before its author is.
+fn outstayed(later: &str) -> Outcome {
+    run(&format!(
+        "
+        duration_s = 45
+        peers = 5
+        call = [{{ name = 'ops', members = '0-4' }}]
+        step = [
+            {{ at_s = 0.1, do = 'split', sides = ['3', '0-2,4'] }},
+            {{ at_s = 4.0, do = 'text', who = 3 }},
+            {{ at_s = 5.0, do = 'leave', who = 4 }},
+            {{ at_s = 7.0, do = 'join', who = 4 }},
+            {{ at_s = 9.0, do = 'heal' }},
+            {later}
+        ]"
+    ))
+}
+
+#[test]
+fn a_reader_whose_stay_has_ended_gets_a_text_or_is_named_in_its_count() {
+    let played = outstayed("");
+    assert_eq!(forged_in(&played, 3, |memo| vec![memo]).exit_status(), 0);
+    let is_kept = |it: &Memo| !matches!(it, Memo::Offered(_));
+    let untold = forged_in(&played, 3, |memo| Vec::from_iter(Some(memo).filter(is_kept)));
+    shows(untold.clone(), Promise::Progress, "peer 4 did not get peer 3's text");
+    shows(untold, Promise::Integrity, "as 3 of 3");
+}
+
+#[test]
+fn such_a_reader_is_owed_the_text_once_it_is_sent_again() {
+    let played = outstayed("{ at_s = 13.0, do = 'resend', who = 3 }");
+    assert_eq!(forged_in(&played, 3, |memo| vec![memo]).exit_status(), 0);
+    shows(forged_in(&played, 4, |_| Vec::new()), Promise::Progress, "peer 4 did not get");
+}
+
+#[test]
+fn a_count_may_not_give_up_a_reader_who_has_stayed() {
+    let played = outstayed("");
+    let given_up = forged_in(&played, 3, |memo| match memo {
+        Memo::Offered(names) => vec![Memo::Offered([names, vec![played.log.devices[2]]].concat())],
+        Memo::Counted(got, of) => vec![Memo::Counted(got.min(of - 1), of - 1)],
+        other => vec![other],
+    });
+    shows(given_up, Promise::Integrity, "as 2 of 2");
+}
