@@ -62,6 +62,9 @@ In 30,000,000,070,400, of the next run, an author woke and sealed a text under i
 The first version excused a reader from the end of its stay on. A judge (a model) found that too loose: the search could not see a text that was lost with no word.
 The record now has whom each count names. A reader is excused only while the count names it, only if its stay has ended, and not once the text is sent again. Two older forgeries take their first victim again, and three new ones try those three conditions.
 
+It raised nine alarms in its first 292 fresh seeds, from 30,000,000,910,000. Some were its own: it took any sending again for one to that reader, though the count did not name it yet.
+**Two were a real loss.** A holder's copy still bore the struck readers, and so undid the sender's choice to send it to them. An author now takes no such word about its text. The next search, of the first 700 seeds from there, raised no alarm about a note.
+
 ## Why it was taken back
 
 This is of the first version, in which the reader vouched for itself. With it, `left_call_gains_a_companion` fails on two of its nine seeds: gaps of up to 1,760 ms behind a full backhaul on seed 6, and a wait of 10,061 ms on seed 7.

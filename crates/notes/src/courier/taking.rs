@@ -305,7 +305,10 @@ impl Courier {
             }
             _ => return,
         };
-        cx.board.strike(cx.now, id, &gloss.struck);
+        // Our person may have sent their text to these since its giver got it.
+        if cx.board.get(id).is_some_and(|it| author != me || it.note.body.length() == 0) {
+            cx.board.strike(cx.now, id, &gloss.struck);
+        }
         let held = cx.board.get(id);
         let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());
         letter.lane = Some(if is_urgent { URGENT } else { ORDINARY });

@@ -584,3 +584,13 @@ fn texts_that_come_as_their_reader_follows_a_regroup_keep_their_order() {
         assert_eq!(texts(&mut call, 2), ["one", "two"], "{reader_waits}");
     }
 }
+
+#[test]
+fn a_holders_copy_does_not_undo_the_sending_again_of_a_text() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("3", "text").advance(200);
+    call.make("2,4", "leave").restart("3", "intact").advance(2_000).make("2,4", "join");
+    call.advance(2_000).heal().advance(5_000).split(&["4", "0-3"]).make("3", "resend");
+    call.advance(5_000).heal().within(9_000, |call| texts(call, 4).len() == 1);
+    call.finish();
+}
