@@ -47,8 +47,8 @@ struct Written {
     outstayed: BTreeMap<CastIndex, Micros>,
     /// Whether a majority of that view was counted while it was still the author's newest.
     is_sure: bool,
-    /// When it was last sent again while each member was seated.
-    resent: BTreeMap<CastIndex, Micros>,
+    /// Who was seated when it was sent again, and when.
+    resent: Vec<(CastIndex, Micros)>,
 }
 
 pub fn check(case: &Case, findings: &mut Findings) {
@@ -84,7 +84,7 @@ impl<'a> Post<'a> {
                             long_gone,
                             outstayed,
                             is_sure,
-                            resent: BTreeMap::new(),
+                            resent: Vec::new(),
                         };
                         post.written.entry(it.id).or_insert(written);
                     }
@@ -218,10 +218,12 @@ impl<'a> Post<'a> {
         }));
         let ends = lists.iter().skip(1).map(|it| it.0).chain([NEVER]);
         let named = lists.iter().zip(ends).filter(|(it, _)| it.1).map(|(it, end)| it.0..end);
-        let resent = text.resent.get(&reader).filter(|at| self.keeps_choice(text.author, **at));
         let from = if text.is_sure { NEVER } else { text.stays_until(reader) };
-        let until = resent.filter(|at| **at >= from).copied().unwrap_or(NEVER);
-        Spans::from_iter(named).intersect(&std::iter::once(from..until).collect())
+        let named = Spans::from_iter(named).intersect(&std::iter::once(from..NEVER).collect());
+        let resent = text.resent.iter().find(|(who, at)| {
+            *who == reader && named.touches(at - 1..*at) && self.keeps_choice(text.author, *at)
+        });
+        named.without(&resent.map(|it| it.1..NEVER).into_iter().collect())
     }
 
     /// The readers whom the author must still wait for at `time`.

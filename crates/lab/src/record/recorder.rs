@@ -158,6 +158,10 @@ impl<S: Sink> Recorder<S> {
             let (stands, acknowledged) = (held.stands(), held.is_answered());
             let memo = Memo::Restored { stands, got: held.count().0, acknowledged, answers };
             self.memo(now, held.note.origin, held.note.id(), memo);
+            if matches!(held.note.body, muster_node::Body::Text(_)) {
+                let memo = Memo::Offered(held.absent().map(|it| *it.0).collect());
+                self.memo(now, held.note.origin, held.note.id(), memo);
+            }
         }
     }
 
