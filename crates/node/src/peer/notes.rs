@@ -6,7 +6,7 @@ use muster_base::{CallId, DeviceId, Incarnation, Origin, Time};
 use muster_membership::{KeyEvent, Write};
 use muster_notes::{Board, Body, Note, NoteError, NoteId, Page, Scope, Writer};
 
-use super::branch::{Line, Role};
+use super::branch::Line;
 use super::{Action, Branch, Peer};
 
 impl Peer {
@@ -99,7 +99,7 @@ impl Peer {
         let (origin, (readers, withheld)) = (call.origin(), Default::default());
         write(
             &mut self.board,
-            Writer { identity, name, incarnation, origin, readers, withheld, stamp },
+            Writer { identity, name, incarnation, origin, view: None, readers, withheld, stamp },
         )
     }
 
@@ -111,14 +111,12 @@ impl Peer {
     /// Lets each courier work. True if one did, so that its links may have something to send.
     pub(super) fn carry_notes(&mut self, now: Time) -> bool {
         let mut has_worked = false;
-        self.calls.branches().for_each(|call| call.show_hook(now, &mut self.board));
         for call in self.calls.branches_mut().filter(|call| !call.is_over()) {
             let (origin, gives) = (call.id().origin(), call.is_shown());
             if gives {
                 call.show_view(now, &mut self.board, self.who.identity.device());
             }
-            let is_due = call.courier.is_due(now, &self.board, origin);
-            if is_due || matches!(call.role, Role::Tried(_)) && !call.membership.is_off_hook() {
+            if call.courier.is_due(now, &self.board, origin) {
                 let line = Line::of(&call.membership, &call.role, call.awaits_bars);
                 let cx = Scope {
                     now,
@@ -132,12 +130,8 @@ impl Peer {
                     scouts: line.awaits_only_bars(),
                     traces: self.who.probe.trace,
                 };
-                if is_due {
-                    call.courier.work(cx);
-                    has_worked = true;
-                } else {
-                    has_worked |= call.courier.step_out(cx);
-                }
+                call.courier.work(cx);
+                has_worked = true;
             }
         }
         self.board.end_outdated(now, &self.who.identity);
@@ -173,26 +167,27 @@ impl Peer {
         let withheld = others.filter(|it| line.may_yet_reach(it)).collect();
         let (identity, name, incarnation) =
             (&self.who.identity, &self.who.name, links.incarnation());
-        let writer =
-            Writer { identity, name, incarnation, origin: call.origin(), readers, withheld, stamp };
+        let writer = Writer {
+            identity,
+            name,
+            incarnation,
+            origin: call.origin(),
+            view: view.map(|it| &**it),
+            readers,
+            withheld,
+            stamp,
+        };
         write(&mut self.board, writer)
     }
 }
 
 impl Branch {
-    fn show_hook(&self, now: Time, board: &mut Board) {
-        match self.membership.view() {
-            _ if !matches!(self.role, Role::Own) => {}
-            Some(view) if !self.membership.wants_in() => board.note_out(now, view),
-            _ if self.is_over() => {}
-            _ => board.note_in(now, self.id().origin()),
-        }
-    }
-
     fn show_view(&self, now: Time, board: &mut Board, me: DeviceId) {
         match self.membership.view() {
             _ if !self.membership.is_off_hook() => board.part(self.id()),
-            Some(view) if view.seat(&me).is_some() || view.dropped(&me) => board.follow(now, view),
+            Some(view) if view.seat(&me).is_some() || view.dropped(&me) => {
+                board.follow(now, view, self.membership.left_behind())
+            }
             _ => {}
         }
     }

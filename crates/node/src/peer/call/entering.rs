@@ -50,7 +50,7 @@ impl Call {
         let (kept, given_up) = if keeps_old { (old, new) } else { (new, old) };
         given_up.role = Role::Tried(None);
         kept.membership.inherit_addresses(&given_up.membership);
-        kept.membership.note_leavers(&given_up.membership);
+        kept.membership.take_book(cx.now, &given_up.membership, given_up.membership.is_off_hook());
         if given_up.membership.was_retired() || kept.membership.closes(&given_up.membership) {
             given_up.close(cx.actions);
         } else if given_up.membership.awaits_press() {
@@ -223,7 +223,12 @@ impl Call {
         }
         self.add(cx, heir);
         if is_shown {
+            let tried = self.trying(closed);
             self.retire(cx, closed, id);
+            // That ends the crossing, but its seat may be on the way. The successor judges that branch anew.
+            if let Some([heir, trial]) = tried.and_then(|tried| self.pair(id, tried)) {
+                heir.lend(|it, net| it.knock_after(cx.now, net, &trial.membership));
+            }
             return true;
         }
         let mut fellows = None;
