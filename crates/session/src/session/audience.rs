@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use muster_node::{CallId, DeviceId, Time};
+use muster_node::{CallId, DeviceId, Origin, Time};
 
 use crate::failure::{Failure, Reason};
 use crate::report::{HowEnded, Report};
@@ -25,14 +25,14 @@ pub struct Readers {
     /// Waiters that have had their answer, and are let go once it is known whether the peer stays.
     answered: Vec<Subscriber>,
     /// See [`Self::deciders`].
-    deciders: Vec<Waiter>,
+    deciders: Vec<(CallId, Waiter)>,
     /// For the screens, which may open only after it has happened. The next review dates each.
     news: VecDeque<(Option<Time>, Arc<Report>)>,
 }
 
 /// A command that has not finished.
 pub struct Waiter {
-    pub call: CallId,
+    pub call: Origin,
     pub until: Until,
     pub sink: Subscriber,
 }
@@ -94,7 +94,9 @@ impl Readers {
     }
 
     pub fn awaits_ticket(&self, call: CallId) -> bool {
-        self.waiters.iter().any(|it| it.call == call && matches!(it.until, Until::Ticket(_)))
+        self.waiters
+            .iter()
+            .any(|it| it.call == call.origin() && matches!(it.until, Until::Ticket(_)))
     }
 
     /// Whether a command waits for something that takes looking for. A seat is announced, and on a
@@ -114,12 +116,12 @@ impl Readers {
     }
 
     /// The calls in which a command waits for this.
-    pub fn awaited(&self, until: Until) -> Vec<CallId> {
+    pub fn awaited(&self, until: Until) -> Vec<Origin> {
         self.waiters.iter().filter(|waiter| waiter.until == until).map(|w| w.call).collect()
     }
 
     /// Those in which every such command has been stopped.
-    pub fn abandoned(&self, until: Until) -> Vec<CallId> {
+    pub fn abandoned(&self, until: Until) -> Vec<Origin> {
         let is_running = |it: &Waiter| it.until == until && !it.sink.is_abandoned();
         let mut calls = self.awaited(until);
         calls.retain(|call| !self.waiters.iter().any(|it| it.call == *call && is_running(it)));
@@ -160,7 +162,7 @@ impl Readers {
     pub fn answer(&mut self, call: CallId, report: Arc<Report>) {
         let finished = self.waiters.extract_if(.., |waiter| {
             let finishes = match (waiter.until, &*report) {
-                _ if waiter.call != call => return false,
+                _ if waiter.call != call.origin() => return false,
                 (_, Report::Refused { .. }) | (Until::Muted, Report::Held { .. }) => false,
                 (Until::Ended, Report::Unsent { .. }) => false,
                 (Until::Counted(subject, _), Report::Poll(poll))
@@ -179,7 +181,7 @@ impl Readers {
         });
         for waiter in finished {
             match waiter.until {
-                Until::Counted(..) | Until::Ended => self.deciders.push(waiter),
+                Until::Counted(..) | Until::Ended => self.deciders.push((call, waiter)),
                 _ => self.answered.push(waiter.sink),
             }
         }
@@ -190,11 +192,11 @@ impl Readers {
         let (why, call_name) = (failure.cloned(), name.to_owned());
         self.tell(call, Report::Ended { how, why, call: call.to_string(), call_name });
         let hung_up = Reason::NotPossible.because("this peer has hung up");
-        self.fail(|waiter| waiter.call == call, failure.unwrap_or(&hung_up));
+        self.fail(|waiter| waiter.call == call.origin(), failure.unwrap_or(&hung_up));
     }
 
     /// Each `leave` whose call has ended, and each answer that is counted. They have yet to hear whether that is saved.
-    pub fn deciders(&mut self) -> &mut Vec<Waiter> {
+    pub fn deciders(&mut self) -> &mut Vec<(CallId, Waiter)> {
         &mut self.deciders
     }
 
@@ -208,30 +210,32 @@ impl Readers {
     /// Tells each `leave` of `call` that a join has overtaken it.
     pub fn fail_leavers(&mut self, call: CallId) {
         let failure = Reason::NotPossible.because("this device has joined the call again");
-        self.fail(|waiter| waiter.call == call && waiter.until == Until::Ended, &failure);
+        self.fail(|waiter| waiter.call == call.origin() && waiter.until == Until::Ended, &failure);
     }
 
     /// Tells each `say` on `call` that the rest of its message will not go out.
     pub fn fail_messages(&mut self, call: CallId, failure: &Failure) {
-        self.fail(|waiter| waiter.call == call && matches!(waiter.until, Until::Said(_)), failure);
+        self.fail(
+            |waiter| waiter.call == call.origin() && matches!(waiter.until, Until::Said(_)),
+            failure,
+        );
     }
 
     /// Lets go of the commands that wait for this in `call`, with nothing more to tell them.
     pub fn dismiss(&mut self, call: CallId, until: Until) {
-        let done = self.waiters.extract_if(.., |it| it.call == call && it.until == until);
+        let done = self.waiters.extract_if(.., |it| it.call == call.origin() && it.until == until);
         self.answered.extend(done.map(|waiter| waiter.sink));
     }
 
-    /// Has those who waited on `call` wait on its successor.
-    pub fn redirect(&mut self, call: CallId, successor: CallId) {
+    /// Tells each `regroup` of `call` that it has led to `successor`.
+    pub fn answer_regroups(&mut self, call: CallId, successor: CallId) {
         let asked = |it: &mut Waiter| {
-            it.call == call && matches!(it.until, Until::Moved(_) | Until::Tried(_))
+            it.call == call.origin() && matches!(it.until, Until::Moved(_) | Until::Tried(_))
         };
         for mut waiter in self.waiters.extract_if(.., asked) {
             waiter.sink.send(super::events::moved(call, successor));
             self.answered.push(waiter.sink);
         }
-        self.waiters.iter_mut().filter(|w| w.call == call).for_each(|w| w.call = successor);
     }
 
     /// Lets go of the commands that have finished or run out of time.
@@ -339,7 +343,7 @@ mod tests {
         readers.follow(sink);
         for _ in 0..100 {
             readers.follow(Subscriber::new().0);
-            let (call, until) = (CallId([0; 16]), Until::Seated);
+            let (call, until) = (CallId([0; 16]).origin(), Until::Seated);
             readers.wait(Waiter { call, until, sink: Subscriber::new().0 });
         }
         assert_eq!((readers.followers.len(), readers.waiters.len()), (2, 1));
@@ -347,7 +351,7 @@ mod tests {
 
     #[test]
     fn a_regroup_that_waits_for_the_disk_outlasts_its_reader() {
-        let (mut readers, call) = (Readers::default(), CallId([0; 16]));
+        let (mut readers, call) = (Readers::default(), CallId([0; 16]).origin());
         for until in [Until::Tried(Time::default()), Until::Seated] {
             readers.wait(Waiter { call, until, sink: Subscriber::new().0 });
         }

@@ -11,6 +11,7 @@ use muster_node::{
 use super::questions::Questions;
 use super::safety::Milestones;
 use super::speakers::SpeakerCounts;
+use crate::hearing::{Missing, Watch};
 use crate::names::{self, label};
 use crate::org::Vetting;
 use crate::report::{CallState, HowEnded, ViewReport};
@@ -22,20 +23,44 @@ const UNANSWERED: Duration = Duration::from_secs(8);
 /// How long a newcomer waits for a cut-off call to find its majority again.
 const CUT_OFF: Duration = Duration::from_secs(30);
 
+/// One call, from join to hang-up. All of it lasts through a move, but the view and the branch.
 pub struct ShownCall {
     pub stage: CallStage,
-    /// When a newcomer was last known to be answered.
-    pub answered_at: Time,
+    pub branch: ShownBranch,
+    /// The last view of that branch that seated this peer.
+    pub view: Option<Arc<View>>,
     /// The channel that it is a call of, or stands in for.
     pub channel: Option<Channel>,
     pub rung: bool,
     /// Whether a ring has led to it, or it has seated this peer with another, since the start.
     pub was_connected: bool,
-    /// The channel's call that the peer moved here from.
-    pub came_from: Option<CallId>,
-    /// The last view that seated this peer.
-    pub view: Option<Arc<View>>,
-    pub hearing: SpeakerCounts,
+    pub speakers: SpeakerCounts,
+    pub watch: Watch,
+    pub missing: Missing,
+    /// Whether the person has asked to cancel the tickets, and no view shown here has done so.
+    pub cancelling: bool,
+    /// The first frame of each urgent press that was heard before there was a view.
+    pub early_presses: BTreeMap<DeviceId, u32>,
+    /// Whether sound that has no button, a file's or synthetic, is kept out of it.
+    pub muted: bool,
+    /// Whether a gateway or recorder is in it only because it was saved. Whoever listens through
+    /// that device takes all that it plays for the call that was asked for.
+    pub is_unasked: bool,
+    /// When the `talk` that was last typed ends by itself.
+    pub talk_limit: Option<Time>,
+    /// When this peer's urgent press ends at the latest.
+    pub urgent_until: Option<Time>,
+    /// Whether no frame of that press has gone out yet.
+    pub is_urgent_unsent: bool,
+}
+
+/// The branch that the person is in. A move begins it afresh.
+pub struct ShownBranch {
+    pub id: CallId,
+    /// Whether the peer has moved here from a seat on the channel.
+    pub follows_seat: bool,
+    /// When a newcomer was last known to be answered.
+    pub answered_at: Time,
     pub milestones: Milestones,
     /// The revoked devices that the person has been told of.
     pub overheard_by: Vec<DeviceId>,
@@ -47,31 +72,16 @@ pub struct ShownCall {
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
-    /// Whether the person has asked to cancel the tickets, and no view shown here has done so.
-    pub cancelling: bool,
-    /// Whether that has yet to be asked of this call: the request stays behind at a move.
-    pub owes_cancel: bool,
-    /// The first frame of each urgent press that was heard before there was a view.
-    pub early_presses: BTreeMap<DeviceId, u32>,
+    /// Whether the peer has been asked to cancel the tickets here: that request stays behind at a move.
+    pub is_cancel_asked: bool,
     /// How often the tickets have changed.
     pub ticket_round: u32,
-    /// Whether sound that has no button, a file's or synthetic, is kept out of it.
-    pub muted: bool,
-    /// Whether a gateway or recorder is in it only because it was saved. Whoever listens through
-    /// that device takes all that it plays for the call that was asked for.
-    pub is_unasked: bool,
     /// Whether what this peer says is held back, because the network is full.
     pub held: bool,
-    /// When this peer's urgent press ends at the latest.
-    pub urgent_until: Option<Time>,
-    /// Whether no frame of that press has gone out yet.
-    pub is_urgent_unsent: bool,
     /// Why the person has been told to get a ticket, until the call is live again.
     pub needs_ticket: Option<Refusal>,
     /// Whether it was spare until the person gave a ticket for another of its branches.
     pub stands_in: bool,
-    /// The call that it has moved to, and that its last frames count towards.
-    pub successor: Option<CallId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -89,35 +99,46 @@ pub enum CallStage {
     Over,
 }
 
-impl ShownCall {
-    pub fn new(stage: CallStage) -> Self {
+impl ShownBranch {
+    pub fn new(id: CallId) -> Self {
         Self {
-            stage,
+            id,
+            follows_seat: false,
             answered_at: Time::default(),
-            channel: None,
-            rung: false,
-            was_connected: false,
-            came_from: None,
-            view: None,
-            hearing: SpeakerCounts::default(),
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
             shut_out: Vec::new(),
             is_apart: false,
             invites: false,
             owes_ticket: false,
-            cancelling: false,
-            early_presses: BTreeMap::new(),
-            owes_cancel: false,
+            is_cancel_asked: false,
             ticket_round: 0,
-            muted: false,
-            is_unasked: false,
             held: false,
-            urgent_until: None,
-            is_urgent_unsent: false,
             needs_ticket: None,
             stands_in: false,
-            successor: None,
+        }
+    }
+}
+
+impl ShownCall {
+    pub fn new(id: CallId, stage: CallStage) -> Self {
+        Self {
+            stage,
+            branch: ShownBranch::new(id),
+            view: None,
+            channel: None,
+            rung: false,
+            was_connected: false,
+            speakers: SpeakerCounts::default(),
+            watch: Watch::default(),
+            missing: Missing::default(),
+            cancelling: false,
+            early_presses: BTreeMap::new(),
+            muted: false,
+            is_unasked: false,
+            talk_limit: None,
+            urgent_until: None,
+            is_urgent_unsent: false,
         }
     }
 
@@ -165,16 +186,16 @@ impl ShownCall {
 
     pub fn install(&mut self, view: Arc<View>) {
         // A ticket is a secret, and neither a channel nor a ring needs one.
-        self.invites |= view.charter.channel.is_none() && !view.charter.rung;
+        self.branch.invites |= view.charter.channel.is_none() && !view.charter.rung;
         let renewed = self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
-        self.owes_ticket |= self.invites && renewed;
-        self.ticket_round += u32::from(renewed);
+        self.branch.owes_ticket |= self.branch.invites && renewed;
+        self.branch.ticket_round += u32::from(renewed);
         if self.is_shown() || self.stage == CallStage::Spare && view.seats.len() > 1 {
             self.stage = CallStage::Wanted;
         }
         self.was_connected |= view.seats.len() > 1;
-        self.stands_in = false;
-        self.milestones.pass(&view);
+        self.branch.stands_in = false;
+        self.branch.milestones.pass(&view);
         self.view = Some(view);
     }
 
@@ -187,7 +208,7 @@ impl ShownCall {
     fn has_had_enough_of(&mut self, now: Time, refusal: Refusal) -> bool {
         let CallStage::Joining(since) = self.stage else { return false };
         if refusal != Refusal::Unreachable {
-            self.answered_at = now;
+            self.branch.answered_at = now;
         }
         match refusal {
             Refusal::Stalled => {
@@ -195,7 +216,7 @@ impl ShownCall {
                 false
             }
             _ if self.waits_out(refusal) => false,
-            Refusal::Unreachable => now - since.max(self.answered_at) >= UNANSWERED,
+            Refusal::Unreachable => now - since.max(self.branch.answered_at) >= UNANSWERED,
             Refusal::CutOff => now - since >= CUT_OFF,
             _ => true,
         }
@@ -217,7 +238,7 @@ impl ShownCall {
         };
         // Nobody answers in this call, but those who do are in a relative.
         let refusal = match status.refusal {
-            Some(Refusal::Unreachable) => self.needs_ticket.or(status.refusal),
+            Some(Refusal::Unreachable) => self.branch.needs_ticket.or(status.refusal),
             other => other,
         };
         CallState {
@@ -230,30 +251,30 @@ impl ShownCall {
             },
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
             dropped: view.map(dropped).unwrap_or_default(),
-            speakers: self.hearing.speakers(),
-            last_spoke: self.hearing.last_spoke(cx.now),
-            playing: self.hearing.playing(cx.now),
-            held: self.held,
-            apart: self.is_apart,
+            speakers: self.speakers.speakers(),
+            last_spoke: self.speakers.last_spoke(cx.now),
+            playing: self.speakers.playing(cx.now),
+            held: self.branch.held,
+            apart: self.branch.is_apart,
             urgent: Vec::from_iter(
-                self.hearing
+                self.speakers
                     .urgent(cx.now)
                     .map(|(device, _)| device)
                     .chain(self.urgent_until.map(|_| me))
                     .map(|it| it.to_string()),
             ),
-            urgent_unseated: (self.hearing.urgent(cx.now))
+            urgent_unseated: (self.speakers.urgent(cx.now))
                 .filter(|(device, _)| view.is_none_or(|view| view.seat(device).is_none()))
                 .map(|(_, cited)| cited.to_owned())
                 .collect(),
-            safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
+            safety_codes: view.map(|_| self.branch.milestones.codes()).unwrap_or_default(),
             polls: questions.list(cx, status),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: refusal.map(|refusal| self.explain(refusal)),
             voted_on: status.voted_on,
             writable: status.writable && cx.peer.board().is_writable(),
             rung: self.rung,
-            ticket_round: self.ticket_round,
+            ticket_round: self.branch.ticket_round,
             ..CallState::default()
         }
     }
@@ -265,7 +286,7 @@ mod tests {
 
     /// The second in which a newcomer gives up, who is shown each refusal for so many seconds.
     fn gives_up(spells: &[(Refusal, usize)]) -> Option<u64> {
-        let mut call = ShownCall::new(CallStage::Joining(Time::default()));
+        let mut call = ShownCall::new(CallId([0; 16]), CallStage::Joining(Time::default()));
         let shown = spells.iter().flat_map(|(it, seconds)| std::iter::repeat_n(*it, *seconds));
         let at = |second| Time::default() + Duration::from_secs(second);
         shown.zip(0..).find(|(it, second)| call.has_had_enough_of(at(*second), *it)).map(|it| it.1)

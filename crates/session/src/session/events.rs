@@ -13,7 +13,10 @@ impl Session {
     pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
         self.log.iter_mut().for_each(|log| log.handle_event(cx.peer, id, &event));
         self.next_review = Some(cx.now);
-        let entry = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Wanted));
+        if !self.takes_event(cx, id, &event) {
+            return;
+        }
+        let entry = &self.calls[&id];
         let call = id.to_string();
         if let (Event::Phase(Phase::Leaving) | Event::Ended(Ending::Left), Some(how)) =
             (&event, entry.desertion())
@@ -30,8 +33,8 @@ impl Session {
         match event {
             Event::Refused(
                 why @ (Refusal::Apart | Refusal::Cancelled | Refusal::Unlisted | Refusal::Unproven),
-            ) => entry.needs_ticket = Some(why),
-            Event::Phase(Phase::Live) => entry.needs_ticket = None,
+            ) => entry.branch.needs_ticket = Some(why),
+            Event::Phase(Phase::Live) => entry.branch.needs_ticket = None,
             _ => {}
         }
         let report = match event {
@@ -49,13 +52,13 @@ impl Session {
                     Ending::Refused(refusal) => self.end(id, HowEnded::Refused, Some(refusal)),
                     Ending::Moved => {}
                 }
-                self.calls.remove(&id);
+                self.calls.remove(id);
                 return;
             }
             Event::Committed(_) | Event::FilledIn(_) => return,
             Event::Held(held) => return self.handle_held(id, held),
             Event::Urgent(speaker, first) => return self.handle_urgent(cx, id, speaker, first),
-            Event::Moved { successor } => return self.move_on(cx, id, successor),
+            Event::Moved { successor } => return self.move_on(cx, successor),
             _ if entry.stage == CallStage::Over => return,
             Event::View(view) => {
                 let was_spare = entry.stage == CallStage::Spare;
@@ -90,10 +93,10 @@ impl Session {
                 | Refusal::Unanswered
                 | Refusal::Cancelled
                 | Refusal::Unlisted),
-            ) if entry.stands_in && cx.peer.trying(id).is_none() => {
-                entry.stands_in = false;
+            ) if entry.branch.stands_in && cx.peer.trying(id).is_none() => {
+                entry.branch.stands_in = false;
                 self.end(id, HowEnded::Refused, Some(refusal));
-                self.calls.entry(id).and_modify(|it| it.stage = CallStage::Spare);
+                self.calls.change(id, |it| it.stage = CallStage::Spare);
                 return;
             }
             // The others end the attempt, and are reported as its failure.
@@ -127,57 +130,46 @@ impl Session {
         }
     }
 
-    fn move_on(&mut self, cx: &mut Context, id: CallId, successor: CallId) {
-        let old = self.calls.remove(&id).expect("each event has its call");
-        let moved_on = ShownCall { view: old.view.clone(), ..ShownCall::new(CallStage::Over) };
-        self.calls.insert(id, ShownCall { successor: Some(successor), ..moved_on });
-        if old.is_shown() {
-            self.take_leave_back(successor);
-        }
-        // The peer may be going back to a call that it has only just moved on from.
-        self.calls.retain(|held, call| *held != successor || call.stage != CallStage::Over);
-        for earlier in self.calls.values_mut().filter(|call| call.successor == Some(id)) {
-            earlier.successor = Some(successor);
-        }
-        // The person may be in both, or have asked for the successor. Sound for either goes on.
-        let is_asked =
-            |it: &&ShownCall| it.view.is_some() || matches!(it.stage, CallStage::Joining(_));
-        let beside = self.calls.get(&successor).filter(|it| it.is_shown()).filter(is_asked);
-        let muted = old.muted && beside.is_none_or(|it| it.muted);
-        let is_unasked = old.is_unasked && beside.is_none_or(|it| it.is_unasked);
-        let seat = beside.and_then(|it| it.view.clone());
-        let new = self.calls.entry(successor).or_insert_with(|| ShownCall::new(old.stage));
-        if !old.is_open() {
-            new.stage = old.stage;
+    /// Takes the person to another branch of their call.
+    pub(super) fn move_on(&mut self, cx: &mut Context, successor: CallId) {
+        let origin = successor.origin();
+        let was_seated = self.calls.of(origin).is_some_and(|call| call.view.is_some());
+        let Some((old, call)) = self.calls.move_to(successor).zip(self.calls.of_mut(origin)) else {
+            return;
+        };
+        if !call.is_open() {
             let _ = cx.peer.leave(cx.now, successor);
-        } else if old.is_shown() && new.stage == CallStage::Spare {
-            new.stage = CallStage::Wanted;
         }
-        (new.muted, new.is_unasked) = (muted, is_unasked);
-        // A ticket may have led to a call that is under way here.
-        if old.view.is_some() || seat.is_none() {
-            (new.hearing, new.urgent_until) = (old.hearing, old.urgent_until);
-            new.is_urgent_unsent = old.is_urgent_unsent;
-        }
-        new.was_connected |= old.was_connected;
-        new.owes_cancel |= old.cancelling;
-        new.cancelling |= old.cancelling;
-        new.early_presses.extend(old.early_presses);
+        call.branch.follows_seat = call.channel.is_some() && was_seated;
         // To the person, finding a channel's call is no move.
-        let found = old.channel.is_some() && old.view.is_none();
-        new.came_from = (old.channel.is_some() && !found).then_some(id);
-        new.channel = old.channel.or(new.channel.take());
-        if new.is_shown() && !found {
-            self.audience.announce(moved(id, successor));
+        if call.is_shown() && !call.is_waiting() {
+            self.audience.announce(moved(old.id, successor));
         }
-        self.sound.iter().for_each(|sound| sound.talk().follow(id, successor));
-        self.audience.redirect(id, successor);
-        if let Some(view) = seat {
-            self.audience.answer(successor, Report::View(names::members(&view)).into());
-        }
+        self.sound.iter().for_each(|sound| sound.talk().follow(old.id, successor));
+        self.audience.answer_regroups(old.id, successor);
         if old.held {
             self.handle_held(successor, false);
         }
+    }
+
+    /// Whether an event of branch `id` is the person's. A call that the peer has begun by itself becomes theirs.
+    fn takes_event(&mut self, cx: &mut Context, id: CallId, event: &Event) -> bool {
+        let own = self.calls.of(id.origin()).filter(|call| call.branch.id == id || call.is_open());
+        match (own.map(|call| call.branch.id), event) {
+            (Some(own), _) if own == id => return true,
+            (None, _) if !self.calls.has_left(&id) => {
+                self.calls.insert(ShownCall::new(id, CallStage::Wanted));
+                return true;
+            }
+            (_, Event::Ended(_)) => self.calls.remove(id),
+            // It was hung up, and has been closed since.
+            (own, Event::Moved { successor }) if own != Some(*successor) => {
+                let _ = cx.peer.leave(cx.now, *successor);
+                self.calls.leave(*successor);
+            }
+            _ => {}
+        }
+        false
     }
 
     pub(super) fn end(&mut self, id: CallId, how: HowEnded, refusal: Option<Refusal>) {

@@ -16,7 +16,7 @@ pub const URGENT_LIMIT: Duration = Duration::from_secs(30);
 impl Session {
     pub(super) fn handle_held(&mut self, id: CallId, held: bool) {
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_shown()) else { return };
-        call.held = held;
+        call.branch.held = held;
         self.audience.tell(id, Report::Held { held, call: id.to_string() });
     }
 
@@ -57,7 +57,7 @@ impl Session {
             self.sound.iter().for_each(|sound| sound.sound(Tone::Unheard));
         }
         let live = cx.now < until && self.is_live(id);
-        self.calls.entry(id).and_modify(|call| call.urgent_until = live.then_some(until));
+        self.calls.change(id, |call| call.urgent_until = live.then_some(until));
         live
     }
 
@@ -77,7 +77,7 @@ impl Session {
                 .for_each(|call| _ = call.early_presses.insert(speaker, first));
         };
         let call = self.calls.get_mut(&id).filter(|call| call.is_shown());
-        if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker, first, cited)) {
+        if call.is_some_and(|call| call.speakers.mark_urgent(cx.now, speaker, first, cited)) {
             self.raise_alarm(cx, id, speaker, Some(first));
         }
     }
@@ -101,7 +101,8 @@ impl Session {
         if self.calls.get(&id).is_some_and(|call| call.is_played()) {
             self.sound_siren(cx.now);
         }
-        if self.view_of(id, &speaker).is_some() && !self.has_logged_press(cx.now, id, speaker) {
+        if self.calls.view_of(id, &speaker).is_some() && !self.has_logged_press(cx.now, id, speaker)
+        {
             let seated_in = self.logged_call(cx, id, speaker);
             self.log.iter_mut().for_each(|log| {
                 log.handle_urgent(seated_in, speaker, cx.peer.voice_of(id, &speaker).zip(first))
@@ -118,7 +119,7 @@ impl Session {
 
     /// A speaker's label, and its name for a sentence.
     fn cite(&self, cx: &Context, id: CallId, speaker: DeviceId) -> Option<(String, String)> {
-        let view = self.view_of(id, &speaker)?;
+        let view = self.calls.view_of(id, &speaker)?;
         let name = label(view, &speaker);
         let cited = Vetting::new(cx.peer, view.call()).cite(&name, &speaker.to_string());
         Some((name, cited))

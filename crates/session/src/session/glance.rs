@@ -44,7 +44,7 @@ impl Session {
         let statuses = cx.peer.status(cx.now);
         // A speaker who is shown by callsign may leave before the next review has noted that.
         for status in &statuses {
-            let speaker = self.calls.get(&status.call).and_then(|it| it.hearing.last_speaker());
+            let speaker = self.calls.get(&status.call).and_then(|it| it.speakers.last_speaker());
             if let Some((people, who)) =
                 self.notes.people.get_mut(&status.call.origin()).zip(speaker)
                 && people.callsign(who).is_none()
@@ -61,7 +61,7 @@ impl Session {
             }
             if let Some(last) = &mut state.last_spoke {
                 let known =
-                    self.notes.people.get(&status.call.origin()).zip(call.hearing.last_speaker());
+                    self.notes.people.get(&status.call.origin()).zip(call.speakers.last_speaker());
                 last.callsign =
                     known.and_then(|(all, who)| all.callsign(who)).map(|it| it.to_string());
             }

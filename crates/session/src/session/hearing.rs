@@ -6,24 +6,16 @@ use muster_node::{CallId, CallStatus, Context, DeviceId, Motion, Phase, Time, Un
 use muster_voice::Microphone;
 
 use super::Session;
+use super::call::ShownCall;
 use super::transmissions::LOOK;
 use crate::failure::{Failure, Reason};
-use crate::hearing::{
-    Hearing, Input, LostCarrier, Missing, Other, Standing, Voice, Watch, Whereabouts, Why,
-};
-
-/// What is kept of one call, from join to hang-up.
-#[derive(Default)]
-pub struct Heed {
-    pub watch: Watch,
-    missing: Missing,
-}
+use crate::hearing::{Hearing, Input, LostCarrier, Other, Standing, Voice, Whereabouts, Why};
 
 impl Session {
     /// It changes nothing, so it does not matter who looks or how often.
     pub(super) fn hearing(&self, cx: &Context, status: &CallStatus) -> Hearing<DeviceId> {
-        let (id, view, unknown) = (status.call, status.view.as_deref(), Heed::default());
-        let Heed { watch, missing } = self.heeds.get(&id.origin()).unwrap_or(&unknown);
+        let (id, view) = (status.call, status.view.as_deref());
+        let ShownCall { watch, missing, .. } = &self.calls[&id];
         let input = self.input(status);
         let press = watch.last_press(cx.now).filter(|_| !input.is_pressed);
         Hearing {
@@ -40,18 +32,15 @@ impl Session {
     pub(super) fn review_hearing(&mut self, cx: &Context, statuses: &[CallStatus]) -> Option<Time> {
         let is_shown = |it: &&CallStatus| self.calls.get(&it.call).is_some_and(|it| it.is_shown());
         let shown = Vec::from_iter(statuses.iter().filter(is_shown));
-        self.heeds.retain(|origin, _| shown.iter().any(|it| it.call.origin() == *origin));
         let (mut tones, mut is_pressed) = (Vec::new(), false);
         for status in shown {
-            // For a moment, the person can be in two branches of one call.
-            if self.shown_call(status.call.origin()) != Some(status.call) {
-                continue;
-            }
             let input = self.input(status);
-            self.heed(status.call).watch.follow(cx.now, input);
+            self.calls.change(status.call, |call| call.watch.follow(cx.now, input));
             let hearing = self.hearing(cx, status);
             let look = self.whereabouts(cx, status, &hearing);
-            let Heed { watch, missing } = self.heed(status.call);
+            let Some(ShownCall { watch, missing, .. }) = self.calls.get_mut(&status.call) else {
+                continue;
+            };
             look.inspect(|look| missing.follow(cx.now, look));
             tones.extend(watch.tone(cx.now, &hearing, input).filter(|it| !tones.contains(it)));
             is_pressed |= input.is_pressed;
@@ -98,16 +87,14 @@ impl Session {
             .map(|name| self.pick(cx, Some(name), None))
             .transpose()?
             .map(|it| it.call.origin());
-        let calls = self.heeds.iter_mut().filter(|(of, _)| origin.is_none_or(|it| it == **of));
-        let people = calls.map(|(_, it)| it.missing.clear(cx.now, |it| is_meant(it.to_string())));
+        let calls = self.calls.values_mut().filter(|call| {
+            call.is_shown() && origin.is_none_or(|it| it == call.branch.id.origin())
+        });
+        let people = calls.map(|it| it.missing.clear(cx.now, |it| is_meant(it.to_string())));
         match people.sum::<usize>() + carriers.len() {
             0 if meant.is_empty() => Err(Reason::NotPossible.because("nobody is lost")),
             _ => Ok(()),
         }
-    }
-
-    pub(super) fn heed(&mut self, call: CallId) -> &mut Heed {
-        self.heeds.entry(call.origin()).or_default()
     }
 
     fn input(&self, status: &CallStatus) -> Input {
@@ -119,7 +106,7 @@ impl Session {
             Some(sound) => (!sound.has_microphone()).then_some(Voice::NoMicrophone),
             None => self.metronome.is_none().then_some(Voice::NoSound),
         };
-        let is_held = self.calls.get(&status.call).is_some_and(|call| call.held);
+        let is_held = self.calls.get(&status.call).is_some_and(|call| call.branch.held);
         Input { lacks, is_pressed, is_sending: status.heard_by.is_some(), is_held }
     }
 
@@ -131,7 +118,7 @@ impl Session {
         let barred = cx.peer.barred_listeners(id).into_iter().map(|seat| seat.device);
         let revoked = cx.peer.revoked_listeners(id).into_iter().map(|notice| notice.device);
         let shut_out = BTreeSet::from_iter(barred.chain(revoked));
-        let speakers = self.calls.get(&id).map(|call| &call.hearing);
+        let speakers = self.calls.get(&id).map(|call| &call.speakers);
         let is_reached = |device: &DeviceId| {
             in_touch.contains(device)
                 || view.is_none_or(|view| view.seat(device).is_none())
@@ -174,8 +161,7 @@ impl Session {
             Some(Why::OutOfTouch) => (*who, Whereabouts::Silent),
             _ => (*who, Whereabouts::Present(sites.get(who).copied())),
         }));
-        let known =
-            self.heeds.get(&status.call.origin()).into_iter().flat_map(|it| it.missing.known());
+        let known = self.calls[&status.call].missing.known();
         let put_out = known.chain(look.keys()).filter(|it| is_put_out(cx, view, it));
         let put_out = Vec::from_iter(put_out.map(|it| (*it, Whereabouts::Gone)));
         look.extend(put_out);

@@ -126,8 +126,8 @@ impl Session {
     pub(super) fn is_silenced(&self, cx: &Context, id: CallId) -> bool {
         let call = self.calls.get(&id).filter(|call| self.level_of(call).muted);
         call.is_some_and(|call| {
-            let playing = call.hearing.playing(cx.now);
-            !call.hearing.urgent(cx.now).any(|(device, _)| playing.contains(&device.to_string()))
+            let playing = call.speakers.playing(cx.now);
+            !call.speakers.urgent(cx.now).any(|(device, _)| playing.contains(&device.to_string()))
         })
     }
 

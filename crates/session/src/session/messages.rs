@@ -41,7 +41,7 @@ pub struct Messages {
 }
 
 struct Queued {
-    /// Finds its command, which knows its call through every move.
+    /// Finds its command, which knows its call.
     until: Until,
     message: Message,
     /// The frames that have gone out.
@@ -135,7 +135,7 @@ impl Session {
             };
             self.messages.queue.make_contiguous()[..=at].rotate_right(1);
             let Queued { message, said, .. } = &self.messages.queue[0];
-            return match message.frame(*said).filter(|_| !self.calls[&call].held) {
+            return match message.frame(*said).filter(|_| !self.calls[&call].branch.held) {
                 Some(words) => Turn::Say(call, words),
                 None => Turn::AskForRoom(call),
             };
@@ -184,7 +184,7 @@ impl Session {
         let Messages { queue, sent, .. } = &mut self.messages;
         sent.retain(|(it, _)| self.audience.waiter(it.until).is_some());
         let all = queue.iter_mut().chain(sent.iter_mut().map(|it| &mut it.0));
-        let all = all.filter(|it| self.audience.awaited(it.until) == [call]);
+        let all = all.filter(|it| self.audience.awaited(it.until) == [call.origin()]);
         for Queued { delivery, .. } in all {
             delivery.handle_word(cx.now, lost, waiting);
             delivery.follow(cx, call, people);
@@ -198,7 +198,7 @@ impl Session {
     /// Ends the command of each message that has gone out on `call` and `is_due`, by what is known now.
     pub(super) fn conclude_messages(&mut self, call: CallId, is_due: impl Fn(&Until) -> bool) {
         let due = self.messages.sent.extract_if(.., |(it, _)| {
-            is_due(&it.until) && self.audience.awaited(it.until) == [call]
+            is_due(&it.until) && self.audience.awaited(it.until) == [call.origin()]
         });
         for (sent, listeners) in Vec::from_iter(due) {
             let has_heard = |device| sent.delivery.has_reached(device) == Some(true);
@@ -216,7 +216,8 @@ impl Session {
 
     /// The call of the message `at` that place in the queue, if somebody there would hear it now.
     fn audible_call(&mut self, cx: &Context, at: usize) -> Option<CallId> {
-        let id = self.audience.waiter(self.messages.queue[at].until)?.call;
+        let origin = self.audience.waiter(self.messages.queue[at].until)?.call;
+        let id = self.call_of(origin)?;
         self.calls.get(&id).filter(|call| call.is_shown() && call.view.is_some())?;
         // A newcomer listens before its view is saved and reported.
         let view = cx.peer.newest_views().find(|view| view.call() == id)?;
@@ -243,8 +244,9 @@ impl Session {
         }
         if std::mem::replace(&mut queued.state, state) != state
             && let Some(waiter) = self.audience.waiter(queued.until)
+            && let Some(call) = self.calls.of(waiter.call)
         {
-            waiter.sink.send(queued.report(waiter.call));
+            waiter.sink.send(queued.report(call.branch.id));
         }
     }
 }

@@ -7,6 +7,7 @@
 mod audience;
 mod call;
 mod call_names;
+mod calls;
 mod channels;
 mod desk;
 mod events;
@@ -41,13 +42,12 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use muster_node::{
-    Action, App, CallId, Card, Context, DeviceId, Event, Metronome, Name, Time, View,
-};
+use muster_node::{Action, App, CallId, Card, Context, DeviceId, Event, Metronome, Name, Time};
 
 use self::audience::Readers;
 pub use self::audience::Subscriber;
-use self::call::{CallStage, ShownCall};
+use self::call::CallStage;
+use self::calls::Calls;
 pub use self::floor::URGENT_LIMIT;
 pub use self::glance::Glance;
 pub use self::levels::{Ear, Level, LevelChange, VOLUMES};
@@ -72,16 +72,13 @@ pub struct Session {
     name: Name,
     device: DeviceId,
     listen: String,
-    calls: BTreeMap<CallId, ShownCall>,
+    calls: Calls,
     audience: Readers,
     pub whereabouts: network::NetworkWatch,
     /// Only with synthetic audio.
     metronome: Option<Metronome>,
     /// Only with real sound.
     sound: Option<Arc<dyn SoundPort>>,
-    /// When the `talk` that was last typed for each call ends by itself.
-    talk_limits: BTreeMap<muster_node::Origin, Time>,
-    heeds: BTreeMap<muster_node::Origin, hearing::Heed>,
     /// The lost carriers that the person knows of, each with when it fell silent.
     cleared_carriers: Vec<(std::net::SocketAddr, Time)>,
     messages: messages::Messages,
@@ -158,13 +155,11 @@ impl Session {
             name,
             device,
             listen: String::new(),
-            calls: BTreeMap::new(),
+            calls: Calls::default(),
             audience: Readers::default(),
             whereabouts: Default::default(),
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
-            talk_limits: BTreeMap::new(),
-            heeds: BTreeMap::new(),
             cleared_carriers: Vec::new(),
             messages: Default::default(),
             notes: Default::default(),
@@ -208,7 +203,7 @@ impl Session {
         self.is_stopping = true;
         // It fails only if there is no ring to end.
         let _ = self.dial(cx, Dial::Decline(None), Subscriber::new().0);
-        for call in self.calls.keys().copied().collect::<Vec<_>>() {
+        for call in Vec::from_iter(self.calls.iter().map(|(id, _)| *id)) {
             self.hang_up(cx, call);
         }
     }
@@ -225,27 +220,11 @@ impl Session {
         }
     }
 
-    /// The peer is going back into a call. If it was hanging up there, that is over.
-    fn take_leave_back(&mut self, id: CallId) {
-        if self.calls.get(&id).is_some_and(|call| matches!(call.stage, CallStage::Leaving(_))) {
-            self.calls.remove(&id);
-            self.audience.fail_leavers(id);
-        }
-    }
-
-    /// The view that says who a speaker in call `id` is. Whoever has not followed us there is heard
-    /// through a call that we have moved on from.
-    fn view_of(&self, id: CallId, speaker: &DeviceId) -> Option<&Arc<View>> {
-        let own = self.calls.get(&id)?.view.as_ref();
-        let earlier = self.calls.values().filter(|call| call.successor == Some(id));
-        let mut views = own.into_iter().chain(earlier.filter_map(|call| call.view.as_ref()));
-        views.find(|view| view.seat(speaker).is_some()).or(own)
-    }
-
     /// The call under which to log a speaker who is heard in `id`: the one that seats them. During a
     /// merge that may be one which the person has yet to be moved to.
     fn logged_call(&mut self, cx: &Context, id: CallId, speaker: DeviceId) -> CallId {
-        let seats = self.view_of(id, &speaker).filter(|it| it.seat(&speaker).is_some()).cloned();
+        let seats =
+            self.calls.view_of(id, &speaker).filter(|it| it.seat(&speaker).is_some()).cloned();
         let Some(log) = &mut self.log else { return id };
         // At a move, a view is shown before the log is told of it.
         if let Some(call) = seats.as_ref().map(|it| it.call()).filter(|it| log.knows(*it)) {
@@ -283,13 +262,14 @@ impl App for Session {
     fn handle_action(&mut self, cx: &mut Context, action: Action) {
         match action {
             Action::Play(id, speaker, frame) => {
-                let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
-                let view = self.view_of(id, &speaker).cloned();
+                let id = self.call_of(id.origin()).unwrap_or(id);
+                let view = self.calls.view_of(id, &speaker).cloned();
                 let seated_in = self.logged_call(cx, id, speaker);
                 self.log_frame(cx, (id, seated_in), speaker, &frame);
                 let mut route = self.route(id);
                 let Some(call) = self.calls.get_mut(&id) else { return };
-                let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
+                let is_urgent =
+                    call.speakers.play(cx.now, speaker, frame.sequence, view.as_deref());
                 let kind = || {
                     let views =
                         view.as_deref().into_iter().chain(cx.peer.heard_through(id, &speaker));
@@ -301,7 +281,7 @@ impl App for Session {
                     && let Some(gain) = sound.gain_for(&kind)
                 {
                     route.gains = route.gains.map(|it| it * gain);
-                    let is_pressed = call.hearing.urgent(cx.now).any(|(it, _)| it == speaker);
+                    let is_pressed = call.speakers.urgent(cx.now).any(|(it, _)| it == speaker);
                     if is_pressed {
                         sound.handle_urgent(speaker);
                     }

@@ -28,7 +28,7 @@ impl Session {
         let Some(best) = present.clone().next() else { return };
         let before = self.whereabouts.address.replace(*best);
         if before.is_some_and(|before| !present.any(|at| *at == before)) {
-            self.calls.values_mut().for_each(|call| call.owes_ticket |= call.invites);
+            self.calls.values_mut().for_each(|call| call.branch.owes_ticket |= call.branch.invites);
         }
     }
 
@@ -82,7 +82,7 @@ impl Session {
             apart: self
                 .calls
                 .values()
-                .filter(|it| it.is_apart)
+                .filter(|it| it.branch.is_apart)
                 .map(|it| it.title().to_string())
                 .collect(),
             paths: paths

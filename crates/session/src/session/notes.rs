@@ -169,10 +169,9 @@ impl Session {
         self.call_of(origin).filter(|id| self.calls[id].is_shown())
     }
 
-    /// The call of this origin that the person is in, or was last.
+    /// The branch of this call that the person is in, or was last.
     pub(super) fn call_of(&self, origin: Origin) -> Option<CallId> {
-        let ours = self.calls.iter().filter(|(id, _)| id.origin() == origin);
-        ours.max_by_key(|(_, call)| (call.is_shown(), call.successor.is_none())).map(|(id, _)| *id)
+        Some(self.calls.of(origin)?.branch.id)
     }
 }
 

@@ -39,9 +39,9 @@ impl Session {
                     Err(CommandError::NotSeated) if status.phase == Phase::Live => None,
                     made => Some(made?),
                 };
-                self.calls.entry(call).and_modify(|call| {
-                    call.invites = true;
-                    call.owes_ticket |= report.is_none();
+                self.calls.change(call, |call| {
+                    call.branch.invites = true;
+                    call.branch.owes_ticket |= report.is_none();
                 });
                 report.map_or(
                     ControlReply::Later(call, Until::Ticket(now + PATIENCE)),
@@ -50,7 +50,10 @@ impl Session {
             }
             CallRequest::CancelTickets => {
                 cx.peer.cancel_tickets(now, call)?;
-                self.calls.entry(call).and_modify(|it| (it.invites, it.cancelling) = (true, true));
+                self.calls.change(call, |it| {
+                    (it.branch.invites, it.branch.is_cancel_asked, it.cancelling) =
+                        (true, true, true)
+                });
                 ControlReply::Later(call, Until::Ticket(now + PATIENCE))
             }
             CallRequest::Expel(name) => {
@@ -82,10 +85,8 @@ impl Session {
                     return Err(CommandError::NotSeated.into());
                 }
                 self.open_microphone(cx, call)?;
-                match order {
-                    CallRequest::Talk => self.talk_limits.insert(call.origin(), now + TALK_LIMIT),
-                    _ => self.talk_limits.remove(&call.origin()),
-                };
+                let limit = matches!(order, CallRequest::Talk).then(|| now + TALK_LIMIT);
+                self.calls.change(call, |it| it.talk_limit = limit);
                 let open = Arc::new(Report::Microphone { open: true, call: call.to_string() });
                 sink.send(open.clone());
                 self.audience.announce(open);
@@ -96,14 +97,14 @@ impl Session {
                 if matches!(order, CallRequest::Urgent) {
                     self.press_urgent(cx, call);
                 }
-                if self.calls[&call].held {
+                if self.calls[&call].branch.held {
                     sink.send(Report::Held { held: true, call: call.to_string() });
                 }
                 ControlReply::Later(call, Until::Muted)
             }
             CallRequest::Leave => {
                 self.fallback = None;
-                self.calls.entry(call).and_modify(|call| call.stage = CallStage::Wanted);
+                self.calls.change(call, |call| call.stage = CallStage::Wanted);
                 self.hang_up(cx, call);
                 if let Some(report) = self.left_unsent(cx, call) {
                     sink.send(report);
@@ -127,11 +128,12 @@ impl Session {
     /// Gives each `regroup` again that waits for the disk's trial.
     pub(super) fn review_regroups(&mut self, cx: &mut Context) {
         for (due, Waiter { call, mut sink, .. }) in self.audience.take_untried() {
-            match regroup(cx, call, due) {
-                Ok(ControlReply::Later(call, until)) => {
+            let Some(id) = self.call_of(call) else { continue };
+            match regroup(cx, id, due) {
+                Ok(ControlReply::Later(_, until)) => {
                     self.audience.wait(Waiter { call, until, sink })
                 }
-                Ok(_) => _ = sink.send(moved(call, call)),
+                Ok(_) => _ = sink.send(moved(id, id)),
                 Err(error) => _ = sink.send(Report::Error(error.into())),
             }
         }

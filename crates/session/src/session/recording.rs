@@ -17,7 +17,7 @@ impl Session {
         frame: &Frame,
     ) {
         let recorder = self.sound.as_ref().filter(|sound| sound.records());
-        let view = recorder.and_then(|_| self.view_of(id, &speaker).cloned());
+        let view = recorder.and_then(|_| self.calls.view_of(id, &speaker).cloned());
         let (Some(call), Some(log)) = (self.calls.get(&id), &mut self.log) else { return };
         let (talker, voice) = ((seated_in, speaker), || cx.peer.voice_of(id, &speaker));
         let Some(recorder) = recorder.filter(|_| call.is_played() && Reel::takes(frame)) else {

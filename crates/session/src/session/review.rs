@@ -39,15 +39,16 @@ impl Session {
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();
+            self.calls.sweep(cx.peer, cx.now);
             self.log.iter_mut().for_each(|log| log.recover_notes(cx.now, cx.peer));
             if let Some(state) = self.log.as_mut().and_then(|log| log.review(cx.now)) {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }
         }
-        for mut waiter in std::mem::take(self.audience.deciders()) {
+        for (call, mut waiter) in std::mem::take(self.audience.deciders()) {
             // A leave that the members have not recorded lives only in the call's record.
-            match cx.peer.has_saved_decisions(waiter.call) {
-                None => self.audience.deciders().push(waiter),
+            match cx.peer.has_saved_decisions(call) {
+                None => self.audience.deciders().push((call, waiter)),
                 Some(false) => _ = waiter.sink.send(Report::Error(unsaved(REFUSED))),
                 Some(true) if waiter.until == Until::Ended => fail_unless_kept(cx, waiter.sink),
                 Some(true) => {}
@@ -75,7 +76,7 @@ impl Session {
         }
         self.audience.release(cx.now);
         let pending = |call: &ShownCall| {
-            call.owes_ticket && call.is_shown()
+            call.branch.owes_ticket && call.is_shown()
                 || matches!(call.stage, CallStage::Joining(_)) && call.channel.is_none()
                 || matches!(call.stage, CallStage::Leaving(_))
         };
@@ -105,34 +106,38 @@ impl Session {
         cx.peer.set_listening(id, has_speaker && !call.is_unasked && !is_silenced);
         call.rung |= cx.peer.is_rung(id);
         if let Some(view) = call.view.as_ref().filter(|_| call.cancelling) {
-            call.owes_cancel = call.owes_cancel && cx.peer.cancel_tickets(cx.now, id).is_err();
-            if !call.owes_cancel && cx.peer.cancelled_in(id).is_some_and(|it| it <= view.number) {
-                (call.cancelling, call.owes_ticket) = (false, true);
+            call.branch.is_cancel_asked =
+                call.branch.is_cancel_asked || cx.peer.cancel_tickets(cx.now, id).is_ok();
+            if call.branch.is_cancel_asked
+                && cx.peer.cancelled_in(id).is_some_and(|it| it <= view.number)
+            {
+                (call.cancelling, call.branch.owes_ticket) = (false, true);
             }
         }
-        call.owes_ticket &= !self.must_ask || cx.peer.asks(id) || self.audience.awaits_ticket(id);
-        if call.owes_ticket
+        call.branch.owes_ticket &=
+            !self.must_ask || cx.peer.asks(id) || self.audience.awaits_ticket(id);
+        if call.branch.owes_ticket
             && !call.cancelling
             && call.is_shown()
             && let Ok(report) = ticket(cx, id)
         {
-            call.owes_ticket = false;
+            call.branch.owes_ticket = false;
             self.audience.tell(id, report);
         }
         let revoked = cx.peer.revoked_listeners(id);
         let revoked = revoked.iter().filter(|_| call.is_shown());
-        for notice in revoked.clone().filter(|it| !call.overheard_by.contains(&it.device)) {
+        for notice in revoked.clone().filter(|it| !call.branch.overheard_by.contains(&it.device)) {
             self.audience
                 .tell(id, Report::Overheard { by: Disowned::of(notice), call: id.to_string() });
         }
-        call.overheard_by = revoked.map(|notice| notice.device).collect();
+        call.branch.overheard_by = revoked.map(|notice| notice.device).collect();
         let apart = call.is_shown() && cx.peer.is_apart(cx.now, id);
-        if std::mem::replace(&mut call.is_apart, apart) != apart {
+        if std::mem::replace(&mut call.branch.is_apart, apart) != apart {
             self.audience.tell(id, Report::Apart { apart, call: id.to_string() });
         }
         let barred = crate::org::Vetting::barred(cx.peer, status);
-        if call.is_shown() && call.shut_out != barred {
-            call.shut_out.clone_from(&barred);
+        if call.is_shown() && call.branch.shut_out != barred {
+            call.branch.shut_out.clone_from(&barred);
             self.audience.tell(id, Report::ShutOut { barred, call: id.to_string() });
         }
         if let Some(refusal) = call.lost_patience(cx.now, status) {
@@ -177,21 +182,21 @@ impl Session {
         let is_empty =
             |id: &_| self.calls.get(id).is_some_and(|it| it.is_open() && !has_company(it));
         self.stopgap = self.stopgap.filter(is_empty);
-        let mut calls = self.calls.iter();
-        let back =
-            calls.find(|(_, it)| it.stage == CallStage::Wanted && !it.rung && has_company(it));
-        if let Some((stopgap, back)) = self.stopgap.zip(back.map(|(id, _)| *id)) {
+        let is_back =
+            |it: &&ShownCall| it.stage == CallStage::Wanted && !it.rung && has_company(it);
+        let back = self.calls.values().find(is_back);
+        if let Some((stopgap, back)) = self.stopgap.zip(back.map(|it| it.branch.id)) {
             self.hang_up(cx, stopgap);
             self.choose(cx, back);
         }
     }
 
     fn report_hearing(&mut self) {
-        for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_shown()) {
+        for call in self.calls.values_mut().filter(|call| call.is_shown()) {
             let Some(view) = call.view.clone() else { continue };
-            call.hearing.turn(&view);
-            let speakers = call.hearing.speakers();
-            self.audience.announce(Report::Hearing { speakers, call: id.to_string() });
+            call.speakers.turn(&view);
+            let speakers = call.speakers.speakers();
+            self.audience.announce(Report::Hearing { speakers, call: call.branch.id.to_string() });
         }
     }
 }

@@ -92,8 +92,7 @@ impl Session {
         if let Some((answered, origin)) = self.rings.answered
             && matches!(dial, Dial::Decline(Some(shown)) if shown == answered)
         {
-            let calls = self.calls.keys().copied().filter(|id| id.origin() == origin);
-            Vec::from_iter(calls).into_iter().for_each(|id| self.mute(id));
+            self.call_of(origin).into_iter().for_each(|id| self.mute(id));
             return Err(Reason::NotPossible.because(CROSSED));
         }
         let (ring, wants_call) = match dial {
@@ -151,8 +150,8 @@ impl Session {
                 caller.for_each(|who| self.standby.desk.note_caller(moment, who));
             }
             RingState::Connecting(call) => {
-                let new = ShownCall::new(CallStage::Wanted);
-                self.calls.insert(call, ShownCall { muted: true, was_connected: true, ..new });
+                let new = ShownCall::new(call, CallStage::Wanted);
+                self.calls.insert(ShownCall { muted: true, was_connected: true, ..new });
                 self.rings.connecting = Some((ring.id, call));
                 // What is said from now on is meant for one person.
                 let talk =
@@ -168,7 +167,7 @@ impl Session {
             RingState::Missed(_) => {
                 if let Some((_, call)) = connecting {
                     self.end(call, HowEnded::Left, None);
-                    self.calls.insert(call, ShownCall::new(CallStage::Over));
+                    self.calls.insert(ShownCall::new(call, CallStage::Over));
                 }
                 if ring.direction == Direction::Outgoing {
                     self.sound.iter().for_each(|sound| sound.sound(Tone::OffAir));

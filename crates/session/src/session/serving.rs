@@ -132,7 +132,9 @@ impl Session {
         };
         match reply {
             ControlReply::Now(report) => drop(sink.send(report)),
-            ControlReply::Later(call, until) => self.audience.wait(Waiter { call, until, sink }),
+            ControlReply::Later(call, until) => {
+                self.audience.wait(Waiter { call: call.origin(), until, sink })
+            }
         }
         Ok(())
     }
@@ -194,27 +196,37 @@ impl Session {
     ) -> CallId {
         let usual = || format!("{}'s call", self.name).parse().unwrap_or(self.name.clone());
         let call = cx.peer.start_call(cx.now, title.unwrap_or_else(usual), ask);
-        self.calls.insert(call, ShownCall::new(CallStage::Wanted));
+        self.calls.insert(ShownCall::new(call, CallStage::Wanted));
         call
     }
 
     pub(super) fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
         let id = cx.peer.join(cx.now, ticket);
         let is_spare = self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Spare);
-        self.want(cx, id).stands_in |= is_spare && id != ticket.call();
+        self.want(cx, id).branch.stands_in |= is_spare && id != ticket.call();
         id
     }
 
-    /// Notes that the person has asked to be in this call.
+    /// Notes that the person has asked to be in this branch.
     pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut ShownCall {
         self.stay(id);
-        self.take_leave_back(id);
-        let call = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Over));
-        call.is_unasked = false;
-        match call.stage {
-            CallStage::Wanted | CallStage::Spare => call.stage = CallStage::Wanted,
-            _ => *call = ShownCall::new(CallStage::Joining(cx.now)),
+        let asking = CallStage::Joining(cx.now);
+        match self.calls.of_mut(id.origin()) {
+            Some(call) if call.is_open() && call.branch.id != id => {
+                (call.stage, call.muted) = (asking, false);
+                self.move_on(cx, id);
+            }
+            Some(call) if matches!(call.stage, CallStage::Wanted | CallStage::Spare) => {
+                call.stage = CallStage::Wanted;
+            }
+            _ => {
+                // If the person was hanging up, that is over.
+                self.audience.fail_leavers(id);
+                self.calls.insert(ShownCall::new(id, asking));
+            }
         }
+        let call = self.calls.get_mut(&id).expect("it is theirs by now");
+        call.is_unasked = false;
         call
     }
 

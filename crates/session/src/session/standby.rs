@@ -68,7 +68,7 @@ impl Session {
     /// Waits on `channel`, muted. With company it opens the call.
     pub fn stand_by(&mut self, cx: &mut Context, channel: &Channel) -> Result<(), Failure> {
         let id = self.join_channel(cx, channel, Opening::WithCompany)?;
-        self.calls.entry(id).and_modify(|call| call.muted = true);
+        self.calls.change(id, |call| call.muted = true);
         self.next_review = Some(cx.now);
         Ok(())
     }
@@ -150,6 +150,6 @@ impl Session {
 impl ShownCall {
     /// Whether it is a channel's, and this peer has not been on the air there since it asked.
     pub fn is_waiting(&self) -> bool {
-        self.channel.is_some() && self.view.is_none() && self.came_from.is_none()
+        self.channel.is_some() && self.view.is_none() && !self.branch.follows_seat
     }
 }

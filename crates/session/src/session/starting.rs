@@ -36,14 +36,20 @@ impl Session {
             self.audience.announce(Report::RecordLost { call: call.to_string() });
         }
         for saved in cx.peer.status(cx.now) {
-            let stage =
-                if saved.phase == Phase::Leaving { CallStage::Over } else { CallStage::Spare };
-            self.calls
-                .insert(saved.call, ShownCall { channel: saved.channel, ..ShownCall::new(stage) });
+            let is_over = saved.phase == Phase::Leaving;
+            if is_over && self.calls.of(saved.call.origin()).is_some() {
+                self.calls.leave(saved.call);
+                continue;
+            }
+            let stage = if is_over { CallStage::Over } else { CallStage::Spare };
+            self.calls.insert(ShownCall::new(saved.call, stage)).channel = saved.channel;
         }
-        self.notes.resumed_at = (!self.calls.is_empty()).then_some(cx.now);
+        self.notes.resumed_at = self.calls.values().next().map(|_| cx.now);
         // The end of a call that was hung up has been logged.
-        let is_over = |id| self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Over);
+        let is_over = |id| {
+            self.calls.has_left(&id)
+                || self.calls.get(&id).is_some_and(|it| it.stage == CallStage::Over)
+        };
         let saved = || cx.peer.newest_views().filter(|view| !is_over(view.call()));
         self.log.iter_mut().for_each(|log| log.resume(cx.peer, saved().collect()));
         self.must_ask = matches!(request, ControlRequest::Call { ask: true, .. });
@@ -57,18 +63,18 @@ impl Session {
                 if self.calls.values().any(ShownCall::is_open) =>
             {
                 // The tickets of a call that does not ask must not pass for those of one that does.
-                let fits = self.calls.iter_mut().filter(|(id, _)| !ask || cx.peer.asks(**id));
-                let saved = fits.filter(|(_, call)| call.is_open());
-                match saved.map(|(_, call)| call.stage = CallStage::Wanted).count() {
+                let fits = self.calls.values_mut().filter(|it| !ask || cx.peer.asks(it.branch.id));
+                let saved = fits.filter(|call| call.is_open());
+                match saved.map(|call| call.stage = CallStage::Wanted).count() {
                     0 => _ = self.start_call(cx, title, ask),
                     _ => self.fallback = Some((cx.now + RESUME, title, ask)),
                 }
                 false
             }
             ControlRequest::Call { title, ask, .. } => {
-                for (id, call) in &mut self.calls {
+                for call in self.calls.values_mut() {
                     call.stage = CallStage::Over;
-                    let _ = cx.peer.leave(cx.now, *id);
+                    let _ = cx.peer.leave(cx.now, call.branch.id);
                 }
                 self.start_call(cx, title, ask);
                 false
@@ -96,12 +102,14 @@ impl Session {
         if self.is_gateway() {
             // Which of several saved calls had the sound is not saved.
             let is_unsure = self.calls.values().filter(|call| call.is_shown()).count() > 1;
-            for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_open()) {
+            for call in self.calls.values_mut().filter(|call| call.is_open()) {
                 call.muted |= is_unsure || !call.is_shown();
                 call.is_unasked |= is_unsure && !self.stays_up;
                 if is_unsure {
-                    self.audience
-                        .announce(Report::Microphone { open: false, call: id.to_string() });
+                    self.audience.announce(Report::Microphone {
+                        open: false,
+                        call: call.branch.id.to_string(),
+                    });
                 }
             }
         }
@@ -109,16 +117,10 @@ impl Session {
             let problem = "no call is saved: give a channel or a ticket";
             self.failure.get_or_insert(Reason::NotPossible.because(problem));
         }
-        // A call that has moved on already is wanted as much as its successor.
-        for (call, event) in self.early.iter().rev() {
-            if let Event::Moved { successor } = event
-                && let Some(&ShownCall { stage, muted, is_unasked, .. }) = self.calls.get(successor)
-            {
-                self.calls.entry(*call).or_insert(ShownCall {
-                    muted,
-                    is_unasked,
-                    ..ShownCall::new(stage)
-                });
+        // A call that has moved on already is told of from where it was.
+        for (from, event) in self.early.iter().rev() {
+            if let Event::Moved { successor } = event {
+                self.calls.change(*successor, |call| call.branch.id = *from);
             }
         }
         for (call, event) in std::mem::take(&mut self.early) {

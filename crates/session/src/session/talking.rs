@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Context, Frame, SpeakError, Time};
+use muster_node::{CallId, CallStatus, Context, Frame, Origin, SpeakError, Time};
 use muster_voice::{Microphone, Tone};
 
 use super::Session;
@@ -60,7 +60,7 @@ impl Session {
     }
 
     pub(super) fn mute(&mut self, id: CallId) {
-        self.calls.entry(id).and_modify(|call| call.muted = true);
+        self.calls.change(id, |call| call.muted = true);
         for mut talk in self.sound.iter().map(|sound| sound.talk()) {
             if talk.selected() == Some(id) {
                 talk.mute();
@@ -72,7 +72,7 @@ impl Session {
     /// Ends a `talk` or an urgent press. A gateway has no button to be heard again by, so it goes on.
     pub(super) fn end_talk(&mut self, id: CallId) {
         if self.is_gateway() {
-            self.calls.entry(id).and_modify(|call| call.urgent_until = None);
+            self.calls.change(id, |call| call.urgent_until = None);
             self.audience.dismiss(id, Until::Muted);
         } else {
             self.mute(id);
@@ -81,7 +81,7 @@ impl Session {
 
     /// Ends each `talk` whose command has been stopped, so that no later one is taken for it.
     pub(super) fn end_stopped_talk(&mut self, cx: &Context) {
-        for id in self.audience.abandoned(Until::Muted) {
+        for id in self.branches(self.audience.abandoned(Until::Muted)) {
             self.end_talk(id);
             self.review_talk(cx);
         }
@@ -129,15 +129,15 @@ impl Session {
         cx.peer.press(cx.now, id, since);
         self.next_review = self.next_review.map(|_| cx.now);
         if !self.is_gateway() {
-            self.heed(id).watch.handle_press(since);
+            self.calls.change(id, |call| call.watch.handle_press(since));
         }
     }
 
     /// Lets go of each `talk` whose microphone has been closed, for whatever reason.
     pub(super) fn review_talk(&mut self, cx: &Context) {
-        for id in self.audience.awaited(Until::Muted) {
-            if self.talk_limits.get(&id.origin()).is_some_and(|until| cx.now >= *until) {
-                self.talk_limits.remove(&id.origin());
+        for id in self.branches(self.audience.awaited(Until::Muted)) {
+            let limit = self.calls.get_mut(&id).map(|call| &mut call.talk_limit);
+            if limit.and_then(|it| it.take_if(|until| cx.now >= *until)).is_some() {
                 self.end_talk(id);
                 self.sound.iter().for_each(|sound| sound.sound(Tone::Unheard));
             }
@@ -160,7 +160,8 @@ impl Session {
         cx.peer.set_urgent(id, urgent);
         self.sound.iter().for_each(|sound| sound.step(frame.sequence, cx.peer.rung(cx.now, id)));
         let spoken = cx.peer.speak(cx.now, id, frame, began);
-        let is_on_air = self.calls.get(&id).is_some_and(|call| call.view.is_some() && !call.held);
+        let is_on_air =
+            self.calls.get(&id).is_some_and(|call| call.view.is_some() && !call.branch.held);
         self.keep_own_frame(cx, id, frame, is_on_air);
         if let Err(SpeakError::Stale(stale)) = spoken {
             self.sound.iter().for_each(|sound| sound.cut(stale.first));
@@ -183,6 +184,11 @@ impl Session {
                 self.speak(cx, id, &frame, began);
             }
         }
+    }
+
+    /// The person's branch of each of these calls.
+    fn branches(&self, calls: Vec<Origin>) -> Vec<CallId> {
+        calls.into_iter().filter_map(|origin| self.call_of(origin)).collect()
     }
 
     fn shown(&self, status: &CallStatus) -> Option<&ShownCall> {

@@ -5,8 +5,8 @@
 use std::sync::{Arc, mpsc};
 
 use muster_node::{
-    Action, App, Authority, Channel, Context, Event, FRAME_PERIOD, Home, Metronome, Name, Node,
-    Person, ViewNumber,
+    Action, App, Authority, CallId, Channel, Context, Ending, Event, FRAME_PERIOD, Home, Metronome,
+    Name, Node, Person, ViewNumber,
 };
 
 use super::call::{CallStage, ShownCall};
@@ -52,31 +52,6 @@ fn a_fork_is_reported_and_closes_the_microphone_until_the_person_opens_it() {
     });
     assert_eq!(muted, Ok([false, true, false]));
     assert!(reports.try_iter().any(|it| matches!(*it, Report::Forked { view: 7, .. })));
-}
-
-/// As when a gateway is restarted with the ticket of its saved call's relative.
-#[test]
-fn two_calls_that_merge_are_muted_only_if_both_were() {
-    for before in [[false, true], [true, false], [true, true]] {
-        let folder = tempfile::tempdir().unwrap();
-        let node = start(Home::open(folder.path()).unwrap());
-        let handle = node.handle();
-        let calls = [(); 2].map(|()| handle.call(|it, cx| it.start_call(cx, None, false)).unwrap());
-        let view = (0..1_000).find_map(|_| {
-            std::thread::sleep(std::time::Duration::from_millis(10));
-            handle.call(|_, cx| cx.peer.status(cx.now).pop()?.view).unwrap()
-        });
-        assert!(view.is_some(), "the successor's first view is saved");
-        let muted = handle.call(move |session, cx| {
-            for (call, muted) in calls.into_iter().zip(before) {
-                let call = session.calls.get_mut(&call).unwrap();
-                (call.muted, call.view) = (muted, view.clone());
-            }
-            session.handle_event(cx, calls[0], Event::Moved { successor: calls[1] });
-            session.calls[&calls[1]].muted
-        });
-        assert_eq!(muted, Ok(before == [true, true]), "{before:?}");
-    }
 }
 
 /// As when the others record a hang-up from before a restart.
@@ -166,31 +141,38 @@ fn synthetic_frames_that_were_due_before_a_seat_are_not_for_it() {
     assert!(first.iter().all(|sequence| *sequence >= 50), "{first:?}");
 }
 
-/// Moves from a call at stage `old`, with no view, to one at stage `new`. Gives whether that is shown, and muted.
-fn after_a_move(old: (CallStage, bool), new: (CallStage, bool)) -> (bool, bool) {
+/// A call at this stage goes on in another branch, which the person `has_asked` for or not. Gives
+/// whether it is then shown, and muted.
+fn after_a_move((stage, muted): (CallStage, bool), has_asked: bool) -> (bool, bool) {
     let folder = tempfile::tempdir().unwrap();
     let node = start(Home::open(folder.path()).unwrap());
     let moved = node.handle().call(move |session, cx| {
-        let [from, to] = [old, new].map(|(stage, muted)| {
-            let id = session.start_call(cx, None, false);
-            session.calls.insert(id, ShownCall { muted, ..ShownCall::new(stage) });
-            id
-        });
+        let from = session.start_call(cx, None, false);
+        let to = from.origin().branch(CallId([7; 16]));
+        session.calls.insert(ShownCall { muted, ..ShownCall::new(from, stage) });
+        if has_asked {
+            session.want(cx, to);
+        }
         session.handle_event(cx, from, Event::Moved { successor: to });
-        (session.calls[&to].is_shown(), session.calls[&to].muted)
+        session.handle_event(cx, from, Event::Ended(Ending::Moved));
+        let call = session.calls.get(&to).expect("the call has moved");
+        (call.is_shown(), call.muted)
     });
     moved.unwrap()
 }
 
+/// As when a gateway is restarted with the ticket of its saved call's relative.
 #[test]
-fn a_ticket_that_leads_to_a_saved_call_makes_that_the_person_s() {
-    let asked = CallStage::Joining(muster_node::now());
-    assert_eq!(after_a_move((asked, false), (CallStage::Spare, true)), (true, false));
+fn a_ticket_that_leads_from_a_saved_call_makes_that_the_person_s_and_unmutes_it() {
+    for stage in [CallStage::Spare, CallStage::Wanted] {
+        assert_eq!(after_a_move((stage, true), true), (true, false));
+    }
 }
 
 #[test]
-fn a_saved_call_that_goes_on_in_the_one_asked_for_does_not_mute_it() {
-    let asked = CallStage::Joining(muster_node::now());
-    assert_eq!(after_a_move((CallStage::Spare, true), (asked, false)), (true, false));
-    assert_eq!(after_a_move((CallStage::Wanted, true), (CallStage::Wanted, false)), (true, true));
+fn a_move_that_nobody_asked_for_neither_mutes_nor_unmutes_nor_shows_a_call() {
+    for muted in [false, true] {
+        assert_eq!(after_a_move((CallStage::Wanted, muted), false), (true, muted));
+        assert_eq!(after_a_move((CallStage::Spare, muted), false), (false, muted));
+    }
 }

@@ -81,7 +81,7 @@ impl Session {
         if let (Body::Alert(_), Change::Over, Some(call)) =
             (&note.body, change, self.calls.get_mut(&call))
         {
-            call.hearing.unmark_urgent(cx.now, &note.author);
+            call.speakers.unmark_urgent(cx.now, &note.author);
         }
         if !was_read && self.calls.get(&call).is_some_and(|it| it.is_played()) {
             self.sound_note(cx.now, note, change);
@@ -110,7 +110,8 @@ impl Session {
         let due = Vec::from_iter(self.notes.presses.extract_if(.., |(at, it)| is_due(*at, it)));
         for (until, note) in due {
             let Some(call) = self.call_of(note.origin) else { continue };
-            if self.calls[&call].hearing.urgent(cx.now).all(|(speaker, _)| speaker != note.author) {
+            if self.calls[&call].speakers.urgent(cx.now).all(|(speaker, _)| speaker != note.author)
+            {
                 let Somebody { name, device, subject } =
                     self.somebody(note.origin, &note.author, Some(&note.name));
                 let report =

@@ -69,7 +69,8 @@ impl Session {
             self.stop_replay();
         }
         let is_urgent = self.calls.get(&call).is_some_and(|call| call.urgent_until.is_some());
-        let is_late = self.heed(call).watch.handle_frame(cx.now);
+        let is_late =
+            self.calls.of_mut(call.origin()).is_some_and(|it| it.watch.handle_frame(cx.now));
         let transmission = self.transmissions.keep((cx.now, &*self.host), call, self.device, frame);
         transmission.is_urgent |= is_urgent;
         if transmission.reach.is_none() {
