@@ -7,11 +7,11 @@ use std::thread;
 use std::time::Duration;
 
 use muster_host::lock;
-use muster_node::{CallId, CallStatus, DeviceId, Frame, Kind, Phase, Time};
+use muster_node::{DeviceId, Frame, Kind, Time};
 use muster_session::failure::{Failure, Reason};
 use muster_session::message::Message;
 use muster_session::ports::{Decoded, Label, Recording, SoundPort};
-use muster_session::report::{Condition, Report, SoundPart, SoundState};
+use muster_session::report::{Condition, SoundPart, SoundState};
 use muster_voice::{Clip, Route, Talk, Tone};
 
 use super::radio::Radio;
@@ -60,38 +60,11 @@ impl SoundPort for Sound {
         *rung = (sequence, if rung.0 == sequence { rung.1.min(bytes) } else { bytes });
     }
 
-    fn handle_report(&self, report: &Report) {
-        self.sound(match report {
-            Report::RegroupOffered { .. } => Tone::Question,
-            Report::Refused { why, .. }
-                if why.reason == muster_session::failure::Reason::CutOff =>
-            {
-                Tone::Question
-            }
-            // Each answer is reported too, and those must not sound again.
-            Report::Poll(poll)
-                if poll.mine.is_none() && poll.carried.is_none() && poll.yes + poll.no <= 1 =>
-            {
-                Tone::Question
-            }
-            _ => return,
-        });
-    }
-
-    fn handle_calls(&self, calls: &[(&CallStatus, bool)]) {
-        if !calls.is_empty() {
+    fn handle_calls(&self, has_calls: bool, has_company: bool) {
+        if has_calls {
             self.need.renew();
         }
-        let mut talk = self.talk();
-        let offered = calls.iter().filter(|(_, muted)| !muted || self.options.has_button());
-        offered.clone().filter(|(_, muted)| *muted).for_each(|(status, _)| talk.add(status.call));
-        talk.set_calls(&offered.map(|(status, _)| status.call).collect::<Vec<CallId>>());
-        let company = calls.iter().any(|(status, _)| {
-            Some(status.call) == talk.selected()
-                && matches!(status.phase, Phase::Live | Phase::CutOff)
-                && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
-        });
-        self.company.store(company, Ordering::Relaxed);
+        self.company.store(has_company, Ordering::Relaxed);
     }
 
     fn states(&self) -> Vec<SoundState> {

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use muster_node::{CallId, CallStatus, Context, DeviceId, Frame, Kind, Time};
+use muster_node::{CallId, Context, DeviceId, Frame, Kind, Time};
 use muster_voice::{Clip, Route, Talk, Tone};
 
 use crate::failure::Failure;
 use crate::message::Message;
-use crate::report::{Report, SoundState};
+use crate::report::SoundState;
 use crate::session::Session;
 
 /// The sound of one peer. It gives its frames to [`Session::speak`].
@@ -33,12 +33,9 @@ pub trait SoundPort: Send + Sync {
     /// Takes the rung that a call asks for as it is given the frame of this `sequence`.
     fn step(&self, sequence: u32, bytes: usize);
 
-    /// Sounds the tone that goes with `report`, if there is one.
-    fn handle_report(&self, report: &Report);
-
-    /// Takes the calls that the person is in, and whether each is muted, on each change and at
-    /// least once a second. A file has no button to hold it back, so it is offered no muted call.
-    fn handle_calls(&self, calls: &[(&CallStatus, bool)]);
+    /// Takes whether the person is in any call, and whether somebody is there to hear the one that is
+    /// talked on. It is told on each change, and at least once a second.
+    fn handle_calls(&self, has_calls: bool, has_company: bool);
 
     /// What was last reported of the microphone and the speaker.
     fn states(&self) -> Vec<SoundState>;

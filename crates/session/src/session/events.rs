@@ -5,7 +5,7 @@ use muster_voice::Tone;
 
 use super::Session;
 use super::call::{CallStage, ShownCall};
-use crate::failure::Failure;
+use crate::failure::{Failure, Reason};
 use crate::names::{self};
 use crate::report::{HowEnded, Report};
 
@@ -125,7 +125,9 @@ impl Session {
                 self.mute(id);
                 self.refuse_messages(id);
             }
-            self.sound.iter().for_each(|sound| sound.handle_report(&report));
+            if is_question(&report) {
+                self.sound.iter().for_each(|sound| sound.sound(Tone::Question));
+            }
             self.audience.tell(id, report);
         }
     }
@@ -186,6 +188,19 @@ impl Session {
             self.failure = failure.filter(|_| !self.stays_up);
         }
         channel.iter().filter(|_| how == HowEnded::Left).for_each(|it| self.ask_at_once(it));
+    }
+}
+
+/// Whether it asks the person to do something.
+fn is_question(report: &Report) -> bool {
+    match report {
+        Report::RegroupOffered { .. } => true,
+        Report::Refused { why, .. } => why.reason == Reason::CutOff,
+        // Each answer is reported too, and those must not sound again.
+        Report::Poll(poll) => {
+            poll.mine.is_none() && poll.carried.is_none() && poll.yes + poll.no <= 1
+        }
+        _ => false,
     }
 }
 

@@ -2,16 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, CallStatus, Context, DeviceId, Motion, Phase, Time, Unable, View};
+use muster_node::{
+    CallId, CallStatus, Context, DeviceId, Motion, Origin, Phase, Time, Unable, View,
+};
 use muster_voice::Microphone;
 
-use super::Session;
 use super::call::ShownCall;
 use super::transmissions::LOOK;
+use super::{Audio, Session};
 use crate::failure::{Failure, Reason};
 use crate::hearing::{Hearing, Input, LostCarrier, Other, Standing, Voice, Whereabouts, Why};
 
 impl Session {
+    /// Who hears this device in that call, unless the screens show nothing of it.
+    pub fn hearing_in(&self, cx: &Context, call: Origin) -> Option<Hearing<DeviceId>> {
+        let id = self.shown_call(call)?;
+        let status = cx.peer.status(cx.now).into_iter().find(|it| it.call == id)?;
+        (!self.is_hidden(&status)).then(|| self.hearing(cx, &status))
+    }
+
     /// It changes nothing, so it does not matter who looks or how often.
     pub(super) fn hearing(&self, cx: &Context, status: &CallStatus) -> Hearing<DeviceId> {
         let (id, view) = (status.call, status.view.as_deref());
@@ -104,7 +113,7 @@ impl Session {
         });
         let lacks = match &self.sound {
             Some(sound) => (!sound.has_microphone()).then_some(Voice::NoMicrophone),
-            None => self.metronome.is_none().then_some(Voice::NoSound),
+            None => (self.audio == Audio::None).then_some(Voice::NoSound),
         };
         let is_held = self.calls.get(&status.call).is_some_and(|call| call.branch.held);
         Input { lacks, is_pressed, is_sending: status.heard_by.is_some(), is_held }

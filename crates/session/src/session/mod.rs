@@ -19,6 +19,7 @@ mod messages;
 mod network;
 mod notes;
 mod orders;
+mod playing;
 mod positions;
 mod questions;
 mod recording;
@@ -75,6 +76,7 @@ pub struct Session {
     calls: Calls,
     audience: Readers,
     pub whereabouts: network::NetworkWatch,
+    audio: Audio,
     /// Only with synthetic audio.
     metronome: Option<Metronome>,
     /// Only with real sound.
@@ -122,7 +124,7 @@ pub struct Setup<'a> {
     pub card: Option<&'a Card>,
     pub audio: Audio,
     pub settings: BTreeMap<Setting, Saved>,
-    /// Only with real sound.
+    /// Only with real sound. Without it, [`Audio::Voice`] is frames that its owner speaks and plays by itself.
     pub sound: Option<Arc<dyn SoundPort>>,
     /// None where no log is kept, as in the lab.
     pub log: Option<Box<dyn LogPort>>,
@@ -158,6 +160,7 @@ impl Session {
             calls: Calls::default(),
             audience: Readers::default(),
             whereabouts: Default::default(),
+            audio,
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
             cleared_carriers: Vec::new(),
@@ -261,41 +264,7 @@ impl Session {
 impl App for Session {
     fn handle_action(&mut self, cx: &mut Context, action: Action) {
         match action {
-            Action::Play(id, speaker, frame) => {
-                let id = self.call_of(id.origin()).unwrap_or(id);
-                let view = self.calls.view_of(id, &speaker).cloned();
-                let seated_in = self.logged_call(cx, id, speaker);
-                self.log_frame(cx, (id, seated_in), speaker, &frame);
-                let mut route = self.route(id);
-                let Some(call) = self.calls.get_mut(&id) else { return };
-                let is_urgent =
-                    call.speakers.play(cx.now, speaker, frame.sequence, view.as_deref());
-                let kind = || {
-                    let views =
-                        view.as_deref().into_iter().chain(cx.peer.heard_through(id, &speaker));
-                    views.filter_map(|view| Some(view.seat(&speaker)?.kind)).next()
-                };
-                let sound = self.sound.as_ref().filter(|_| call.is_played());
-                let (sequence, mut is_passed_over) = (frame.sequence, sound.is_some());
-                if let Some(sound) = sound
-                    && let Some(gain) = sound.gain_for(&kind)
-                {
-                    route.gains = route.gains.map(|it| it * gain);
-                    let is_pressed = call.speakers.urgent(cx.now).any(|(it, _)| it == speaker);
-                    if is_pressed {
-                        sound.handle_urgent(speaker);
-                    }
-                    is_passed_over = !is_pressed && route.gains == [0.0; 2];
-                    self.transmissions.hear((cx.now, &*self.host), id, speaker, &frame, is_pressed);
-                    sound.handle_frame(speaker, frame, route);
-                }
-                if is_passed_over && !self.is_silenced(cx, id) {
-                    self.pass_over(cx, id, speaker, sequence);
-                }
-                if is_urgent {
-                    self.raise_alarm(cx, id, speaker, None);
-                }
-            }
+            Action::Play(id, speaker, frame) => self.play(cx, id, speaker, &frame),
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),
             Action::Event(id, event) => self.handle_event(cx, id, event),
             Action::Note(origin, news) => self.handle_note(cx, origin, news),

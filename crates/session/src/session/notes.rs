@@ -170,7 +170,7 @@ impl Session {
     }
 
     /// The branch of this call that the person is in, or was last.
-    pub(super) fn call_of(&self, origin: Origin) -> Option<CallId> {
+    pub fn call_of(&self, origin: Origin) -> Option<CallId> {
         Some(self.calls.of(origin)?.branch.id)
     }
 }

@@ -8,7 +8,7 @@ use super::audience::Until;
 use super::call::{CallStage, HANG_UP, ShownCall};
 use super::orders::ticket;
 use super::serving::{fail_unless_kept, unsaved};
-use super::{Farewell, SECOND, Session};
+use super::{Audio, Farewell, SECOND, Session};
 use crate::org::Disowned;
 use crate::report::{HowEnded, Report};
 
@@ -101,9 +101,11 @@ impl Session {
         {
             log.vet(cx.peer, id, view);
         }
-        let synthetic = self.metronome.is_some();
-        let has_speaker = self.sound.as_ref().map_or(synthetic, |it| it.has_speaker());
-        cx.peer.set_listening(id, has_speaker && !call.is_unasked && !is_silenced);
+        if let Some(sound) = &self.sound {
+            cx.peer.set_listening(id, sound.has_speaker() && !call.is_unasked && !is_silenced);
+        } else if self.audio == Audio::None {
+            cx.peer.set_listening(id, false);
+        }
         call.rung |= cx.peer.is_rung(id);
         if let Some(view) = call.view.as_ref().filter(|_| call.cancelling) {
             call.branch.is_cancel_asked =

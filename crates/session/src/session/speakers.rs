@@ -51,6 +51,10 @@ struct Second {
 }
 
 impl SpeakerCounts {
+    pub fn knows(&self, speaker: &DeviceId) -> bool {
+        self.counts.contains_key(speaker)
+    }
+
     /// Returns whether the frame shows an urgent press to be new that looked like the last one.
     pub fn play(
         &mut self,

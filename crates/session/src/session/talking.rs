@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Context, Frame, Origin, SpeakError, Time};
+use muster_node::{CallId, CallStatus, Context, Frame, Origin, Phase, SpeakError, Time};
 use muster_voice::{Microphone, Tone};
 
-use super::Session;
 use super::audience::Until;
 use super::call::{CallStage, ShownCall};
+use super::{Audio, Session};
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
 
@@ -42,7 +42,7 @@ impl Session {
     }
 
     pub(super) fn open_microphone(&mut self, cx: &mut Context, id: CallId) -> Result<(), Failure> {
-        if self.sound.is_none() && self.metronome.is_none() {
+        if self.audio == Audio::None {
             return Err(Reason::NotPossible.because("this peer was started with --audio none"));
         }
         if self.is_kept_off_the_radio(id) {
@@ -106,9 +106,20 @@ impl Session {
             let call = self.shown(status).filter(|call| !(call.muted && call.is_waiting()))?;
             Some((status, call.muted))
         };
-        sound.handle_calls(&statuses.iter().filter_map(call).collect::<Vec<_>>());
-        // No screen would show that the microphone is open there.
+        let calls = Vec::from_iter(statuses.iter().filter_map(call));
+        // A file has no button to hold it back, so it is offered no muted call.
         let mut talk = sound.talk();
+        let has_button = talk.microphone() != Microphone::Unattended;
+        let offered = calls.iter().filter(|(_, muted)| !muted || has_button);
+        offered.clone().filter(|(_, muted)| *muted).for_each(|(status, _)| talk.add(status.call));
+        talk.set_calls(&Vec::from_iter(offered.map(|(status, _)| status.call)));
+        let has_company = calls.iter().any(|(status, _)| {
+            Some(status.call) == talk.selected()
+                && matches!(status.phase, Phase::Live | Phase::CutOff)
+                && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
+        });
+        sound.handle_calls(!calls.is_empty(), has_company);
+        // No screen would show that the microphone is open there.
         if statuses.iter().any(|it| Some(it.call) == talk.selected() && self.is_hidden(it)) {
             talk.mute();
         }
