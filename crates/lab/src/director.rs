@@ -105,7 +105,6 @@ enum Cue {
     /// The end of the absence that churn began at this time.
     Return(PeerIndex, Time),
     Ask(CallIndex, PeerIndex),
-    StandBy(CallIndex, PeerIndex),
     /// See whether anybody who is cut off has lost the way.
     Strays,
     Expel(CallIndex, PeerIndex),
@@ -226,7 +225,6 @@ impl Director {
             Cue::Churn(churner) => self.churn(churner),
             Cue::Return(peer, since) => self.end_absence(peer, since),
             Cue::Ask(call, peer) => self.ask_if_due(call, peer),
-            Cue::StandBy(call, peer) => self.stand_by(call, peer),
             Cue::Strays => self.help_strays(),
             Cue::Expel(call, peer) => self.propose_expulsion(call, peer),
             Cue::Regroup(call, peer, until) => self.press_regroup(call, peer, until),

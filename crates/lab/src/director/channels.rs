@@ -1,16 +1,11 @@
 //! Calls that are standing channels. People are told where their colleagues are, and nothing more.
 
-use std::time::Duration;
-
 use muster_node::CallId;
 
+use super::Director;
 use super::cast::CallCast;
-use super::{Cue, Director};
 use crate::orders::Chore;
 use crate::record::{CallIndex, PeerIndex};
-
-/// How long `muster up` lets a channel be that has ended on it.
-const REST: Duration = Duration::from_secs(10);
 
 impl Director {
     /// Whether `peer` gets into `call` by its card. An intruder has only a counterfeit ticket.
@@ -28,10 +23,6 @@ impl Director {
             self.introduce(call, peer);
             self.order(call, peer, Chore::StandBy);
         }
-    }
-
-    pub(super) fn stand_by_later(&mut self, call: CallIndex, peer: PeerIndex) {
-        self.cue(self.now + REST, Cue::StandBy(call, peer));
     }
 
     /// Tells `peer` where the channel's other card holders are.

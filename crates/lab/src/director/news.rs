@@ -92,9 +92,6 @@ impl Director {
                 member.restored = None;
                 member.barred |= ending == Ending::Expelled;
                 member.asking.iter_mut().for_each(|asking| asking.stranded_in = None);
-                if member.wanted && self.uses_card(call, peer) {
-                    self.stand_by_later(call, peer);
-                }
                 self.ask_again(call, peer);
                 self.review_talk(call);
             }

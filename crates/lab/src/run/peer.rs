@@ -90,7 +90,7 @@ fn live(setup: Setup, lab: Framed<UnixStream>) -> Result<()> {
     let now = site.clock.now();
     store.restore(&mut peer, now)?;
 
-    let actor = Actor::new(now, &briefing, &peer, record);
+    let actor = Actor::new(now, &briefing, &mut peer, record);
     let mut app = LabPeer { actor, lab, site, wire: wire.controls(), disk };
     app.pass_on();
     Driver::new(peer, wire, store, app)?.run()?;
@@ -144,7 +144,7 @@ impl App for LabPeer {
     fn handle_action(&mut self, _: &mut Context, _: Action) {}
 
     fn poll_timeout(&self) -> Option<Time> {
-        self.actor.poll_timeout()
+        self.actor.poll_timeout().into_iter().chain(self.actor.poll_review()).min()
     }
 
     fn handle_timeout(&mut self, cx: &mut Context) {

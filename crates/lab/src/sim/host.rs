@@ -115,7 +115,7 @@ impl SimHost {
         }
         self.process = Some(Box::new(SimProcess {
             index: briefing.peer,
-            actor: Actor::new(now, briefing, &peer, Vec::new()),
+            actor: Actor::new(now, briefing, &mut peer, Vec::new()),
             peer,
             writes: VecDeque::new(),
             alarm: None,

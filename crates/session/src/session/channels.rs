@@ -8,7 +8,7 @@ use crate::failure::Failure;
 
 impl Session {
     /// Gives the channel's call, or what stands in for it while the peer looks.
-    pub(super) fn join_channel(
+    pub fn join_channel(
         &mut self,
         cx: &mut Context,
         channel: &Channel,

@@ -46,7 +46,7 @@ use jiff::Timestamp;
 use muster_node::{Action, App, CallId, Card, Context, DeviceId, Event, Metronome, Name, Time};
 
 use self::audience::Readers;
-pub use self::audience::Subscriber;
+pub use self::audience::{Subscriber, Subscription};
 use self::call::CallStage;
 use self::calls::Calls;
 pub use self::floor::URGENT_LIMIT;
