@@ -28,6 +28,8 @@ pub struct Briefing {
     pub copies: u32,
     /// The defence to switch off.
     pub sabotage: Option<Sabotage>,
+    /// Whether its person watches a screen.
+    pub screens: bool,
     /// How its disk behaves.
     pub disk: DiskSetting,
     /// The calls that its disk may hold.

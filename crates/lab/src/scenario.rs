@@ -31,6 +31,8 @@ pub struct Scenario {
     pub duration: Duration,
     /// How many peers there are.
     pub peers: usize,
+    /// Whether the people have real sound, for which listeners give receipts, and watch their screens.
+    pub screens: bool,
     /// Every link, until a step changes it.
     pub network: Impairments,
     /// The channels that peers share.

@@ -3,11 +3,12 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use muster_node::{Action, App, Context, Faults, Peer, Time};
+use muster_node::{Action, App, CallId, Context, Faults, Frame, Peer, Time};
 use muster_session::failure::Failure;
 use muster_session::ports::{Bare, Saved, Setting};
 use muster_session::session::{Audio, ControlRequest, Session, Setup, Subscriber, Subscription};
 
+use super::headset::Headset;
 use crate::orders::{Briefing, name};
 
 /// The least time between two of its reviews, for each member of its calls.
@@ -15,6 +16,8 @@ const REVIEW_GAP: Duration = Duration::from_millis(2);
 
 pub(super) struct Program {
     session: Session,
+    /// Only where the people watch their screens.
+    headset: Option<Arc<Headset>>,
     faults: Faults,
     rests_until: Time,
 }
@@ -24,19 +27,20 @@ impl Program {
     pub fn start(now: Time, briefing: &Briefing, peer: &mut Peer) -> Self {
         let channels = peer.card().into_iter().flat_map(|card| card.channels());
         let left = Saved::Text(channels.map(|it| format!("{it}\n")).collect());
+        let headset = briefing.screens.then(Arc::<Headset>::default);
         let setup = Setup {
             name: name(briefing.peer),
             device: peer.device(),
             card: peer.card(),
             audio: Audio::Voice,
             settings: [(Setting::Left, left)].into(),
-            sound: None,
+            sound: headset.clone().map(|it| it as _),
             log: None,
             host: Arc::new(Bare),
             finished: mpsc::channel().0,
         };
         let (session, faults) = (Session::new(now, setup), Faults::default());
-        let mut program = Self { session, faults, rests_until: now };
+        let mut program = Self { session, headset, faults, rests_until: now };
         program.with(now, peer, |session, cx| {
             session.begin(cx, cx.peer.addresses()[0], &[], ControlRequest::Up, Subscriber::new().0);
         });
@@ -64,6 +68,18 @@ impl Program {
     ) -> Result<Subscription, Failure> {
         let (sink, reports) = Subscriber::new();
         self.with(now, peer, |session, cx| session.serve(cx, request, sink)).map(|()| reports)
+    }
+
+    pub fn headset(&self) -> Option<&Headset> {
+        self.headset.as_deref()
+    }
+
+    /// With no headset it keeps no account of its talk, and so asks for no receipts.
+    pub fn speak(&mut self, now: Time, peer: &mut Peer, call: CallId, frame: &Frame) {
+        match self.headset {
+            Some(_) => self.with(now, peer, |session, cx| session.speak(cx, call, frame, now)),
+            None => peer.speak(now, call, frame, now).expect("no seat is newer than now"),
+        }
     }
 
     pub fn session(&self) -> &Session {

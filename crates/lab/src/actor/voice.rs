@@ -1,5 +1,7 @@
 //! A synthetic microphone, and an ear for the speakers that the director asks about.
 
+use std::ops::Range;
+
 use muster_node::{DeviceId, Frame, Time};
 
 use crate::orders::{Awaited, CallBrief};
@@ -7,6 +9,8 @@ use crate::record::{self, PeerIndex};
 
 /// A late speaker still sends this many frames, as from a sound card's buffer. The rest are lost.
 const BUFFERED_FRAMES: u32 = 4;
+/// A screen tells how a press has fared for as long as so many frames take.
+const RECALLED_FRAMES: u32 = 500;
 
 #[derive(Default)]
 pub(super) struct SyntheticVoice {
@@ -14,6 +18,8 @@ pub(super) struct SyntheticVoice {
     next: u32,
     /// The first frame that is not due.
     end: u32,
+    /// The first frame of the last press, unless the speaker has been too late for some of it.
+    began: Option<u32>,
     /// The size of the last frame that was fitted to a rung.
     bytes: usize,
     awaited: Vec<(Awaited, Time)>,
@@ -24,20 +30,34 @@ impl SyntheticVoice {
     pub fn set_talking(&mut self, now: Time, me: &DeviceId, talking: bool) -> u32 {
         let from = record::next_sequence(me, now).max(self.next);
         if talking && self.next >= self.end {
-            self.next = from;
+            (self.next, self.began) = (from, Some(from));
         }
         self.end = if talking { u32::MAX } else { from.min(self.end) };
         from
     }
 
+    pub fn is_talking(&self) -> bool {
+        self.next < self.end
+    }
+
+    pub fn has_talked_lately(&self, me: &DeviceId, now: Time) -> bool {
+        self.end > 0 && record::next_sequence(me, now) < self.end.saturating_add(RECALLED_FRAMES)
+    }
+
+    /// The frames of the press that has ended, if all were spoken.
+    pub fn last_press(&self) -> Option<Range<u32>> {
+        Some(self.began?..self.end).filter(|frames| !self.is_talking() && !frames.is_empty())
+    }
+
     pub fn poll_timeout(&self, me: &DeviceId) -> Option<Time> {
-        (self.next < self.end).then(|| record::capture_time(me, self.next))
+        self.is_talking().then(|| record::capture_time(me, self.next))
     }
 
     pub fn poll_frame(&mut self, now: Time, me: &DeviceId, part: &CallBrief) -> Option<Frame> {
         self.poll_timeout(me).filter(|&due| due <= now)?;
         let oldest = record::next_sequence(me, now).saturating_sub(BUFFERED_FRAMES);
         let sequence = self.next.max(oldest);
+        self.began = self.began.filter(|_| sequence == self.next);
         self.next = sequence + 1;
         (sequence < self.end).then(|| record::frame(me, part.call, sequence, part.frames.bytes))
     }

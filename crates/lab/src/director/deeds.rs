@@ -246,6 +246,7 @@ impl Director {
             life: person.lives,
             copies: person.copies,
             sabotage: self.sabotage,
+            screens: self.scenario.screens,
             disk: person.disk,
             channels: person.channels.clone(),
             site: (self.scenario.radio_of(peer))
@@ -427,7 +428,7 @@ impl Director {
             channel: self.scenario.calls[call].is_channel_of(peer),
             frames: crate::record::FrameSize {
                 bytes: media.frame_bytes,
-                steps_down: media.steps_down,
+                steps_down: media.steps_down || self.scenario.screens,
             },
             ids: self.cast.calls[call].ids.clone(),
         }

@@ -3,6 +3,8 @@
 //! Nearly all entries are frames, so those take four to six bytes. They name a stream or lane that
 //! an earlier entry opened, and count from its last frame.
 
+use std::ops::Range;
+
 use muster_node::{Ballot, CallId, DeviceId, Digest, NoteId, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +57,31 @@ pub(crate) enum RecordEntry<'a> {
     Memo(CallIndex, NoteId, Memo),
     /// From this sequence number on, frames that step down have this size.
     Rung { call: CallIndex, from: u32, bytes: usize },
+    /// The person has looked at their screen. With nothing, it was as at the last look.
+    Look(CallIndex, Option<Shown>),
+}
+
+/// What a screen says of who hears its person in one call.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Shown {
+    /// Whether the person talks meanwhile.
+    pub is_talking: bool,
+    pub headline: String,
+    /// Who is counted as hearing them.
+    pub hears: Vec<DeviceId>,
+    /// Why others are not.
+    pub reasons: Vec<(DeviceId, String)>,
+    pub press: Option<LastPress>,
+}
+
+/// What a screen says of the press that has just ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LastPress {
+    pub frames: Range<u32>,
+    /// So many heard all of it.
+    pub whole: usize,
+    /// No more than so many heard any of it.
+    pub some: usize,
 }
 
 /// A view's number and hash.

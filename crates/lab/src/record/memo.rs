@@ -56,7 +56,7 @@ impl Memo {
     pub fn of(news: &NoteNews) -> Option<(NoteId, Self)> {
         Some(match news {
             NoteNews::Came(note) | NoteNews::Answered(note, ..) | NoteNews::Over(note)
-                if matches!(note.body, Body::End | Body::RollCall) =>
+                if matches!(note.body, Body::End | Body::RollCall | Body::Missed { .. }) =>
             {
                 return None;
             }

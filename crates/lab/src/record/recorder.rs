@@ -7,7 +7,9 @@ use muster_node::{
     Phase, Sealed, Time, Trace, Transmit, View, Write,
 };
 
-use super::entry::{Act, CallSlot, DELAY_UNIT_US, Header, Note, RecordEntry, ViewId, fingerprint};
+use super::entry::{
+    Act, CallSlot, DELAY_UNIT_US, Header, Note, RecordEntry, Shown, ViewId, fingerprint,
+};
 use super::memo::{Memo, notes_in};
 use super::{CallIndex, PeerIndex, Sink, capture_time, frames};
 
@@ -36,6 +38,8 @@ pub struct Recorder<S> {
     traffic: Traffic,
     /// The write of the notes that is under way.
     page: Vec<u8>,
+    /// What the screen said of each call at the last look.
+    shown: BTreeMap<CallIndex, Shown>,
 }
 
 struct RecordWriter<S> {
@@ -88,6 +92,7 @@ impl<S: Sink> Recorder<S> {
             lanes: 0,
             traffic: Traffic::default(),
             page: Vec::new(),
+            shown: BTreeMap::new(),
         }
     }
 
@@ -119,6 +124,13 @@ impl<S: Sink> Recorder<S> {
     /// From frame `from` on, this peer's frames in `call` have so many `bytes`.
     pub fn rung(&mut self, call: CallIndex, from: u32, bytes: usize) {
         self.out.put(&RecordEntry::Rung { call, from, bytes });
+    }
+
+    /// The person has looked at what their screen says of `call`.
+    pub(crate) fn shown(&mut self, now: Time, call: CallIndex, shown: Shown) {
+        let is_news = self.shown.get(&call) != Some(&shown);
+        self.out.put_at(now, &RecordEntry::Look(call, is_news.then(|| shown.clone())));
+        self.shown.insert(call, shown);
     }
 
     /// The person has chosen, by an act of their own, to be heard in `call`.

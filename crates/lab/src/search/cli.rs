@@ -110,7 +110,9 @@ impl SearchArgs {
         };
         let sabotage = self.options.sabotage.map(|name| format!("--sabotage={name:?}"));
         let limit = format!("--hang-after={}", self.hang_after);
-        let given = Vec::from_iter(sabotage.into_iter().chain(self.options.aids.flags()));
+        let screens = self.options.screens.then(|| "--screens".into());
+        let given =
+            Vec::from_iter(sabotage.into_iter().chain(screens).chain(self.options.aids.flags()));
         let flags: Vec<_> = given.iter().cloned().chain([limit]).collect();
         let for_replay = given.iter().map(|flag| format!(" {flag}")).collect();
         let began = Instant::now();

@@ -1,0 +1,59 @@
+//! The person who watches a screen, and notes what it says of who hears them.
+
+use std::time::Duration;
+
+use muster_node::{DeviceId, Peer, Time};
+use muster_session::hearing::{Got, Hearing, Press};
+
+use super::Actor;
+use super::voice::SyntheticVoice;
+use crate::record::Sink;
+use crate::record::entry::{LastPress, Shown};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+impl<S: Sink> Actor<S> {
+    /// Keeps the microphone open wherever the scenario has them talk.
+    pub(super) fn hold_button(&self, now: Time) {
+        if let Some(headset) = self.program.headset() {
+            let talking = self.roles.iter().filter(|role| role.voice.is_talking());
+            headset.open_on(now, &Vec::from_iter(talking.filter_map(|role| role.id)));
+        }
+    }
+
+    pub(super) fn watch_screen(&mut self, now: Time, peer: &mut Peer) {
+        if self.next_look.is_none_or(|due| now < due) {
+            return;
+        }
+        self.next_look = Some(now + LOOK_EVERY);
+        for role in self.roles.iter().filter(|role| role.voice.has_talked_lately(&self.device, now))
+        {
+            let Some(id) = role.id else { continue };
+            let hearing = self.program.with(now, peer, |it, cx| it.hearing_in(cx, id.origin()));
+            if let Some(hearing) = hearing {
+                self.recorder.shown(now, role.part.call, shown(&hearing, &role.voice));
+            }
+        }
+    }
+}
+
+/// What `muster_session::hearing::words` puts into words.
+fn shown(hearing: &Hearing<DeviceId>, voice: &SyntheticVoice) -> Shown {
+    let hears = hearing.others.iter().filter(|it| it.why_not.is_none() && hearing.can_be_heard());
+    let reasons = hearing.others.iter().filter_map(|it| Some((it.who, it.why_not?.words().into())));
+    let press = match (&hearing.press, voice.last_press()) {
+        (Some(Press::Settled(got)), Some(frames)) => {
+            let count = |test: fn(&&Got) -> bool| got.iter().filter(test).count();
+            let (whole, some) = (count(|it| **it == Got::All), count(|it| **it != Got::Nothing));
+            Some(LastPress { frames, whole, some })
+        }
+        _ => None,
+    };
+    Shown {
+        is_talking: voice.is_talking(),
+        headline: hearing.headline().to_string(),
+        hears: hears.map(|it| it.who).collect(),
+        reasons: reasons.collect(),
+        press,
+    }
+}
