@@ -128,6 +128,11 @@ impl Readers {
         calls
     }
 
+    /// Whether any report would be read. That of a large call takes long to make.
+    pub fn is_read(&self) -> bool {
+        self.followers.iter().any(Subscriber::is_read) || !self.waiters.is_empty()
+    }
+
     /// Tells the followers.
     pub fn announce(&mut self, report: impl Into<Arc<Report>>) {
         let report = report.into();

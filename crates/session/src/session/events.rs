@@ -1,6 +1,6 @@
 //! What the session makes of each event of a call.
 
-use muster_node::{CallId, Context, Ending, Event, Phase, Refusal};
+use muster_node::{CallId, CallStatus, Context, Ending, Event, Phase, Refusal};
 use muster_voice::Tone;
 
 use super::Session;
@@ -71,6 +71,9 @@ impl Session {
                 self.is_disowned &= view.charter.channel.is_none() || view.seats.len() == 1;
                 if was_spare && entry.is_shown() && entry.muted {
                     self.audience.announce(Report::Microphone { open: false, call });
+                }
+                if !self.audience.is_read() && self.audience.news(cx.now).is_empty() {
+                    return;
                 }
                 Report::View(names::members(&view))
             }
@@ -154,8 +157,19 @@ impl Session {
         }
     }
 
-    /// Whether an event of branch `id` is the person's. A call that the peer has begun by itself becomes theirs.
+    /// Whether an event of branch `id` is the person's. A call that the peer has entered without the
+    /// session becomes theirs.
     fn takes_event(&mut self, cx: &mut Context, id: CallId, event: &Event) -> bool {
+        let is_entered = |it: &CallStatus| it.call == id && it.phase != Phase::Leaving;
+        if matches!(event, Event::Phase(_))
+            && self
+                .calls
+                .of(id.origin())
+                .is_some_and(|call| !call.is_open() || call.branch.id != id)
+            && cx.peer.status(cx.now).iter().any(is_entered)
+        {
+            self.calls.insert(ShownCall::new(id, CallStage::Wanted));
+        }
         let own = self.calls.of(id.origin()).filter(|call| call.branch.id == id || call.is_open());
         match (own.map(|call| call.branch.id), event) {
             (Some(own), _) if own == id => return true,

@@ -24,7 +24,10 @@ impl Session {
         self.review_channels(cx);
         self.review_ring(cx);
         self.review_regroups(cx);
-        let statuses = cx.peer.status(cx.now);
+        // The peer may still be hanging up in another branch of a call that the person is in.
+        let mut statuses = cx.peer.status(cx.now);
+        let is_unwritable = statuses.iter().any(|it| !it.writable);
+        statuses.retain(|status| self.calls.get(&status.call).is_some());
         for status in &statuses {
             self.review_call(cx, status);
             self.review_presses(cx, status.call);
@@ -63,7 +66,7 @@ impl Session {
         if done && self.audience.deciders().is_empty() && !cx.peer.is_saving() {
             // A saved call that the person has not asked for stays saved.
             if self.failure.is_none() {
-                self.failure = statuses.iter().any(|it| !it.writable).then(|| unsaved(REFUSED));
+                self.failure = is_unwritable.then(|| unsaved(REFUSED));
             }
             let _audience = std::mem::take(&mut self.audience);
             let (failure, finished) = (self.failure.take(), self.finished.clone());
@@ -197,6 +200,9 @@ impl Session {
         for call in self.calls.values_mut().filter(|call| call.is_shown()) {
             let Some(view) = call.view.clone() else { continue };
             call.speakers.turn(&view);
+            if !self.audience.is_read() {
+                continue;
+            }
             let speakers = call.speakers.speakers();
             self.audience.announce(Report::Hearing { speakers, call: call.branch.id.to_string() });
         }

@@ -3,7 +3,7 @@
 use muster_node::{CallId, CallStatus, Context, Name, Opening, Phase, Refusal, Ticket};
 
 use super::audience::{Until, Waiter};
-use super::call::{CallStage, ShownCall};
+use super::call::{CallStage, ShownBranch, ShownCall};
 use super::orders::PATIENCE;
 use super::talking::ONE_CALL;
 use super::{CallRequest, ControlRequest, Dial, Session, Subscriber};
@@ -218,6 +218,9 @@ impl Session {
             }
             Some(call) if matches!(call.stage, CallStage::Wanted | CallStage::Spare) => {
                 call.stage = CallStage::Wanted;
+            }
+            Some(call) if matches!(call.stage, CallStage::Joining(_)) => {
+                (call.stage, call.muted, call.branch) = (asking, false, ShownBranch::new(id));
             }
             _ => {
                 // If the person was hanging up, that is over.

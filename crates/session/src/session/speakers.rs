@@ -1,12 +1,13 @@
 //! Who is being heard: counted from the frames that are really played.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{DeviceId, Time, View};
 
 use super::floor::URGENT_LIMIT;
-use crate::names::{label, tag};
+use crate::names::{label, labels, tag};
 use crate::report::{LastSpoke, SpeakerReport};
 
 /// How long after a frame its speaker counts as being played.
@@ -19,6 +20,8 @@ pub struct SpeakerCounts {
     urgent: BTreeMap<DeviceId, UrgentPress>,
     /// The latest speaker of those who have been forgotten.
     gone: Option<(DeviceId, FrameCount)>,
+    /// The view that they were last named by.
+    named_by: Option<Arc<View>>,
 }
 
 /// A speaker's last one.
@@ -119,14 +122,17 @@ impl SpeakerCounts {
     }
 
     /// Starts the next second, and forgets those who are both gone and silent.
-    pub fn turn(&mut self, view: &View) {
+    pub fn turn(&mut self, view: &Arc<View>) {
+        let is_renamed = self.named_by.replace(view.clone()).is_none_or(|it| it != *view);
+        let all = || view.seats.iter().map(|seat| (&seat.device, &seat.name));
+        let names = (is_renamed && !self.counts.is_empty()).then(|| labels(all()));
         let forgotten = self.counts.extract_if(.., |device, count| {
             count.last_second = std::mem::take(&mut count.this_second);
-            let seated = view.seat(device).is_some();
-            if seated {
-                count.name = label(view, device);
+            let seat = view.index(device);
+            if let Some((names, seat)) = names.as_ref().zip(seat) {
+                count.name.clone_from(&names[usize::from(seat)]);
             }
-            !seated && count.last_second.frames == 0
+            seat.is_none() && count.last_second.frames == 0
         });
         self.gone = forgotten.chain(self.gone.take()).max_by_key(|(_, count)| count.last_frame);
     }
