@@ -25,7 +25,7 @@ const TOLD_AFTER: [Duration; 5] = [ms(0), ms(500), ms(1_000), ms(1_500), ms(2_25
 const PATIENCE: usize = 2;
 const KEPT_FOR: Duration = ms(5_000);
 /// The most listeners who give receipts.
-const TEAM: usize = 64;
+pub const RECEIPTS_UP_TO: usize = 64;
 /// The most frames in a stretch. A listener remembers nearly twice as many.
 const LONGEST: u32 = 512;
 /// So few listeners are asked after every so many frames.
@@ -149,7 +149,7 @@ impl Recaps {
                 last.filter(|it| it.recap.view == view).map_or(Vec::new(), |it| it.recap.frames());
             end.retain(|it| (sequence.wrapping_sub(*it) as usize) < WORD);
             let first = end.first().copied().unwrap_or(sequence);
-            let wants_receipt = count <= TEAM;
+            let wants_receipt = count <= RECEIPTS_UP_TO;
             let mut recap = Recap { view, first, sent: Vec::new(), wants_receipt };
             end.into_iter().for_each(|it| recap.add(it));
             self.inquiries.retain(|it| now - it.last_at < KEPT_FOR);
@@ -270,7 +270,7 @@ mod tests {
     use super::*;
 
     fn note(recaps: &mut Recaps, frame: u32) {
-        recaps.note(Time::default(), (ViewNumber(1), TEAM), frame, BTreeSet::new);
+        recaps.note(Time::default(), (ViewNumber(1), RECEIPTS_UP_TO), frame, BTreeSet::new);
     }
 
     fn recap(frames: impl Iterator<Item = u32>) -> Recap {

@@ -13,6 +13,7 @@ use super::Listening;
 use crate::frame::{KeyId, PERIOD};
 use crate::media::MediaContext;
 use crate::packet::{Item, ListenerReport};
+use crate::radio_check::Reading;
 use crate::recap::Recap;
 use crate::routes::THRONG;
 use crate::speaking::are_taking_turns;
@@ -72,6 +73,15 @@ impl Listening {
             && (receipt.lost.is_some() || recap.wants_receipt && !is_deaf)
         {
             cx.send(&speaker, &Item::Receipt(receipt));
+        }
+    }
+
+    /// Answers a speaker who asks what we have played up to its `newest` frame.
+    pub fn handle_check(&self, cx: &mut MediaContext, speaker: Incarnation, newest: u32) {
+        if !self.on_hook && cx.keys.with(Default::default(), &speaker).is_some() {
+            let stream = self.streams.get(&speaker).or(self.ended.get(&speaker));
+            let is_played = |sequence| stream.is_some_and(|it| it.has_played(sequence));
+            cx.send(&speaker, &Item::Reading(Reading::of(newest, is_played)));
         }
     }
 

@@ -110,7 +110,7 @@ impl Peer {
 
     fn earshots(&self, now: Time, call: CallId) -> impl Iterator<Item = (&Branch, Earshot)> {
         let carrying = self.calls.branches().filter(move |held| held.heard_as() == Some(call));
-        let carrying = carrying.filter(|held| !held.is_over());
+        let carrying = carrying.filter(|held| held.carries_talk());
         carrying.map(move |held| (held, held.media.hearing(now, &held.links)))
     }
 
@@ -141,6 +141,11 @@ impl Peer {
             held.links.health(&held.membership.view()?.seat(device)?.incarnation)?.in_touch_at
         });
         touched.any(|at| now - at < LINKED_FOR)
+    }
+
+    /// The listeners who have just said that they play all that is spoken in `call`. Only [`Self::ask_who_missed`] asks them.
+    pub fn vouchers(&self, now: Time, call: CallId) -> BTreeSet<DeviceId> {
+        self.earshots(now, call).flat_map(|(_, it)| it.vouching).collect()
     }
 
     /// What [`Self::set_listening`] last said.

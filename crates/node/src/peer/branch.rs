@@ -198,6 +198,16 @@ impl Branch {
         fresh
     }
 
+    /// Whether the person's talk would go to anybody here, at least once they have pressed. It does
+    /// not in one that they have hung up, or have left before their seat came.
+    pub fn carries_talk(&self) -> bool {
+        let is_open = match self.role {
+            Role::Own => self.membership.is_off_hook(),
+            _ => self.line().is_open() && self.audience.outgrown() != Some(ViewNumber::default()),
+        };
+        is_open && !self.is_over()
+    }
+
     /// Whether it has had the microphone since `time`.
     pub fn has_heard_since(&self, time: Time) -> bool {
         self.audience.since <= time

@@ -128,8 +128,10 @@ impl Session {
         let revoked = cx.peer.revoked_listeners(id).into_iter().map(|notice| notice.device);
         let shut_out = BTreeSet::from_iter(barred.chain(revoked));
         let speakers = self.calls.get(&id).map(|call| &call.speakers);
+        let vouchers = cx.peer.vouchers(cx.now, id);
         let is_reached = |device: &DeviceId| {
             in_touch.contains(device)
+                || vouchers.contains(device)
                 || view.is_none_or(|view| view.seat(device).is_none())
                 || cx.peer.is_linked(cx.now, id, device)
         };

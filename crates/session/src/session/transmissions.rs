@@ -8,6 +8,7 @@ mod receipts;
 mod unplayed;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ struct Transmission {
     began: Time,
     last: Time,
     is_urgent: bool,
+    /// The numbers of its frames, from the first to the last.
+    numbers: Range<u32>,
     /// Shared with whatever plays it.
     clip: Arc<Clip>,
     /// Only of our own.
@@ -129,12 +132,15 @@ impl Transmissions {
             began: now,
             last: now,
             is_urgent: false,
+            numbers: frame.sequence..frame.sequence,
             clip: Arc::default(),
             reach: None,
             is_let_be: false,
             told_of: 0,
         });
         transmission.last = now;
+        let Range { start, end } = transmission.numbers;
+        transmission.numbers = start.min(frame.sequence)..end.max(frame.sequence.saturating_add(1));
         self.frames += usize::from(Arc::make_mut(&mut transmission.clip).add(frame));
         transmission
     }

@@ -1,7 +1,7 @@
 //! Who did not get what this device said. Its person sees that, and so does each once it is back.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use muster_node::{
@@ -116,9 +116,8 @@ impl Session {
                 else {
                     continue;
                 };
-                let has = |frame: &u32| it.clip.numbers().any(|it| it == *frame);
-                let first = it.clip.numbers().next().unwrap_or_default();
-                let end = it.clip.numbers().last().map_or(first, |it| it.saturating_add(1));
+                let Range { start: first, end } = it.numbers;
+                let has = |frame: &u32| (first..end).contains(frame);
                 let waiting = waiting.iter().filter(|(_, frame)| has(frame));
                 waiting.for_each(|(gateway, _)| reach.handle_waiting(cx.now, *gateway));
                 let was_settled = reach.is_settled();

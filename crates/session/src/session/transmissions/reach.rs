@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use muster_node::{CallId, Context, DeviceId, Incarnation, Time, Unable};
+use muster_node::{CallId, Context, DeviceId, Incarnation, RECEIPTS_UP_TO, Time, Unable};
 
 use super::KEPT_FOR;
 use super::receipts::Receipts;
@@ -98,7 +98,12 @@ impl Reach {
     /// What each has got who had a seat or listened.
     pub fn tally(&self) -> impl Iterator<Item = (DeviceId, Got)> {
         let counted = self.accounts.iter().filter(|(_, it)| it.is_counted);
-        counted.map(|(device, _)| (*device, self.got(device)))
+        // Whoever was not asked, or has hung up meanwhile, is not named as missing it. Nor is it counted.
+        let is_crowd = counted.clone().count() > RECEIPTS_UP_TO;
+        counted.map(move |(device, _)| match self.got(device) {
+            Got::All if !is_crowd && !self.receipts.are_whole(device) => (*device, Got::Unknown),
+            got => (*device, got),
+        })
     }
 
     /// Whether nothing that is yet to be learned is likely to change that.
