@@ -130,6 +130,8 @@ pub enum Dispatch {
     At(SocketAddr),
     /// The multicast groups that a real peer receives, for its host's radios.
     Groups(Vec<SocketAddr>),
+    /// What its screen now says, for the timeline.
+    Shown(String),
     /// News of one call.
     Call(CallIndex, News),
 }

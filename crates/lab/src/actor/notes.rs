@@ -16,6 +16,28 @@ impl<S: Sink> Actor<S> {
         self.recorder.notes_done(now, saved);
     }
 
+    /// Runs the session's timers, and gives whether any was due. It may raise the person's alert again:
+    /// in their other calls, or in the place of two that an old disk has left standing.
+    pub(super) fn review(&mut self, now: Time, peer: &mut Peer) -> bool {
+        if self.program.poll_timeout().is_none_or(|due| now < due) {
+            return false;
+        }
+        let own = |peer: &Peer| {
+            let alerts = peer.board().all().filter(|it| it.is_standing_alert());
+            Vec::from_iter(alerts.map(|it| it.note.clone()).filter(|it| it.author == peer.device()))
+        };
+        let before = own(peer);
+        self.program.handle_timeout(now, peer);
+        for copy in own(peer).iter().filter(|it| before.iter().all(|old| old.id() != it.id())) {
+            let call = self.program.session().call_of(copy.origin);
+            if let Some(call) = call.filter(|_| before.iter().any(|it| it.is_twin(copy))) {
+                let wording = Wording::of(&self.device, &copy.body);
+                self.recorder.memo(now, copy.origin, copy.id(), Memo::Wrote(call, wording));
+            }
+        }
+        true
+    }
+
     pub(super) fn note_standing(&mut self, now: Time, peer: &Peer, call: CallId) {
         let standing = peer.board().notes(call.origin()).filter(|it| it.stands());
         let memo = Memo::Outlasted(standing.map(|it| it.note.id()).collect());

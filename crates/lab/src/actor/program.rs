@@ -103,14 +103,9 @@ impl Program {
         Some(self.session.poll_timeout()?.max(self.rests_until))
     }
 
-    /// Gives whether anything was due.
-    pub fn handle_timeout(&mut self, now: Time, peer: &mut Peer) -> bool {
-        let is_due = self.poll_timeout().is_some_and(|due| due <= now);
-        if is_due {
-            self.with(now, peer, Session::handle_timeout);
-            let members: usize = peer.newest_views().map(|view| view.seats.len()).sum();
-            self.rests_until = now + REVIEW_GAP * members.max(1) as u32;
-        }
-        is_due
+    pub fn handle_timeout(&mut self, now: Time, peer: &mut Peer) {
+        self.with(now, peer, Session::handle_timeout);
+        let members: usize = peer.newest_views().map(|view| view.seats.len()).sum();
+        self.rests_until = now + REVIEW_GAP * members.max(1) as u32;
     }
 }

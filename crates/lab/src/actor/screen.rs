@@ -7,6 +7,7 @@ use muster_session::hearing::{Got, Hearing, Press};
 
 use super::Actor;
 use super::voice::SyntheticVoice;
+use crate::orders::Dispatch;
 use crate::record::Sink;
 use crate::record::entry::{LastPress, Shown};
 
@@ -31,7 +32,9 @@ impl<S: Sink> Actor<S> {
             let Some(id) = role.id else { continue };
             let hearing = self.program.with(now, peer, |it, cx| it.hearing_in(cx, id.origin()));
             if let Some(hearing) = hearing {
-                self.recorder.shown(now, role.part.call, shown(&hearing, &role.voice));
+                let (call, shown) = (role.part.call, shown(&hearing, &role.voice));
+                let news = self.recorder.shown(now, call, shown);
+                self.notices.extend(news.map(|it| Dispatch::Shown(format!("{it:?}"))));
             }
         }
     }
@@ -43,15 +46,14 @@ fn shown(hearing: &Hearing<DeviceId>, voice: &SyntheticVoice) -> Shown {
     let reasons = hearing.others.iter().filter_map(|it| Some((it.who, it.why_not?.words().into())));
     let press = match (&hearing.press, voice.last_press()) {
         (Some(Press::Settled(got)), Some(frames)) => {
-            let count = |test: fn(&&Got) -> bool| got.iter().filter(test).count();
-            let (whole, some) = (count(|it| **it == Got::All), count(|it| **it != Got::Nothing));
-            Some(LastPress { frames, whole, some })
+            let whole = got.iter().filter(|it| **it == Got::All).count();
+            Some(LastPress { frames, whole, by_nobody: got.iter().all(|it| *it == Got::Nothing) })
         }
         _ => None,
     };
     Shown {
         is_talking: voice.is_talking(),
-        headline: hearing.headline().to_string(),
+        headline: format!("{}, voice {:?}", hearing.headline(), hearing.voice),
         hears: hears.map(|it| it.who).collect(),
         reasons: reasons.collect(),
         press,

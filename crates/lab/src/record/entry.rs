@@ -80,8 +80,8 @@ pub(crate) struct LastPress {
     pub frames: Range<u32>,
     /// So many heard all of it.
     pub whole: usize,
-    /// No more than so many heard any of it.
-    pub some: usize,
+    /// Whether nobody heard any of it.
+    pub by_nobody: bool,
 }
 
 /// A view's number and hash.

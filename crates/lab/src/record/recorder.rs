@@ -126,11 +126,11 @@ impl<S: Sink> Recorder<S> {
         self.out.put(&RecordEntry::Rung { call, from, bytes });
     }
 
-    /// The person has looked at what their screen says of `call`.
-    pub(crate) fn shown(&mut self, now: Time, call: CallIndex, shown: Shown) {
+    /// The person has looked at what their screen says of `call`. Gives that, if it has changed.
+    pub(crate) fn shown(&mut self, now: Time, call: CallIndex, shown: Shown) -> Option<&Shown> {
         let is_news = self.shown.get(&call) != Some(&shown);
         self.out.put_at(now, &RecordEntry::Look(call, is_news.then(|| shown.clone())));
-        self.shown.insert(call, shown);
+        is_news.then(|| &*self.shown.entry(call).insert_entry(shown).into_mut())
     }
 
     /// The person has chosen, by an act of their own, to be heard in `call`.
