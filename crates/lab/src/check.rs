@@ -18,6 +18,7 @@ mod changes;
 mod disk;
 mod ending;
 mod findings;
+mod hearing;
 mod holds;
 mod keyless;
 mod keys;
@@ -99,6 +100,7 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     removed::check(case, &mut findings);
     audio::check(case, air, &mut findings);
     changes::check(case, air, &mut findings);
+    hearing::check(case, &mut findings);
     notes::check(case, &mut findings);
     ending::check(case, &mut findings);
     findings

@@ -123,6 +123,8 @@ pub enum Promise {
     Integrity,
     /// What is asked of a healthy call gets done.
     Progress,
+    /// What a screen says of hearing is true within 2 s.
+    Hearing,
 }
 
 /// A broken promise.
@@ -242,6 +244,9 @@ pub struct Checked {
     pub changes: u64,
     /// Alerts and texts that were followed to every member.
     pub notes: u64,
+    /// States of a screen that were compared with what was played.
+    #[serde(default)]
+    pub screens: u64,
 }
 
 /// One fault often breaks a promise for every pair, and the first few tell a reader the story.
@@ -336,6 +341,7 @@ impl AddAssign<&Checked> for Checked {
         self.decrypted_by_outsiders += other.decrypted_by_outsiders;
         self.changes += other.changes;
         self.notes += other.notes;
+        self.screens += other.screens;
     }
 }
 

@@ -8,7 +8,7 @@ use muster_node::{CallId, DeviceId, Digest, NoteId, Time};
 use super::script::{Script, Treatment, from_ms, micros};
 use super::spans::Spans;
 use super::{Micros, NEVER};
-use crate::record::entry::{DELAY_UNIT_US, Note, RecordEntry, entries};
+use crate::record::entry::{DELAY_UNIT_US, Note, RecordEntry, Shown, entries};
 use crate::record::memo::Memo;
 use crate::record::{CallIndex, FRAME_US, LifeRecord, PeerIndex, capture_time, next_sequence};
 
@@ -35,6 +35,8 @@ pub struct Witness<'a> {
     pub notes: Vec<Noted>,
     /// The same, of alerts and texts.
     pub memos: Vec<Memoed>,
+    /// What its screen said, in order of time.
+    pub screens: Vec<Showing>,
     /// Each time that its [`Self::home`] changed.
     pub moves: Vec<(Micros, CallId)>,
     /// The lives in which it had each call id.
@@ -74,6 +76,13 @@ pub struct Memoed {
     pub memo: Memo,
 }
 
+/// One thing that a screen said at every look, from the first to the last.
+pub struct Showing {
+    pub during: Range<Micros>,
+    pub life: usize,
+    pub shown: Shown,
+}
+
 #[derive(Clone, Copy)]
 pub struct Play {
     pub sequence: u32,
@@ -102,6 +111,9 @@ pub struct SealedLane<'a> {
 
 /// By another host's clock, a process can seem to be born this long before it was started.
 pub const CLOCK_ERROR: Micros = 5_000;
+
+/// A person looks at their screen more often than this, unless their process stands still.
+pub const LOOKS_APART: Micros = 300_000;
 
 /// One record, and which of its peer's lives it is.
 pub struct Life<'a> {
@@ -301,6 +313,9 @@ impl<'a> Cast<'a> {
                     let noted = |call| Noted { at, life: life.number, call, note };
                     me.notes.extend(call_of(slot).map(noted));
                 }
+                RecordEntry::Look(call, news) if call == self.call => {
+                    me.look(at, life.number, news)
+                }
                 RecordEntry::Memo(call, id, memo) if call == self.call => {
                     let notes_before = me.notes.len();
                     me.memos.push(Memoed { at, life: life.number, notes_before, id, memo });
@@ -331,6 +346,7 @@ impl<'a> Witness<'a> {
             part,
             notes: Vec::new(),
             memos: Vec::new(),
+            screens: Vec::new(),
             moves: Vec::new(),
             bound: Vec::new(),
             recorded_until: BTreeMap::new(),
@@ -382,6 +398,18 @@ impl<'a> Witness<'a> {
             .iter()
             .find(|noted| live(noted) == Some(true))
             .map(|noted| noted.at)
+    }
+
+    fn look(&mut self, at: Micros, life: usize, news: Option<Shown>) {
+        let shown = match (news, self.screens.last_mut()) {
+            (Some(shown), _) => shown,
+            (None, Some(last)) if at - last.during.end <= LOOKS_APART => {
+                return last.during.end = at;
+            }
+            (None, Some(last)) => last.shown.clone(),
+            (None, None) => return,
+        };
+        self.screens.push(Showing { during: at..at, life, shown });
     }
 
     fn sealed(&mut self, lane: usize, sequence: i32, counter: i64, delay: i32) {

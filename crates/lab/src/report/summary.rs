@@ -9,7 +9,7 @@ const SHOWN: usize = 12;
 
 impl Promise {
     /// Every promise, in the order of the report.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::OneView,
         Self::Secrecy,
         Self::Disk,
@@ -17,6 +17,7 @@ impl Promise {
         Self::Time,
         Self::Integrity,
         Self::Progress,
+        Self::Hearing,
     ];
 }
 
@@ -90,6 +91,9 @@ impl RunReport {
             Promise::Progress => {
                 format!("{} joins, leaves, returns and drops followed", checked.changes)
             }
+            Promise::Hearing => {
+                format!("{} states of a screen compared with what was played", checked.screens)
+            }
         };
         let verdict = if self.broke(promise) { "BROKEN" } else { "held" };
         format!("{promise:<10} {verdict:<6} {evidence}")
@@ -159,7 +163,8 @@ impl Display for RunReport {
         self.figures(f)?;
         self.costs_of_air(f)?;
         writeln!(f)?;
-        for promise in Promise::ALL {
+        let is_judged = |it: &Promise| *it != Promise::Hearing || self.checked.screens > 0;
+        for promise in Promise::ALL.into_iter().filter(is_judged) {
             writeln!(f, "{}", self.verdict(promise))?;
         }
         writeln!(f)?;
