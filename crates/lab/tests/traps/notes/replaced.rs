@@ -1,7 +1,7 @@
 //! An alert or a roll call that takes the place of another, which it cannot name or follow.
 
 use muster_lab::sim::Incident;
-use muster_node::{Body, NoteId, Peer};
+use muster_node::{Body, Held, NoteId, Peer};
 
 use super::{alerts, held, write};
 
@@ -38,7 +38,12 @@ fn an_old_disks_alert_does_not_take_the_place_of_a_later_one() {
     call.becomes_call_of("0-4", 9_000).make("3", "alert").advance(1_000);
     let later = *standing(&mut call, 3).last().unwrap();
     call.restart("3", "old").advance(15_000);
-    (0..5).for_each(|it| assert!(standing(&mut call, it).contains(&later), "at {it}"));
+    // Nothing tells the session which is the later, so it raises one that names both.
+    let carries_on = |it: &Held| it.note.id() == later || it.note.ends.contains(&later);
+    for peer in 0..5 {
+        let standing = held(&mut call, peer, |it| it.stands().then(|| carries_on(it)));
+        assert_eq!(standing, [true], "at {peer}");
+    }
     call.finish();
 }
 
