@@ -436,6 +436,12 @@ pub enum Sabotage {
     /// A guest talks to a device of which it has been warned.
     #[cfg(feature = "sabotage")]
     IgnoreWarnings,
+    /// A speaker takes every member for one who has just said that it hears.
+    #[cfg(feature = "sabotage")]
+    CountTheSilent,
+    /// A listener vouches for frames that it has not played.
+    #[cfg(feature = "sabotage")]
+    VouchBlindly,
 }
 
 /// What the lab may see and break. The default sees and breaks nothing.

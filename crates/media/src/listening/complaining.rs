@@ -66,6 +66,9 @@ impl Listening {
     ) {
         let stream = self.streams.get(&speaker).or(self.ended.get(&speaker));
         let is_played = |sequence| stream.is_some_and(|it| it.has_played(sequence));
+        #[cfg(feature = "sabotage")]
+        let is_played =
+            |it| is_played(it) || cx.probe.breaks(muster_membership::Sabotage::VouchBlindly);
         let was_for_us = cx.keys.is_member(&speaker) && cx.keys.seated_since() <= recap.view;
         if was_for_us
             && !self.on_hook
