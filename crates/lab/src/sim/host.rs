@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{Action, Card, Disk, DiskJob, Peer, Store, Time, Write};
+use muster_node::{Action, Card, Context, Disk, DiskJob, Peer, Store, Time, Write};
+use muster_session::session::Session;
 use rand::RngExt;
 
 use super::disk::SimDisk;
@@ -199,6 +200,16 @@ impl SimHost {
     /// The peer, while its process exists.
     pub fn peer(&mut self) -> Option<&mut Peer> {
         Some(&mut self.process.as_mut()?.peer)
+    }
+
+    /// Lends its session to a test.
+    pub fn with_session<R>(
+        &mut self,
+        now: Time,
+        task: impl FnOnce(&mut Session, &mut Context) -> R,
+    ) -> R {
+        let SimProcess { peer, actor, .. } = &mut **self.process.as_mut().expect("the peer runs");
+        actor.with_session(now, peer, task)
     }
 
     /// Says whether the process ran.

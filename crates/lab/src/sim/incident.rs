@@ -6,6 +6,7 @@
 mod by_hand;
 mod cards;
 mod listening;
+mod session;
 mod witness;
 
 use std::time::Duration;
