@@ -60,11 +60,10 @@ fn a_speaker_with_no_seat_does_not_count_the_dead() {
 
 #[test]
 fn a_listener_whose_link_is_out_for_all_of_a_short_press_is_not_counted() {
-    let mut call = Incident::with_members(3);
-    call.talk("0-2", false).advance(3_000).split(&["0,1", "2"]).talk("0", true).advance(700);
-    muster_known::issue("A short outage goes untold", "both are counted", || {
-        assert_eq!(call.status(0).unwrap().heard_by, Some(1), "both are counted");
-    });
+    let mut call = crate::screens::quiet_call(3, 1);
+    call.split(&["0,1", "2"]).talk("0", true).advance(700);
+    assert_eq!(call.status(0).unwrap().heard_by, Some(1), "both are counted");
+    assert_eq!(call.hearing(0).heard_by(), Some((1, 2)));
 }
 
 /// Who tells peer 0 within 2 s that it has lost words.
