@@ -16,8 +16,8 @@ The program asks for recaps and the lab's people do not, so the fault search has
 
 **Still open.**
 
-- While the outage lasts, *Heard by* counts the listener for about a second: `a_listener_whose_link_is_out_for_all_of_a_short_press_is_not_counted` is marked. Only steady receipts could shorten that.
 - An uplink that stays overloaded for 5 s asks nobody.
 
 **Mended since.** Of those who get the talk through another member, only 16 were asked. The rest now follow in turns, within 4 s, at a packet each: `so_does_the_last_of_many_who_hear_through_others`.
+While the outage lasted, *Heard by* counted the listener: [the radio check](../the-radio-check.md) mends that.
 And [`say` waits for the answers](said-to-nobody.md#at-its-end).
