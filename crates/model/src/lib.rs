@@ -9,12 +9,13 @@
 //!
 //! `journal/seat-keys.md` says what the model leaves out, and why that hides no fork.
 //! [`Pipeline::check`] does the same for votes ahead, which span several views.
-//! [`standing`] checks who may be in a call, across its branches.
+//! [`standing`] checks who may be in a call, across its branches, and [`lines`] who hears whom there.
 
 #![cfg(feature = "sabotage")]
 
 mod ahead;
 mod cast;
+pub mod lines;
 mod search;
 pub mod standing;
 mod state;
