@@ -1,44 +1,71 @@
-# Each member draws its own ticket
+# A view says how each member has come
 
-This is the third step of [the book](the-book.md). **It is not built.** Tickets still have shared secrets, so a merge can still strand a newcomer whose ticket was good.
-This entry is from reading the code, and assumes [step 2](stays.md).
+This is the third and the fourth step of [the book](the-book.md), built as one. It keeps their aims and not their design: nobody draws a ticket of their own.
 
-## The rules
+## The problem
 
-- Each member draws its own ticket, and only its own step opens it. On a channel, guests give none.
-- The door admits a card, a stay that the view lists, or a voucher from an open ticket. Nothing else that an entrant shows counts.
-- In a merge a *guide*, whom the other's door admits, enters first, and brings the grants of the rest.
+A merge had to say whether a cancel in one branch came before a join in another. Up to 0.7.0 it guessed from the ages of cancels, which no restart kept, and the newcomer judged itself.
+On a channel each guest traced its own hosts, and told whoever asked. Three known issues came of that:
 
-`Branch::{invite, admits, welcomes, learn}` are the reference, and the model checks them.
+| Issue | Shown by |
+| --- | --- |
+| A stranger with a cancelled ticket heard those who had cancelled it | Two marked tests. A tester (a model) saw it with real processes on 13 of 40 seeds |
+| A newcomer on a fresh ticket was stranded at a merge | Two marked tests |
+| A guest was shut out wrongly, and nobody was told or could mend it | Two marked tests |
 
-## Why it cannot land piece by piece
+## What was built
 
-The shared secret does six jobs. Each needs its replacement in the same change.
+| Rule | Where |
+| --- | --- |
+| A view lists each member's *line*: the ticket that the door saw, who gave it, and so on back. A card has none, and nor has the call's first ticket | `book/src/lines.rs`, `consensus/src/lines.rs` |
+| It also lists the closed tickets. Closing one for a relative's sake is no cancel | The same |
+| At each cancel or bar, a device *spares* whom it lists and does not doubt. Anybody else needs a line to one of those, past no cancelled ticket and no barred host | `book/src/trust.rs`, `node/src/peer/remembering.rs` |
+| A device keeps its sound and its notes from a member whom it doubts. A merge's guide takes nobody along whom the winner would doubt | `membership/src/doubts.rs` |
+| *Let in* gives a device one more line, from whoever taps. So does an open ticket that a member is given | `Act::LetIn` |
+| A regroup gives out the ticket that it has drawn, which no relative can have cancelled. A merge opens it in the winner, if neither side has cancelled anything | `ticket_book.rs`, `Act::OpenTicket` |
 
-| Job | Where | What replaces it |
-| --- | --- | --- |
-| Any member can invite at once | `commands.rs`: `invite`, `want_ticket`, `give_ticket`. The session prints a ticket at each new one, and the lab's people, a ring's callee and a scout all take one without waiting | An `Invite` act. The text can be given out at once, but the door must then say *wait* to a ticket that it has yet to see. Today that is refused as cancelled, for good |
-| A view always has a ticket | `View::check`, `Step::ticket`, `Closing::ticket`, `Flag::NoTicket`. `Act::CancelTickets` names one against replays. The archive and `TicketBook` know a cancel by no ticket being left of the last view's | A count of cancels in the view. It is also the *round* of a member's ticket |
-| A scout takes its branch along | `merging.rs`: `show_way` signs a voucher for each, with the winner's secret | The guide's `Learn` brings their lines. Until then the scout can open a ticket of its own in the winner, for one more view |
-| Strangers of one call know each other | `vouching.rs`: every member keeps a voucher for every ticket, so an answer has one that the knocker knows | A line does not fit in an answer. The answer can name the stay, and a knocker that does not know it can fetch the line over the link. That is a round trip more, and **the risk of this step** |
-| A laggard with no chain finds somebody who is in the call now | `fresh_voucher` | A line proves only that somebody once was. So that laggard needs a ticket, or a person's press |
-| A revoked device's tickets close | `enrolment/tickets.rs` | Its own tickets close, since the view says whose each is. It may still know one that it came on, so the design cancels them all |
+The verdict is a function of a view and the device's own disk. So it needs no message, is there with the key, and is the same after a restart.
 
-Two things are tied to the fourth step. The ages of cancels travel with the secret, in `TicketFact::Cancelled`, and `escorting.rs` judges by them. And `channel/hosts.rs` takes each guest's line from `channel/inviters.rs`.
-With guests unable to invite, that line is one host, whom the view can name. **Building steps 3 and 4 as one may be less work** than keeping the ages alive without their carrier.
+`merging/escorting.rs`, `channel/hosts.rs`, `channel/inviters.rs`, seven messages and the ages of cancels are gone. So is the rule by which cancellers fetched a smaller call.
 
-## What step 2 has shown
+## Options
 
-- **No step may need the rest of the book to be valid.** So a guide's `Learn` should turn each line that is good by its own book into a listing that the door admits, on its word as a member. Voters can check the signatures, but not the cuts.
-- A voucher must name the stay, and not the device. `Purpose::Join` and `Purpose::Bring` fix the stay before the request is signed, so that costs no round trip. `Purpose::Return` with a voucher must become one of those.
-- A ticket that derives from the device's key can be made from a stolen disk. No secret of a call was on disk before. The threat model must say so, or the ticket must not outlast a restart.
-- Any new byte in a view rolls the dice of the lab's tests again, and [a few in a thousand then break `time`](stays.md#what-is-usual-takes-no-bytes). Allow time for those.
+Only the first was built. The others lost on paper.
 
-## An order of work
+| Option | Why not |
+| --- | --- |
+| **The shared secret stays the door, and views hold lines** | Chosen. A seated device with altered code can name a false host: see [the limits](#limits) |
+| Each member draws its own ticket, as designed | An invitation needs a view first, so one from a frozen call, or from a member who then dies, admits nobody. Strangers of one call need a round trip to know each other, and a laggard loses its proof that an answerer is in the call now. It changes every run in which anybody but the founder invites |
+| Signed grants outside the view, fetched by entrants | Whoever has a cancel must then wait for them before it talks to a newcomer |
+| No hosts: doubt all who came on a ticket that a doubted device knew | It is safe against altered code. But it needs the history of who has sat, and each later newcomer needs a tap while that device is seated |
+| Each newcomer says how it came, as guests did | The stranger is the one who says it |
+| A fresh ticket is known by the branch that its text names, as before | The stranger can change that text |
+| Take everybody along at a merge, and only withhold sound | A cancelled ticket would then buy a seat, a vote and the next secret |
 
-1. Count cancels in the view, and let a view have no ticket.
-2. `Act::Invite`, with each open ticket's host in the view. The door waits for a ticket that is newer than its view.
-3. Vouchers for stays. Members keep signed grants in `OwnBook`, and the first eight fetch them as they do hang-ups.
-4. Lines in `Lesson`, and the listing that the door admits. Delete `show_way`'s vouchers.
-5. Lines for strangers' answers. Delete the shared secret, and compare the time to be on the air with the parent's, also behind 500 kbit/s.
-6. Convert old homes: root the stays of each saved view, and end the old tickets.
+A stay is not needed for any of it. A device that was listed at a cancel may come again by any ticket, since it could have stayed. Only a barred host counts against it then.
+
+## Wrong guesses
+
+- **Lines would stay short.** In `chains.rs` each newcomer invites the next, a hundred times, while two members are cut off. On their return those doubted everybody. Now guests of guests on one ticket add no link.
+  The link that stands for them says how many bars the branch had, so a reader knows whether any of its own could be among them.
+- **A regroup's ticket could end at the merge,** as the design allows. Four tests said otherwise, one for a newcomer who knocks during the merge. `OpenTicket` costs the winner one view.
+- **A device could keep as many cancels as a view.** With 512 from each of two branches, the lists pushed each other out without end. Like bars, they now have no limit.
+- **A founder could pass on which guests had outlasted a bar.** That was built, and helped only if the device with the bar also opened the call. It was taken out, and such a guest may need a tap.
+- **A cancel need spare only members.** Somebody who joins later takes the view's cancels too, and then doubted the guests of whoever had hung up just before it came. So it also spares those who have left since the tickets were last closed.
+- **The stuck runs with guests were this bug.** See below.
+
+## The model
+
+`crates/model/src/lines.rs` drives the real `Lines` and `Trust` through random joins on leaked tickets, cancels, expulsions, hang-ups, regroups, merges and taps, on eight devices, with and without cards.
+It checks who hears whom against the true order of events. Five weakened rules each break a named property. It leaves out time, disks, revocations, forgers and `OpenTicket`.
+
+@FIGURES@
+
+## Limits
+
+- A device that has a seat knows the open ticket's secret. With altered code it can name any host for a second key, or for itself. Its first entry cannot hide which ticket it used.
+- A tap is needed in some cases that needed none: for somebody who used an old ticket in a regroup before the other side cancelled it, and for a guest of the expelled who meets somebody that has the bar from another call.
+  So it is for a newcomer whose host hung up before a closing, or before 64 others did, if anybody has a cancel or a bar.
+- The doubted member is not told that some keep their sound from it. Those are.
+- Whom a merge has left behind is asked about for five minutes, and not after a restart. `let-in` still takes the name.
+- Guests on a channel can still invite.

@@ -20,12 +20,12 @@ Who may be in a call is one value, the *book*. A closing or a regroup copies it,
 | --- | --- | --- |
 | 1 | Whoever drops out of a vote counts as a seat for 30 s | Built |
 | 2 | Stays, hang-ups as cuts, the roll, `Learn` | [Built on a side branch](stays.md) |
-| 3 | Each member draws its own ticket. Grants and guides | [Not built](own-tickets.md) |
-| 4 | Cancels as cuts, the device's book decides who hears, revocations, *Let in* | Not built |
+| 3 | Each member draws its own ticket. Grants and guides | [Built another way](own-tickets.md): views hold lines |
+| 4 | Cancels as cuts, the device's book decides who hears, revocations, *Let in* | The same, by `Trust` |
 | 5 | Bars in the device's book, and a founder's bars start its view | Not built |
 | 6 | A merge by `Branch::objection`, with no scouts | Not built |
 
-The product does not call the book yet. On the branch of step 2 it calls `Book` for hang-ups. `Branch` is the reference for what a view does: there `muster-consensus` follows it for seats, the roll and `Learn`, with [some differences](stays.md#where-it-differs-from-the-design-and-why).
+The product calls `Book` for hang-ups, and `Lines` and `Trust` for who hears. `Branch` is the reference for what a view does: `muster-consensus` follows it for seats, the roll and `Learn`, with [some differences](stays.md#where-it-differs-from-the-design-and-why).
 The model does not play those differences. The tests of `own_book.rs` and the lab's do.
 
 ## Options that lost

@@ -91,6 +91,7 @@ impl PeerCommand {
             Self::Invite { cancel: false, named } => order(named.into(), CallRequest::Invite),
             Self::Invite { cancel: true, named } => order(named.into(), CallRequest::CancelTickets),
             Self::Expel { name, target } => order(target, CallRequest::Expel(name.join(" "))),
+            Self::LetIn { name, target } => order(target, CallRequest::LetIn(name.join(" "))),
             Self::Vote { answer: None, target, .. } => order(target, CallRequest::ListPolls),
             Self::Vote { answer: Some(answer), name, to, question, target } => {
                 let about = (!name.is_empty()).then(|| name.join(" "));

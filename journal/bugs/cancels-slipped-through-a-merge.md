@@ -22,3 +22,5 @@ A marked form of its test failed before.
 
 **What remains.** That cannot serve against the original, which never gives way, or a larger call, which the bars of the few would then bind. `nor_do_they_follow_more` is marked.
 By reading, a cancel that a channel's device repeats from an earlier call is still dated from the repeat.
+
+**Since then,** [lines](../own-tickets.md) have replaced all of this, and mended what remained.

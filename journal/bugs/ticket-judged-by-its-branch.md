@@ -20,3 +20,5 @@ Yet a ticket that was used after its cancel got through, if the call had closed 
 The two orders then leave the same disks, but for wall clocks, which decide nothing. So the newcomer stays out. The last test of that file is marked.
 
 **What remains,** by reading. A message that is held up makes a cancel seem later by as much. In the script, the newcomer is still told to ask for a ticket, a moment before it is taken along.
+
+**Since then,** [lines](../own-tickets.md) have replaced all of this, and mended what remained.

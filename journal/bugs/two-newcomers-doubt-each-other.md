@@ -1,6 +1,6 @@
 # After a blackout, two newcomers take each other for their hosts
 
-**Found by** a tester (a model), with real processes. It came with [an earlier fix](cancels-slipped-through-a-merge.md), and is **open**.
+**Found by** a tester (a model), with real processes. It came with [an earlier fix](cancels-slipped-through-a-merge.md).
 
 **How it shows.** A member of a regroup invites two newcomers on fresh tickets. The other side then cancels its tickets, and the regroup has a blackout.
 At the merge both are left out, though the winner lists their inviter. One newcomer alone goes along.
@@ -11,3 +11,5 @@ At the merge both are left out, though the winner lists their inviter. One newco
 To doubt only those who are senior needs neither, but by reading lets in the guest of a stranger who has hung up and come again.
 
 **Test.** `two_newcomers_of_a_member_whom_the_winner_lists_go_along_after_a_blackout` is marked.
+
+**Since then,** [lines](../own-tickets.md) have replaced all of this, and mended what remained.

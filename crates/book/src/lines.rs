@@ -50,6 +50,8 @@ pub struct Lines {
     closed: Vec<TicketPrint>,
     /// So many of those are cancelled. The rest were only closed for a relative's sake.
     cancelled: u16,
+    /// The view that closed the last of them, or 0 if that was an ancestor's.
+    closed_in: u32,
 }
 
 impl From<&DeviceId> for DevicePrint {
@@ -161,9 +163,15 @@ impl Lines {
         Line::new(link, &further)
     }
 
-    /// Notes that `tickets` are closed. A cancel also cancels all that were closed before.
-    pub fn close(&mut self, tickets: impl IntoIterator<Item = TicketPrint>, is_cancel: bool) {
+    /// Notes that `tickets` are closed in this `view`. A cancel also cancels all that were closed before.
+    pub fn close(
+        &mut self,
+        tickets: impl IntoIterator<Item = TicketPrint>,
+        is_cancel: bool,
+        view: u32,
+    ) {
         self.expected.clear();
+        self.closed_in = view;
         let mut cancelled = usize::from(self.cancelled);
         for ticket in tickets {
             self.closed.extend((!self.closed.contains(&ticket)).then_some(ticket));
@@ -174,6 +182,16 @@ impl Lines {
             }
         }
         self.cancelled = if is_cancel { self.closed.len() } else { cancelled } as u16;
+    }
+
+    /// The view of this branch that last closed any, or 0 if only an ancestor has.
+    pub fn closed_in(&self) -> Option<u32> {
+        (!self.closed.is_empty()).then_some(self.closed_in)
+    }
+
+    /// The same lines, for a successor.
+    pub fn inherited(self) -> Self {
+        Self { closed_in: 0, ..self }
     }
 
     /// The tickets that no relative may have open.

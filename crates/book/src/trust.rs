@@ -44,7 +44,7 @@ pub struct Verdicts<'a> {
     lines: &'a Lines,
     /// So many of the branch's bars, from the first, hold all of the reader's.
     bars: Option<usize>,
-    let_in: BTreeSet<Comer>,
+    let_in: BTreeSet<DevicePrint>,
 }
 
 impl Trust {
@@ -88,7 +88,7 @@ impl Trust {
         let further = lines.rows().windows(2).filter(|it| it[0].0 == it[1].0).map(|it| &it[1]);
         let mut further = Vec::from_iter(further);
         while let Some(at) = further.iter().position(|it| verdicts.leads_home(it.0, it.1.links())) {
-            verdicts.let_in.insert(lines.comer(further.swap_remove(at).0));
+            verdicts.let_in.insert(further.swap_remove(at).0);
         }
         verdicts
     }
@@ -112,7 +112,7 @@ impl Verdicts<'_> {
         let comer = self.lines.comer(device);
         self.is_wary()
             && !self.trust.spared.contains(&comer)
-            && (self.let_in.contains(&comer)
+            && (self.let_in.contains(&device)
                 || self.lines.of(device).len() >= LONG && self.is_good(device))
     }
 
@@ -156,7 +156,7 @@ impl Verdicts<'_> {
     fn knows(&self, device: DevicePrint, line: &[Link]) -> bool {
         let comer = (device, line.first().copied());
         self.trust.spared.contains(&comer)
-            || self.let_in.contains(&comer)
+            || self.let_in.contains(&device)
             || comer.1.is_some_and(|it| it.host == Some(device)) && self.knows(device, &line[1..])
     }
 }

@@ -19,8 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
 use crate::{
-    Change, Content, HangUp, Legacy, Listing, MAX_AHEAD, MAX_LEFT, Seat, SeatKey, Step, View,
-    ViewNumber,
+    Content, HangUp, Legacy, Listing, MAX_AHEAD, MAX_LEFT, Seat, SeatKey, Step, View, ViewNumber,
 };
 
 /// A proposal to close one view. Its hash begins the successor's id, so no id has two first views.
@@ -276,8 +275,8 @@ impl Closing {
         first.hang_ups = first.hang_ups.saturating_add(self.hang_ups().count() as u32);
         forget_oldest(&mut first.absent, false, MAX_LEFT);
         Arc::make_mut(&mut first.barred).extend(expelled);
-        if self.steps.iter().flat_map(|step| &step.changes).any(Change::cancels_tickets) {
-            first.tickets.clear();
+        for change in self.steps.iter().flat_map(|step| &step.changes) {
+            change.close_tickets(&mut first);
         }
         first.open_ticket(self.ticket);
         View::check(first).ok()

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::most_dropped;
 use crate::step::forget_oldest;
-use crate::{Charter, Content, Listing, MAX_ANCESTORS, Rump, Seat, View, ViewNumber};
+use crate::{Charter, Content, Lines, Listing, MAX_ANCESTORS, Rump, Seat, View, ViewNumber};
 
 /// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
 pub type Print = [u8; 10];
@@ -40,6 +40,8 @@ pub struct Legacy {
     pub rump: Rump,
     /// The public halves of the tickets that stay open.
     pub tickets: Vec<DeviceId>,
+    /// How the members have come, and which tickets are closed.
+    pub lines: Lines,
 }
 
 impl Charter {
@@ -71,6 +73,7 @@ impl Legacy {
             barred: view.barred.to_vec(),
             rump: view.course.rump.clone(),
             tickets: view.tickets.clone(),
+            lines: Lines::clone(&view.lines),
         }
     }
 
@@ -90,15 +93,18 @@ impl Legacy {
         forget_oldest(&mut absent, true, most_dropped(seats.len()));
         let first = Content::first(Charter { call, ancestors, ..self.charter }, seats);
         let course = Course { rump: self.rump, ..Course::default() };
-        Content {
+        let mut first = Content {
             barred: Arc::new(self.barred),
             absent,
             elsewhere,
             hang_ups,
             tickets,
+            lines: Arc::new(self.lines.inherited()),
             course,
             ..first
-        }
+        };
+        first.prune_lines();
+        first
     }
 }
 
@@ -138,6 +144,7 @@ impl Content {
             elsewhere: Vec::new(),
             hang_ups: 0,
             tickets: Vec::new(),
+            lines: Arc::default(),
             step: Digest([0; 32]),
             course: Default::default(),
         }

@@ -8,7 +8,7 @@ use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
 use crate::voucher::Voucher;
-use crate::{Charter, Heading, SeatIndex, SeatKey, StayId, View, ViewNumber};
+use crate::{Charter, Heading, Link, MAX_TICKETS, SeatIndex, SeatKey, StayId, View, ViewNumber};
 
 /// A device asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,9 +128,10 @@ impl Request {
         }
     }
 
-    /// Whether it shows an open ticket, or a pass at a channel's call.
+    /// Whether it shows an open ticket, or a pass at a channel's call, or a member has let it in.
     pub fn is_invited(&self, view: &View) -> bool {
-        (self.pass.is_some() && view.charter.channel.is_some())
+        view.takes_card(self)
+            || view.lines.expects((&self.claim.device).into())
             || self.voucher.is_some_and(|voucher| view.tickets.contains(&voucher.ticket))
     }
 
@@ -169,6 +170,19 @@ pub enum Act {
     Head(ViewNumber, Option<Heading>),
     /// Give up the seat that this view gave. Nobody has hung up: the person is in a relative.
     StepOut(ViewNumber),
+    /// Close this ticket and all that are open with it, because a relative has cancelled one. Only those who
+    /// have seen that cancel can tell whom it spares, so this is none.
+    CloseTickets(DeviceId),
+    /// This device counts as if it had come by this link. It needs no ticket then.
+    LetIn(DeviceId, Link),
+    /// Open a ticket of a relative that is merging into this branch. Both have the other ticket open, so neither
+    /// has cancelled anything since they parted.
+    OpenTicket {
+        /// The relative's.
+        ticket: DeviceId,
+        /// The one that they share.
+        beside: DeviceId,
+    },
 }
 
 impl Act {
@@ -203,7 +217,15 @@ impl SignedAct {
         view.seat(&self.device).is_some_and(|seat| match self.act {
             Act::Leave { since, stay, .. } => (seat.since, seat.stay) == (since, stay),
             Act::StepOut(since) => seat.since == since,
-            Act::CancelTickets(ticket) => view.tickets.contains(&ticket),
+            Act::CancelTickets(ticket) | Act::CloseTickets(ticket) => {
+                view.tickets.contains(&ticket)
+            }
+            Act::OpenTicket { ticket, beside } => {
+                view.tickets.contains(&beside)
+                    && !view.tickets.contains(&ticket)
+                    && view.tickets.len() < MAX_TICKETS
+            }
+            Act::LetIn(guest, link) => view.may_let_in(&self.device, &guest, link),
             Act::Head(basis, heading) => {
                 (view.course.since..=view.number).contains(&basis)
                     && heading.map(|it| it.to) != view.course.heading.map(|it| it.to)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Digest, Incarnation, Name};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Absentee, Charter, Content, Course, Heading, Kind, Listing, Rump};
+use crate::{Absentee, Charter, Content, Course, Heading, Kind, Lines, Listing, Rump};
 use crate::{Seat, SeatKey, StayId, ViewNumber};
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +42,7 @@ struct Unusual<'a> {
     rump: Cow<'a, Rump>,
     elsewhere: Cow<'a, [Arc<Listing>]>,
     hang_ups: u32,
+    lines: Option<Arc<Lines>>,
 }
 
 fn usual(incarnation: Incarnation) -> (Kind, StayId) {
@@ -86,12 +87,14 @@ impl Serialize for Content {
             elsewhere,
             hang_ups,
             tickets,
+            lines,
             step,
             course,
         } = self;
         let Course { since, heading, rump } = course;
         let (rump, elsewhere) = (Cow::Borrowed(rump), elsewhere.into());
-        let unusual = Unusual { heading: *heading, rump, elsewhere, hang_ups: *hang_ups };
+        let lines = Some(lines.clone()).filter(|it| **it != Lines::default());
+        let unusual = Unusual { heading: *heading, rump, elsewhere, hang_ups: *hang_ups, lines };
         let layout = ContentLayout {
             charter: Cow::Borrowed(charter),
             number: *number,
@@ -111,7 +114,8 @@ impl Serialize for Content {
 
 impl From<ContentLayout<'_>> for Content {
     fn from(layout: ContentLayout) -> Self {
-        let Unusual { heading, rump, elsewhere, hang_ups } = layout.unusual.unwrap_or_default();
+        let Unusual { heading, rump, elsewhere, hang_ups, lines } =
+            layout.unusual.unwrap_or_default();
         Self {
             charter: layout.charter.into_owned(),
             number: layout.number,
@@ -123,6 +127,7 @@ impl From<ContentLayout<'_>> for Content {
             elsewhere: elsewhere.into_owned(),
             hang_ups,
             tickets: layout.tickets.into_owned(),
+            lines: lines.unwrap_or_default(),
             step: layout.step,
             course: Course { since: layout.course_since, heading, rump: rump.into_owned() },
         }

@@ -11,8 +11,10 @@ use muster_base::{CallId, DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
-use crate::limits::{MAX_LEFT, MAX_UNSUMMED, most_dropped};
-use crate::{Absentee, Content, HangUp, Lesson, Listing, Motion, Seat, Silence, View};
+use crate::limits::{MAX_LEFT, MAX_TICKETS, MAX_UNSUMMED, most_dropped};
+use crate::{
+    Absentee, Cause, Content, Grounds, HangUp, Lesson, Line, Listing, Motion, Seat, Silence, View,
+};
 
 /// How many views [`Step::apply_once`] can find again.
 const REMEMBERED: usize = 32;
@@ -33,9 +35,9 @@ pub struct Step {
 /// One change, with its evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// The mandate is for a newcomer to a call that asks its people.
-    Seat(Arc<Request>, Option<Mandate>),
-    /// A leave, the end of the open tickets, or a merge.
+    /// The grounds are for a newcomer.
+    Seat(Arc<Request>, Option<Box<Grounds>>),
+    /// A leave, the end of the open tickets, a guest who is let in, or a merge.
     Act(SignedAct),
     /// The silent lose their seats.
     Drop(Silence),
@@ -69,6 +71,7 @@ impl Step {
         for change in &self.changes {
             change.apply(view, &mut next)?;
         }
+        self.changes.iter().for_each(|change| change.close_tickets(&mut next));
         // The relative may seat whom this step bars, or be that one's forgery.
         if self.expelled().next().is_some() {
             (next.course.since, next.course.heading) = (next.number, None);
@@ -78,6 +81,7 @@ impl Step {
         self.ticket.into_iter().for_each(|ticket| next.open_ticket(ticket));
         forget_oldest(&mut next.absent, true, most_dropped(next.seats.len()));
         forget_oldest(&mut next.absent, false, MAX_LEFT);
+        next.prune_lines();
         View::check(next).ok()
     }
 
@@ -102,9 +106,9 @@ impl Step {
     /// Whether every change carries the signatures that it needs in `view`.
     pub fn is_signed(&self, view: &View) -> bool {
         self.changes.iter().all(|change| match change {
-            Change::Seat(request, mandate) => {
+            Change::Seat(request, _) => {
                 request.is_signed(&view.charter)
-                    && mandate.as_ref().is_none_or(|yes| yes.is_signed(view))
+                    && change.mandate().is_none_or(|yes| yes.is_signed(view))
             }
             Change::Act(signed) => signed.is_signed(view.call()),
             Change::Drop(silence) => silence.is_signed(view),
@@ -152,20 +156,55 @@ impl Change {
         }
     }
 
+    /// The people's yes that it rests on.
+    pub fn mandate(&self) -> Option<&Mandate> {
+        match self {
+            Change::Seat(_, grounds) => grounds.as_ref()?.mandate.as_ref(),
+            Change::Expel(mandate) => Some(mandate),
+            _ => None,
+        }
+    }
+
     /// Whether it closes every open ticket.
+    pub fn closes_tickets(&self) -> bool {
+        self.cancels_tickets()
+            || matches!(
+                self,
+                Change::Expel(_) | Change::Act(SignedAct { act: Act::CloseTickets(_), .. })
+            )
+    }
+
+    /// Whether that is this branch's own decision, and does not only repeat a relative's.
     pub fn cancels_tickets(&self) -> bool {
-        matches!(self, Change::Expel(_) | Change::Act(SignedAct { act: Act::CancelTickets(_), .. }))
+        match self {
+            Change::Expel(mandate) => mandate.question.cause != Cause::Bar,
+            Change::Act(signed) => matches!(signed.act, Act::CancelTickets(_)),
+            _ => false,
+        }
+    }
+
+    pub(crate) fn close_tickets(&self, next: &mut Content) {
+        if self.closes_tickets() {
+            next.close_tickets(self.cancels_tickets());
+        }
     }
 
     fn apply(&self, view: &View, next: &mut Content) -> Option<()> {
         match self {
-            Change::Seat(request, mandate) => {
+            Change::Seat(request, grounds) => {
                 let claim = &request.claim;
-                let must_ask = request.judge(view).ok()? == Admission::Newcomer && view.charter.ask;
+                let is_newcomer = request.judge(view).ok()? == Admission::Newcomer;
                 let asked =
-                    mandate.as_ref().is_some_and(|yes| yes.question == Question::admit(claim));
-                if must_ask != asked {
+                    self.mandate().is_some_and(|yes| yes.question == Question::admit(claim));
+                if (is_newcomer && view.charter.ask) != asked {
                     return None;
+                } else if view.takes_card(request) {
+                    next.enter(&claim.device, Line::default());
+                } else if is_newcomer {
+                    next.enter(
+                        &claim.device,
+                        view.line_for(request, grounds.as_ref().map(|it| &it.line)),
+                    );
                 }
                 let seat = Arc::new(Seat {
                     device: claim.device,
@@ -189,7 +228,15 @@ impl Change {
                         (next.course.since, next.course.heading) = (next.number, heading)
                     }
                     Act::StepOut(_) => next.list_elsewhere((&**view.seat(&signed.device)?).into()),
-                    Act::Leave { .. } | Act::CancelTickets(_) => {}
+                    // The first and the last are those that members give out.
+                    Act::OpenTicket { ticket, .. }
+                        if !next.tickets.contains(&ticket) && next.tickets.len() < MAX_TICKETS =>
+                    {
+                        next.tickets.insert(1, ticket)
+                    }
+                    Act::OpenTicket { .. } => {}
+                    Act::LetIn(guest, link) => next.let_in(&guest, link),
+                    Act::Leave { .. } | Act::CancelTickets(_) | Act::CloseTickets(_) => {}
                 }
             }
             Change::Drop(silence) => {
@@ -206,9 +253,6 @@ impl Change {
             Change::Learn(lesson) if lesson.applies(view) => lesson.apply(next),
             Change::Ahead => {}
             Change::Act(_) | Change::Expel(_) | Change::Learn(_) => return None,
-        }
-        if self.cancels_tickets() {
-            next.tickets.clear();
         }
         Some(())
     }

@@ -13,7 +13,7 @@ use crate::layout::{ContentLayout, SeatLayout};
 use crate::limits::{
     MAX_ANCESTORS, MAX_BARRED, MAX_DROPPED, MAX_ELSEWHERE, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS,
 };
-use crate::{Course, Listing, Parting, SeatKey, Seats, StayId};
+use crate::{Course, Lines, Listing, Parting, SeatKey, Seats, StayId};
 
 /// A view's place in its call's sequence. The first is 1, and 0 means none yet.
 #[derive(
@@ -75,6 +75,8 @@ pub struct Content {
     pub hang_ups: u32,
     /// The public halves of the open tickets, newest last.
     pub tickets: Vec<DeviceId>,
+    /// How the seated and the absent have come, and which tickets are closed.
+    pub lines: Arc<Lines>,
     /// The hash of the step that made this view: its changes, their evidence, and its keying.
     pub step: Digest,
     /// Whether it is merging into a relative.
@@ -202,6 +204,7 @@ impl View {
             || absent.len() - dropped > MAX_LEFT
             || elsewhere.len() > MAX_ELSEWHERE
             || tickets.len() > MAX_TICKETS
+            || !content.lines.is_sound()
             || content.charter.ancestors.len() > MAX_ANCESTORS
         {
             Err(Unsound::TooLong)

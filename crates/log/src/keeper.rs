@@ -130,6 +130,11 @@ impl LogPort for LogKeeper {
                     motion: poll.motion.into(),
                 })
             }
+            Event::LetIn { guest, name, by } => LogNews::Entry(LogEntry::LetIn {
+                device: guest.to_string(),
+                name: name.clone(),
+                by: by.to_string(),
+            }),
             Event::TurnedAway(name) => LogNews::Entry(LogEntry::TurnedAway { name: name.clone() }),
             Event::Ended(_) => return self.end(call),
             _ => return,

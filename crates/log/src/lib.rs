@@ -144,6 +144,8 @@ enum LogEntry {
     VoteFailed { device: String, name: Name, motion: muster_session::report::MotionReport },
     /// Somebody who gave this name has knocked with a cancelled ticket.
     TurnedAway { name: Name },
+    /// A member has vouched for a device whose way in was doubted.
+    LetIn { device: String, name: Option<Name>, by: String },
     /// This device reaches no majority.
     CutOff,
     /// It does again.

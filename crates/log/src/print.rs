@@ -57,6 +57,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         Happening::NotAdmitted => format!("The vote to let {name} in failed"),
         Happening::NotExpelled => format!("The vote to expel {name} failed"),
         Happening::TurnedAway => format!("Somebody called {name} came with a cancelled ticket"),
+        Happening::LetIn => {
+            format!("{} let {name} in", printable(row.by.as_deref().unwrap_or_default()))
+        }
         Happening::Spoke => format!("{name} spoke for {:.1} s", row.seconds.unwrap_or_default()),
         Happening::Urgent => format!("{name} made an URGENT press"),
         Happening::Alert => match row.state {

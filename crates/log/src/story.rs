@@ -104,6 +104,7 @@ pub enum Happening {
     NotAdmitted,
     NotExpelled,
     TurnedAway,
+    LetIn,
     Spoke,
     Urgent,
     Alert,
@@ -292,6 +293,14 @@ impl Story {
                 name: Some(name.to_string()),
                 ..self.row(line, Happening::TurnedAway)
             },
+            LogEntry::LetIn { device, name, by } => {
+                name.iter().for_each(|name| self.introduce(device, name));
+                Row {
+                    view: None,
+                    by: Some(self.who(by).0),
+                    ..self.about(line, Happening::LetIn, device.clone())
+                }
+            }
             LogEntry::CutOff => self.row(line, Happening::CutOff),
             LogEntry::InTouch => self.row(line, Happening::InTouch),
             LogEntry::Lost => self.row(line, Happening::Lost),

@@ -118,6 +118,7 @@ impl Call {
         View::unchecked(Content {
             elsewhere: Vec::new(),
             hang_ups: 0,
+            lines: Default::default(),
             charter: Charter {
                 call: CALL,
                 name: name(),

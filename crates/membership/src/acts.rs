@@ -1,4 +1,4 @@
-//! What this member has signed and wishes for: its leave, a cancel of the tickets, or a merge.
+//! What this member has signed and wishes for: its leave, a change of the tickets, a guest's entry, or a merge.
 
 use muster_base::{CallId, DeviceId, Identity};
 use muster_consensus::{Act, Change, SignedAct};
@@ -31,11 +31,11 @@ impl Acts {
         self.signed.iter().any(|it| test(&it.act))
     }
 
-    /// Signs `act`, unless we have.
-    pub fn sign(&mut self, call: CallId, act: Act, identity: &Identity) {
-        if !self.any(|it| *it == act) {
-            self.signed.push(SignedAct::new(call, act, identity));
-        }
+    /// Signs `act`. False if we have.
+    pub fn sign(&mut self, call: CallId, act: Act, identity: &Identity) -> bool {
+        let is_new = !self.any(|it| *it == act);
+        self.signed.extend(is_new.then(|| SignedAct::new(call, act, identity)));
+        is_new
     }
 
     /// Stops asking. A proposer who has one of them may still act on it.

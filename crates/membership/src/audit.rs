@@ -143,7 +143,7 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
     let known = |device| view.seat(device).is_some() || view.dropped(device);
     let (fate, mandate) = match change {
         Change::Seat(request, _) if known(&request.claim.device) => (Fate::Returned, None),
-        Change::Seat(_, mandate) => (Fate::Joined, mandate.as_ref()),
+        Change::Seat(..) => (Fate::Joined, change.mandate()),
         Change::Act(SignedAct { act: Act::Leave { .. }, .. }) => (Fate::Left, None),
         Change::Act(SignedAct { act: Act::StepOut(_), .. }) => (Fate::SteppedOut, None),
         Change::Act(_) | Change::Learn(_) | Change::Ahead => return Vec::new(),

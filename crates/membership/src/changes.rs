@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use muster_base::DeviceId;
+use muster_book::{DevicePrint, Line, MAX_LINES};
 use muster_consensus::{MAX_BARRED, MAX_DROPPED, MAX_ELSEWHERE, MAX_LEFT, MAX_MEMBERS};
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +17,15 @@ pub(crate) struct ViewDiff {
     rest: Content,
     seats: Vec<DiffRun<Arc<Seat>>>,
     absent: Vec<DiffRun<Arc<Absentee>>>,
-    elsewhere: Vec<DiffRun<Arc<Listing>>>,
+    /// `None` while both are empty.
+    unusual: Option<Unusual>,
     barred: Vec<DiffRun<DeviceId>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Unusual {
+    elsewhere: Vec<DiffRun<Arc<Listing>>>,
+    lines: Vec<DiffRun<(DevicePrint, Line)>>,
 }
 
 /// A part of a list.
@@ -30,12 +38,17 @@ enum DiffRun<T> {
 impl ViewDiff {
     pub fn between(old: &View, new: &View) -> Self {
         let (seats, absent, elsewhere, barred) = Default::default();
+        let lines = Arc::new(new.lines.with_rows(Vec::new()));
+        let unusual = Unusual {
+            elsewhere: runs(&old.elsewhere, &new.elsewhere),
+            lines: runs(old.lines.rows(), new.lines.rows()),
+        };
         Self {
             since: old.number,
-            rest: Content { seats, absent, elsewhere, barred, ..Content::clone(new) },
+            rest: Content { seats, absent, elsewhere, barred, lines, ..Content::clone(new) },
             seats: runs(&old.seats, &new.seats),
             absent: runs(&old.absent, &new.absent),
-            elsewhere: runs(&old.elsewhere, &new.elsewhere),
+            unusual: Some(unusual).filter(|it| !(it.elsewhere.is_empty() && it.lines.is_empty())),
             barred: runs(&old.barred, &new.barred),
         }
     }
@@ -47,10 +60,12 @@ impl ViewDiff {
 
     /// What the newer view is said to be. Only votes on top of it can show that it is so.
     pub fn apply(&self, old: &View) -> Option<View> {
+        let Unusual { elsewhere, lines } = self.unusual.clone().unwrap_or_default();
         View::check(Content {
+            lines: Arc::new(self.rest.lines.with_rows(join(old.lines.rows(), &lines, MAX_LINES)?)),
             seats: join(&old.seats, &self.seats, MAX_MEMBERS)?,
             absent: join(&old.absent, &self.absent, MAX_DROPPED + MAX_LEFT)?,
-            elsewhere: join(&old.elsewhere, &self.elsewhere, MAX_ELSEWHERE)?,
+            elsewhere: join(&old.elsewhere, &elsewhere, MAX_ELSEWHERE)?,
             barred: Arc::new(join(&old.barred, &self.barred, MAX_BARRED)?),
             ..self.rest.clone()
         })

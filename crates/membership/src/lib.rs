@@ -10,6 +10,7 @@ mod audit;
 mod campaign;
 mod changes;
 mod disk;
+mod doubts;
 mod endorsement;
 mod finder;
 mod group_key;
@@ -40,9 +41,11 @@ mod ticket;
 mod ticket_book;
 mod trail;
 mod tuning;
+mod way_in;
 
 pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
+pub use doubts::Doubted;
 pub use keepsake::Keepsakes;
 pub use membership::{Bars, Estate, Liar, Membership, Newborn, Opening, Post, Regrouping, Who};
 pub use message::name_message;
@@ -51,10 +54,9 @@ pub use muster_consensus::{
     Absentee, Ballot, Cause, Certificate, Charter, Content, Course, Heading, Kind, MAX_MEMBERS,
     Motion, Parting, PollId, Seat, SeatIndex, SeatKey, Seats, View, ViewNumber, Vote, Voucher,
 };
-pub use muster_consensus::{Legacy, Listing, Rump, Stay, StayId};
+pub use muster_consensus::{Legacy, Lines, Listing, Rump, Stay, StayId};
 pub use neighbours::Neighbours;
 pub use output::*;
-pub use papers::Invited;
 use presence::Standing;
 pub use record::{ChannelBars, Memento, Place, Remembered};
 pub use telling::TELL_BY;

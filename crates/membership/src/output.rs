@@ -129,6 +129,17 @@ pub enum Event {
     Unverified,
     /// A device that was once invited has asked with a ticket that is cancelled. It gave this name.
     TurnedAway(Name),
+    /// The person is asked whether to let somebody in. [`CallStatus::doubted`] has all such questions.
+    Doubted(crate::Doubted),
+    /// A member has answered such a question.
+    LetIn {
+        /// Whom it has let in.
+        guest: DeviceId,
+        /// What that one calls itself, if this device has met it.
+        name: Option<Name>,
+        /// The member.
+        by: DeviceId,
+    },
     /// Another device has this one's identity, and has taken its seat. This one takes the seat back
     /// once, and then ends with [`Refusal::Twin`].
     Twin,
@@ -291,6 +302,8 @@ pub struct Poll {
 pub struct CallStatus {
     /// The call's id.
     pub call: CallId,
+    /// Whom the person is asked to let in.
+    pub doubted: Vec<crate::Doubted>,
     /// The channel that it is a call of, or stands in for. None for another organisation's than the
     /// card's, which may have the name of one of ours.
     pub channel: Option<muster_org::Channel>,
@@ -410,6 +423,8 @@ pub enum Trace {
     Scouts(CallId),
     /// In a branch that is not its person's, where questions make no events, this peer says yes to expelling that device.
     Agrees(DeviceId),
+    /// Its person lets that device in.
+    LetsIn(DeviceId),
     /// A rare path ran.
     Rare(&'static str),
 }
@@ -442,6 +457,9 @@ pub enum Sabotage {
     /// A listener vouches for frames that it has not played.
     #[cfg(feature = "sabotage")]
     VouchBlindly,
+    /// A device talks to all who have a seat, however they have come.
+    #[cfg(feature = "sabotage")]
+    TrustEveryLine,
 }
 
 /// What the lab may see and break. The default sees and breaks nothing.

@@ -12,14 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use muster_base::{CallId, DeviceId, Digest, Incarnation, Time, ms};
+use muster_base::{DeviceId, Digest, Incarnation, Time, ms};
 use muster_net::CROWD;
 use muster_org::{Credential, Mark, Notice, NoticeRange, Notices, Summary};
 use serde::{Deserialize, Serialize};
 
-use crate::ViewNumber;
 use crate::presence::Reach;
-use crate::ticket::{Giver, IssuerMark};
 use crate::tuning::{PAGE_PATIENCE, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
 
 /// A crowd has so many pairs that each member meets only one in this time. Its talkers do not wait.
@@ -29,8 +27,6 @@ const BACKLOG: usize = 12;
 const SERVED_AT_ONCE: usize = 3;
 /// When so many acquaintances have no seat, they are all forgotten.
 const MAX_ABSENT: usize = 256;
-/// The most devices that an [`Invited`] or a [`Carded`] names.
-pub(crate) const MAX_NAMED: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Papers {
@@ -50,54 +46,6 @@ pub(crate) enum Papers {
     Share(Share),
     /// Asks for the next page of the set with this summary, or says that the sender has had it all.
     Shared(Summary, Option<NoticeRange>),
-    /// Asks who has invited the receiver.
-    WhoseGuest,
-    /// A guest's answer.
-    GuestOf(Invited),
-    /// A card holder's. An entrant may get it unasked.
-    Carded(Carded),
-    /// A guest asks who has given it its ticket.
-    WhoGave(Giver),
-    /// All that the sender knows of that.
-    Gave(Invited),
-}
-
-/// How a guest has come onto a channel.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Invited {
-    pub(crate) giver: Giver,
-    /// Who that is, who had invited that one, and so on.
-    pub(crate) hosts: Vec<DeviceId>,
-    /// Those of the tickets on which they had come.
-    pub(crate) marks: Vec<IssuerMark>,
-    /// Those who were expelled only after they had invited, and from which call.
-    pub(crate) outlasted: Vec<(DeviceId, CallId)>,
-    /// The last host had come by a card.
-    pub(crate) is_whole: bool,
-}
-
-impl Invited {
-    /// A line of which only these `hosts` are known.
-    pub(crate) fn broken_off(giver: Giver, hosts: Vec<DeviceId>) -> Self {
-        Self { giver, hosts, marks: Vec::new(), outlasted: Vec::new(), is_whole: false }
-    }
-
-    pub(crate) fn fits(&self) -> bool {
-        self.hosts.len().max(self.marks.len()).max(self.outlasted.len()) <= MAX_NAMED
-    }
-
-    pub(crate) fn all_marks(&self) -> impl Iterator<Item = &IssuerMark> {
-        [&self.giver.mark].into_iter().chain(&self.marks)
-    }
-}
-
-/// All whose seats are no newer than this view have come by their cards, and so has the sender, but for these.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Carded {
-    pub seated_by: ViewNumber,
-    pub but: Vec<DeviceId>,
-    /// Some whom that view bars, each with the call that first expelled it, as far as the sender knows.
-    pub expulsions: Vec<(DeviceId, CallId)>,
 }
 
 /// Some of a set of notices, and where the receiver should go on from, unless that was all.

@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD;
 use muster_base::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
+use muster_consensus::Link;
 pub(crate) use muster_consensus::Print;
 use muster_keys::Holder;
 use serde::{Deserialize, Serialize};
@@ -44,7 +45,7 @@ pub struct Ticket {
 pub(crate) type IssuerMark = [u8; 7];
 
 /// That, with the ticket's public half, so that anybody can test a device against it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Giver {
     ticket: DeviceId,
     pub mark: IssuerMark,
@@ -231,23 +232,22 @@ impl Ticket {
 }
 
 impl Giver {
-    pub const NOBODY: Self = Self { ticket: DeviceId([0; 32]), mark: [0; 7] };
-
-    /// A home of format 7 has the device, and not the ticket.
-    pub fn of_old_home(device: &DeviceId) -> Self {
-        Self { mark: mark(&Self::NOBODY.ticket, device), ..Self::NOBODY }
+    pub fn new(ticket: DeviceId, mark: IssuerMark) -> Self {
+        Self { ticket, mark }
     }
 
-    pub fn is_of_old_home(&self) -> bool {
-        self.ticket == Self::NOBODY.ticket
+    pub fn ticket(&self) -> DeviceId {
+        self.ticket
     }
 
     pub fn is_open_in(&self, view: &View) -> bool {
         view.tickets.contains(&self.ticket)
     }
 
-    pub fn is(&self, device: &DeviceId) -> bool {
-        mark(&self.ticket, device) == self.mark
+    /// The invitation, with its host if `view` remembers that.
+    pub fn link_in(&self, view: &View) -> Link {
+        let host = view.remembered().find(|it| mark(&self.ticket, it) == self.mark);
+        Link::new((&self.ticket).into(), host.as_ref().map(Into::into))
     }
 }
 

@@ -204,7 +204,7 @@ impl World {
     fn close(&mut self, at: usize, is_cancel: bool) {
         let branch = &mut self.branches[at];
         let open = std::mem::replace(&mut branch.open, vec![self.drawn]);
-        branch.lines.close(open.into_iter().map(ticket), is_cancel);
+        branch.lines.close(open.into_iter().map(ticket), is_cancel, 0);
         self.drawn += 1;
     }
 

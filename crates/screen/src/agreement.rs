@@ -12,7 +12,7 @@ use muster_voice::{Microphone, Tone};
 use crate::button::Button;
 use crate::scene::Mood;
 
-const WHYS: [Option<Why>; 7] = [
+const WHYS: [Option<Why>; 8] = [
     None,
     Some(Why::OutOfTouch),
     Some(Why::OutOfRange),
@@ -20,6 +20,7 @@ const WHYS: [Option<Why>; 7] = [
     Some(Why::NotListening),
     Some(Why::Losing),
     Some(Why::ShutOut),
+    Some(Why::NotLetIn),
 ];
 
 fn at(ms: u64) -> Time {

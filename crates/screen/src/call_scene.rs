@@ -4,7 +4,9 @@ use muster_node::{CallId, Kind, Name};
 use muster_session::failure::Reason;
 use muster_session::hearing::{Standing, Why};
 use muster_session::names::{self, sort};
-use muster_session::report::{CallState, MotionReport, PhaseReport, PollReport, SafetyCode};
+use muster_session::report::{
+    CallState, DoubtReport, MotionReport, PhaseReport, PollReport, SafetyCode,
+};
 use muster_session::session::Glance;
 use muster_session::wording::{self, without_commands};
 use serde::Serialize;
@@ -66,7 +68,7 @@ pub struct MemberRow {
     pub away: bool,
 }
 
-/// An open vote.
+/// An open vote, or a question whether to let somebody in.
 #[derive(Clone, PartialEq, Serialize)]
 pub struct Ask {
     /// What an answer names it by.
@@ -96,16 +98,19 @@ impl CallScene {
             (_, true) => ("Hang up", "A call of two ends for both."),
             _ => ("Hang up", "Coming back takes a ticket."),
         };
+        let doubts = state.doubted.iter().filter_map(|it| ask_to_let_in(it, &title(state)));
+        let questions =
+            Vec::from_iter(state.polls.iter().map(|it| ask(it, &title(state))).chain(doubts));
         Self {
+            folded: channel && aside && questions.is_empty() && regroup.is_none(),
             id: state.view.call.clone(),
             name: title(state),
             chosen: Some(id) == chosen,
             banner: state.hearing.banner(&context(state)),
             people: people(state, &glance.device, speaking, talking),
-            questions: state.polls.iter().map(|poll| ask(poll, &title(state))).collect(),
+            questions,
             regroup,
             leaving: Leaving { verb, detail },
-            folded: channel && aside && state.polls.is_empty() && regroup.is_none(),
             aside: channel && aside,
             wants_company: !channel
                 && !state.rung
@@ -220,6 +225,11 @@ fn ask(poll: &PollReport, call: &str) -> Ask {
     };
     let answerable = poll.mine.is_none() && !poll.about_me;
     Ask { number: poll.number, question, tally: wording::tally(poll), answerable }
+}
+
+fn ask_to_let_in(doubt: &DoubtReport, call: &str) -> Option<Ask> {
+    let question = format!("Let {} into {call}?", doubt.subject);
+    Some(Ask { number: doubt.number?, question, tally: wording::doubt(doubt), answerable: true })
 }
 
 fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {

@@ -168,6 +168,8 @@ fn news(report: &Report, glance: &Glance) -> Option<String> {
             };
             poll.carried.map(|_| format!("The vote to {motion} {}.", wording::outcome(poll)))
         }
+        // It has a card of its own.
+        Report::Doubted(_) => None,
         _ => wording::Narrator::default().tell(report),
     }
 }

@@ -83,6 +83,8 @@ pub enum Why {
     Losing,
     /// It is revoked or voted out.
     ShutOut,
+    /// It has come in a way that this device doubts, and nobody has let it in.
+    NotLetIn,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

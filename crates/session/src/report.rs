@@ -49,6 +49,15 @@ pub enum Report {
         successor: String,
         call: String,
     },
+    /// The person is asked whether to let somebody in.
+    Doubted(DoubtReport),
+    /// A member has done that.
+    LetIn {
+        name: String,
+        device: String,
+        by: String,
+        call: String,
+    },
     /// Somebody has knocked with a cancelled ticket.
     TurnedAway {
         name: String,
@@ -434,6 +443,8 @@ pub struct CallState {
     /// The current view's first.
     pub safety_codes: Vec<SafetyCode>,
     pub polls: Vec<PollReport>,
+    #[serde(default)]
+    pub doubted: Vec<DoubtReport>,
     pub regroup_offer: Option<String>,
     pub refusal: Option<Failure>,
     /// Whether the members are voting on admitting this device.
@@ -601,4 +612,18 @@ impl CallState {
     pub fn title_of_dropped(&self, name: &str) -> String {
         self.callsigns.get(name).map_or(name.to_owned(), |callsign| format!("{name} ({callsign})"))
     }
+}
+
+/// Somebody who has come on a ticket that was cancelled in a related call, or as the guest of a device that is shut out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DoubtReport {
+    /// What an answer names the question by. None once the person has said no.
+    pub number: Option<u32>,
+    pub name: String,
+    pub device: String,
+    /// The name with the start of the device id, since anybody can take any name.
+    pub subject: String,
+    /// It has a seat, and does not hear this device. Or else a merge has left it behind.
+    pub seated: bool,
+    pub call: String,
 }

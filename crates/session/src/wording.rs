@@ -13,8 +13,8 @@ use crate::hearing::{Loss, LostCarrier, Standing, Why, losses};
 use crate::names::{label_of, tag};
 use crate::network::{self, OtherVersion};
 use crate::report::{
-    CallState, ChannelPlace, ChannelState, HowEnded, MessageState, PhaseReport, PollReport,
-    RadioState, Report, SpeakerReport, ViewReport,
+    CallState, ChannelPlace, ChannelState, DoubtReport, HowEnded, MessageState, PhaseReport,
+    PollReport, RadioState, Report, SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
 
@@ -161,6 +161,8 @@ impl Narrator {
             }
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
             Report::Twin { call } => (call, TWIN.into()),
+            Report::Doubted(it) => (&it.call, ask_to_let_in(it)),
+            Report::LetIn { name, by, call, .. } => (call, format!("{by} has let {name} in.")),
             Report::TurnedAway { name, call } => {
                 (call, format!("Somebody called {name} {TURNED_AWAY}"))
             }
@@ -411,6 +413,24 @@ fn question(poll: &PollReport) -> String {
     }
 }
 
+/// Why somebody waits to be let in.
+pub fn doubt(DoubtReport { seated, .. }: &DoubtReport) -> String {
+    let fate = if *seated {
+        "They cannot hear you."
+    } else {
+        "They were left behind when the calls merged."
+    };
+    format!("Their ticket was cancelled elsewhere, or came from somebody who is shut out. {fate}")
+}
+
+pub fn ask_to_let_in(it: &DoubtReport) -> String {
+    let DoubtReport { subject, device, .. } = it;
+    format!(
+        "Do you know {subject}? {} If they belong here, `muster let-in {device:.8}` lets them in.",
+        doubt(it)
+    )
+}
+
 pub fn tally(poll: &PollReport) -> String {
     let PollReport { yes, no, needed, .. } = poll;
     let mine = match poll.mine.map(|yes| if yes { "yes" } else { "no" }) {
@@ -509,6 +529,7 @@ pub fn state(call: &CallState) -> String {
             .map(|why| format!("Waiting: {}.", why.message)),
     );
     lines.extend(call.polls.iter().map(question));
+    lines.extend(call.doubted.iter().map(ask_to_let_in));
     let offer = |to: &String| if *to == call.view.call { UNPROVEN_OFFER } else { OFFER };
     lines.extend(call.regroup_offer.iter().map(|to| offer(to).to_owned()));
     lines.extend((!call.writable).then(|| UNWRITABLE.to_owned()));

@@ -141,6 +141,8 @@ pub(crate) enum Note {
     Warned(DeviceId),
     /// The peer has said yes to expelling this device, in a branch where its person is not asked.
     Seconded(DeviceId),
+    /// The peer's person has let this device in.
+    LetIn(DeviceId),
 }
 
 /// What a person does to get into a call.

@@ -403,6 +403,7 @@ impl<S: Sink> Recorder<S> {
             Trace::Incarnation(incarnation) => Note::Incarnation(*incarnation),
             Trace::Scouts(call) => Note::Scouts(*call),
             Trace::Agrees(subject) => Note::Seconded(*subject),
+            Trace::LetsIn(guest) => Note::LetIn(*guest),
             Trace::Secret(view, secret) => Note::Secret(id(view), *secret.0),
             Trace::SpeakerSecret(number, hash, secret) => {
                 Note::SpeakerSecret(ViewId { number: number.0, hash: *hash }, *secret.0)

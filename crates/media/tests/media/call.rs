@@ -388,6 +388,7 @@ fn nothing() -> Content {
     Content {
         elsewhere: Vec::new(),
         hang_ups: 0,
+        lines: Default::default(),
         charter: Charter {
             call: CallId([1; 16]),
             name,

@@ -3,20 +3,17 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_base::{DeviceId, Incarnation, Time};
-use muster_consensus::{Act, Cause, MAX_BARRED, ViewNumber};
+use muster_base::{DeviceId, Time};
+use muster_consensus::{Act, Cause, Link, MAX_BARRED, ViewNumber};
 use muster_keys::Holder;
 use muster_net::Net;
 
 use super::Membership;
-use crate::message::{Flag, Message, TicketFact};
+use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
-use crate::{CommandError, Motion, Name, PollId, Ticket, Trace, View};
-
-/// How many members tell an entrant of the cancelled tickets.
-const BRIEFERS: usize = 2;
+use crate::{CommandError, Event, Memento, Motion, Name, PollId, Ticket, Trace, View};
 
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
@@ -52,7 +49,7 @@ impl Membership {
 
     /// Asks, until a step holds our own act, for a view that cancels every open ticket.
     pub fn cancel_tickets(&mut self) -> Result<(), CommandError> {
-        self.cancel_known_tickets()?;
+        self.ask_to_close(Act::CancelTickets)?;
         self.acts.insist_on_cancel();
         Ok(())
     }
@@ -62,19 +59,65 @@ impl Membership {
         self.acts.cancelled_in()
     }
 
-    /// Asks for a view without the tickets that are open in ours. Anybody's cancel will do.
-    pub fn cancel_known_tickets(&mut self) -> Result<(), CommandError> {
+    /// Asks for a view without the tickets that are open in ours, for a relative's sake.
+    pub fn close_tickets(&mut self) -> Result<(), CommandError> {
+        self.ask_to_close(Act::CloseTickets)
+    }
+
+    fn ask_to_close(&mut self, act: fn(DeviceId) -> Act) -> Result<(), CommandError> {
         let view = self.changeable_view()?;
-        self.sign_cancel(&view).ok_or(CommandError::NotSeated)?;
+        self.sign_close(&view, act);
         self.stirred = true;
         Ok(())
     }
 
-    pub(super) fn sign_cancel(&mut self, view: &View) -> Option<()> {
-        view.seat(&self.me.0)?;
-        let act = Act::CancelTickets(*view.tickets.last()?);
-        self.acts.sign(self.call, act, &self.who.identity);
-        Some(())
+    /// A cancel does all that a mere closing would, and takes its place.
+    pub(super) fn sign_close(&mut self, view: &View, act: fn(DeviceId) -> Act) {
+        let ticket = *view.tickets.last().expect("a view has a ticket");
+        if view.seat(&self.me.0).is_some() && !self.acts.any(|it| *it == Act::CancelTickets(ticket))
+        {
+            self.acts.withdraw(|it| matches!(it, Act::CloseTickets(_)) && *it != act(ticket));
+            self.acts.sign(self.call, act(ticket), &self.who.identity);
+        }
+    }
+
+    /// Says that `guest` belongs in the call, however it has come. It then hears all who trust this device,
+    /// and needs no ticket until the next cancel.
+    pub fn let_in(&mut self, guest: DeviceId) -> Result<(), CommandError> {
+        let seated = |view: &&Arc<View>| view.seat_of(self.me).is_some() && self.intent.is_in();
+        let view = self.view().filter(seated).cloned().ok_or(CommandError::NotSeated)?;
+        if self.is_disowned() {
+            return Err(CommandError::Revoked);
+        } else if guest == self.me.0 || self.shuts_out(&guest) {
+            return Err(CommandError::NoSuchMember);
+        } else if view.members().any(|it| it == guest) {
+            // Our own sound waits for no vote.
+            self.remember(guest, Memento::spare(view.lines.comer((&guest).into())));
+        } else if !self.has_quorum() {
+            return Err(CommandError::CutOff);
+        }
+        self.trace(Trace::LetsIn(guest));
+        self.trace(Trace::Rare("let in"));
+        let ticket = view.tickets.last().expect("a view has a ticket").into();
+        let link = Link::new(ticket, Some((&self.me.0).into()));
+        if view.lines.has((&guest).into(), link) {
+            let name = self.doubts.name_of(&guest, &view);
+            self.emit(Event::LetIn { guest, name, by: self.me.0 });
+        }
+        self.acts.sign(self.call, Act::LetIn(guest, link), &self.who.identity);
+        self.stirred = true;
+        Ok(())
+    }
+
+    /// Tells the call of a ticket that the person has given, though we had a place.
+    pub(super) fn show_new_ticket(&mut self, view: &View) {
+        if self.has_quorum()
+            && !self.seeker.is_knocking()
+            && let Some(link) = self.way_in.take_new_link(view, &self.me.0)
+        {
+            self.acts.sign(self.call, Act::LetIn(self.me.0, link), &self.who.identity);
+            self.stirred = true;
+        }
     }
 
     /// Asks the people to expel `subject`, and says yes.
@@ -154,7 +197,10 @@ impl Membership {
 
     /// Asks for the secret of an open ticket, so that we can invite too, or learn whom it is kept from.
     pub(super) fn want_ticket(&mut self, now: Time, net: &mut dyn Net, view: &View) {
-        let is_content = || self.tickets.is_briefed || self.revoked_ticket_holders(view).is_empty();
+        let is_content = || {
+            (self.tickets.is_briefed || self.revoked_ticket_holders(view).is_empty())
+                && (!self.tickets.may_lack_one(view) || self.ticket_givers().is_empty())
+        };
         if self.tickets.open(view).is_some() && is_content()
             || view.seat_of(self.me).is_none()
             || self.is_disowned()
@@ -193,27 +239,8 @@ impl Membership {
         let may_invite = view.seat_of(asker).is_some()
             && self.warning_of(&asker.0).is_none()
             && withheld.iter().all(|(_, device)| *device != asker.0);
-        if let Some(secret) = self.tickets.open(view).filter(|_| may_invite) {
-            let cancels = Some(self.cancels(now)).filter(|it| !it.is_empty());
-            let facts = withheld.into_iter().map(TicketFact::Withheld);
-            let facts = facts.chain(cancels.map(TicketFact::Cancelled)).collect();
-            self.send(now, net, asker.1, Message::Ticket(secret.clone(), facts));
-        }
-    }
-
-    /// No view says which tickets were cancelled, and an entrant may be the one who leads a merge. So
-    /// the most senior members tell it.
-    pub(super) fn brief_entrants(&mut self, now: Time, net: &mut dyn Net) {
-        let seats = self.presence.seats();
-        let has_come = |entrant: &Incarnation| {
-            seats.iter().any(|it| it.voice == *entrant && it.in_touch && it.has_taken_seat)
-        };
-        let come = self.tickets.take_entrants(has_come);
-        let mut seniors = seats.iter().filter(|it| it.in_touch).take(BRIEFERS);
-        if !come.is_empty() && seniors.any(|it| it.device == self.me.0) {
-            for entrant in come {
-                self.send(now, net, entrant, Message::Cancelled(self.tickets.cancelled().to_vec()));
-            }
+        for secret in self.tickets.to_share(view).into_iter().filter(|_| may_invite) {
+            self.send(now, net, asker.1, Message::Ticket(secret, withheld.clone()));
         }
     }
 

@@ -159,7 +159,6 @@ impl Membership {
             }
         }
         self.offer_notices(now, net, view);
-        self.ask_for_hosts(now, net, view);
         self.close_exposed_tickets(now, view);
     }
 
@@ -270,11 +269,6 @@ impl Membership {
                 return self.handle_warnings(now, net, (device, from), notices);
             }
             Papers::Warned(subjects) => return self.handle_warned(from, &subjects),
-            Papers::WhoseGuest => return self.name_host(now, net, from),
-            Papers::GuestOf(invited) => return self.handle_host(device, invited),
-            Papers::Carded(carded) => return self.handle_carded(device, carded),
-            Papers::WhoGave(giver) => return self.name_giver(now, net, (device, from), giver),
-            Papers::Gave(line) => return self.handle_giver(device, line),
             Papers::Share(share) => return self.handle_share(now, net, (device, from), share),
             Papers::Shared(summary, wanted) => {
                 return self.handle_shared(now, net, from, (summary, wanted));
@@ -315,11 +309,6 @@ impl Membership {
             | Papers::Out(_)
             | Papers::Warn(_)
             | Papers::Warned(_)
-            | Papers::WhoseGuest
-            | Papers::GuestOf(_)
-            | Papers::Carded(_)
-            | Papers::WhoGave(_)
-            | Papers::Gave(_)
             | Papers::Share(_)
             | Papers::Shared(..)
             | Papers::NoCard => {}

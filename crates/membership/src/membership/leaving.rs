@@ -222,7 +222,7 @@ impl Membership {
                 let acts = [self.notes.stay.leave(seat), Act::StepOut(seat.since)];
                 if !self.acts.any(|it| acts.contains(it)) {
                     let act = acts[usize::from(self.finder.steps_out)];
-                    self.acts.sign(self.call, act, &self.who.identity)
+                    self.acts.sign(self.call, act, &self.who.identity);
                 }
             }
             (Intent::Rejoining, None) => {

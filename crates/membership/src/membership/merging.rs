@@ -3,18 +3,17 @@
 //! A member that has a seat in both branches proposes that, and is the *guide*. The view names a view of
 //! the other branch, so whoever has it, however late, can tell that branch from a forgery.
 
-mod escorting;
-
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Time, ms, wire};
-use muster_consensus::{Act, Heading, MAX_BARRED, Voucher};
+use muster_consensus::{Act, Heading, MAX_BARRED, MAX_TICKETS, Voucher};
 use muster_keys::Holder;
 use muster_net::{Delivery, Door, Net};
 
 use super::leaving::Intent;
 use crate::campaign::Campaign;
+use crate::doubts::welcome;
 use crate::membership::Membership;
 use crate::message::{Escort, Message};
 use crate::tuning::REPEAT_EVERY;
@@ -157,12 +156,13 @@ impl Membership {
         let is_onward = self.retired && voted.is_some_and(|it| it.to != winner.call);
         let is_there =
             |device| winner.presence.seats().iter().any(|it| it.device == device && it.in_touch);
+        let welcome = self.view().zip(winner.view()).map(|(ours, theirs)| welcome(ours, theirs));
         for seat in self.others_in_touch() {
             let is_barred = winner.view().is_some_and(|view| view.barred.contains(&seat.device));
             if !(is_there(seat.device) || is_barred || self.revoked(&seat.device)) {
-                let voucher = Voucher::new(&key, &seat.device);
+                let is_welcome = welcome.iter().any(|it| it.contains(&seat.device));
                 let escort =
-                    Escort { voucher, cancels: self.cancels_for(now, winner, &seat.device) };
+                    Escort { voucher: is_welcome.then(|| Voucher::new(&key, &seat.device)) };
                 let word = match is_onward {
                     true => Message::Onward(way.clone(), escort),
                     false => Message::Merge(way.clone(), Some(escort)),
@@ -200,18 +200,15 @@ impl Membership {
         if view.seat_of(sender).is_none() || self.shuts_out(&sender.0) {
             return;
         }
-        let Some(Escort { voucher, cancels }) = escort.filter(|it| it.voucher.is_for(&self.me.0))
-        else {
+        let is_ours = |it: &Escort| it.voucher.is_none_or(|it| it.is_for(&self.me.0));
+        let Some(Escort { voucher }) = escort.filter(is_ours) else {
             self.finder.handle_rally(now);
             // Whoever answers there is judged like anybody else.
             return way.addresses().take(1).for_each(|at| self.knock_soon(now, at));
         };
-        let is_new = self.notes.vouchers.of(&voucher.ticket).is_none()
-            && self.may_go_along(now, cancels.as_ref());
-        let lead = if is_new { Lead::Headed } else { Lead::Merge };
-        if is_new {
-            self.notes.vouchers.add(voucher);
-        }
+        let new = voucher.filter(|it| self.notes.vouchers.of(&it.ticket).is_none());
+        let lead = if new.is_some() { Lead::Headed } else { Lead::Merge };
+        new.into_iter().for_each(|it| self.notes.vouchers.add(it));
         self.merger.handle_led(now);
         match self.heading().copied() {
             Some(heading) if heading.to == way.call() => {
@@ -257,6 +254,23 @@ impl Membership {
         }
     }
 
+    /// Asks for the tickets that `loser` has drawn since the two parted to be open here too, so that those which it
+    /// has given out still admit. A cancel on either side has ended that.
+    pub fn adopt_tickets(&mut self, loser: &Self) {
+        let Some((ours, theirs)) = self.view().cloned().zip(loser.view()) else { return };
+        let (shared, new): (Vec<_>, Vec<_>) =
+            theirs.tickets.iter().partition(|it| ours.tickets.contains(it));
+        for (beside, ticket) in
+            shared.first().into_iter().cycle().zip(new).filter(|_| ours.tickets.len() < MAX_TICKETS)
+        {
+            self.stirred |= self.acts.sign(
+                self.call,
+                Act::OpenTicket { ticket, beside: *beside },
+                &self.who.identity,
+            );
+        }
+    }
+
     /// Whether `winner` has room for all who are with us.
     pub fn fits_into(&self, winner: &Self) -> bool {
         let Some(winner) = winner.view() else { return false };
@@ -272,6 +286,8 @@ impl Membership {
         let revoked = self.revoked_listeners();
         let is_exposed = |ticket| revoked.iter().any(|it| !self.is_withheld(&(ticket, it.device)));
         ours.any(|it| relative.tickets.contains(&it) && is_exposed(it))
-            || self.tickets.is_reopened_by(relative)
+            || self.view().is_some_and(|view| {
+                relative.tickets.iter().any(|it| view.lines.closed().contains(&it.into()))
+            })
     }
 }

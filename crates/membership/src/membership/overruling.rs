@@ -23,8 +23,8 @@ impl Membership {
     }
 
     /// Whether a move into `relative` would bind our people by what a few have decided. So would it if fewer
-    /// than we are bar one of our members, or have admitted somebody about whom ours must be asked, or
-    /// perhaps on a ticket that ours have cancelled. An admission never draws them in under a bar of ours.
+    /// than we are bar one of our members, or have admitted somebody about whom ours must be asked.
+    /// An admission never draws them in under a bar of ours.
     /// An ancestor has decided with a majority of the call that we were in.
     pub fn would_be_overruled_by(&self, relative: &Self) -> bool {
         let Some((ours, theirs)) = self.view().zip(relative.view()) else { return false };
@@ -36,7 +36,7 @@ impl Membership {
         let expels = bars.iter().any(|it| ours.seat(it).is_some());
         // Newcomers do not count toward their own admission.
         let admitters = others.iter().filter(|it| is_ours(&it.device)).count();
-        let admits = (ours.charter.ask || self.tickets.is_reopened_by(theirs))
+        let admits = ours.charter.ask
             && admitters < others.len()
             && self.bars_beyond(ours, theirs).is_empty();
         (bars.iter().any(|it| relative.is_outweighed_by(ours, it))

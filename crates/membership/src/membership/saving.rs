@@ -60,11 +60,6 @@ impl Membership {
 
     #[cfg_attr(not(feature = "sabotage"), expect(unused_variables))]
     pub(super) fn write(&mut self, now: Time, net: &mut dyn Net) {
-        // The saved views show only what this call has lately cancelled.
-        if self.notes.cancelled != self.tickets.cancelled() {
-            self.notes.cancelled = self.tickets.cancelled().to_vec();
-            self.save_notes();
-        }
         self.save_expulsions();
         if let Some(changes) = self.book.poll_unsaved() {
             self.save(RecordItem::Book(changes), None);

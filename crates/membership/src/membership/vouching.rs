@@ -1,14 +1,94 @@
-//! Showing, and being shown, that a device has held a ticket.
+//! Showing, and being shown, that a device has held a ticket, and whether the way that it came by is good.
 
 use muster_base::{DeviceId, Digest, Identity, Time};
-use muster_consensus::Voucher;
+use muster_book::Comer;
+use muster_consensus::{Act, Change, SignedAct, Step, Voucher};
 
 use super::Membership;
 use crate::message::Answer;
 use crate::tuning::REPEAT_EVERY;
-use crate::{Refusal, View};
+use crate::{Doubted, Event, Memento, Refusal, View};
 
 impl Membership {
+    /// Follows a change of view, or of what the device remembers.
+    pub(super) fn judge_lines(&mut self) {
+        #[cfg(feature = "sabotage")]
+        if self.who.probe.breaks(crate::Sabotage::TrustEveryLine) {
+            return;
+        }
+        let Some(view) = self.view().cloned() else { return };
+        let mut doubts = std::mem::take(&mut self.doubts);
+        let news = doubts.judge(&view, self.me.0, self.kept());
+        // An entrant's first write does not wait behind these.
+        if self.disk.has_record() {
+            news.into_iter().for_each(|(device, memento)| self.remember(device, memento));
+        }
+        self.doubts = doubts;
+    }
+
+    /// Whom the person is asked to let in.
+    pub(super) fn doubted_ways(&self, now: Time) -> Vec<Doubted> {
+        let is_asked = || self.intent.is_in() && !self.is_disowned();
+        let view = self
+            .view()
+            .filter(|it| self.doubts.any() && is_asked() && it.seat_of(self.me).is_some());
+        let mut doubted = view.map_or(Vec::new(), |it| self.doubts.questions(now, it));
+        doubted.retain(|it| !self.shuts_out(&it.device));
+        doubted
+    }
+
+    /// Those of them about whom the person has yet to be asked. Call it only in the branch that they are shown.
+    pub fn take_doubts(&mut self, now: Time) -> Vec<Doubted> {
+        self.doubts.take_news(self.doubted_ways(now))
+    }
+
+    /// Tells the person whom `step` lets in.
+    pub(super) fn report_let_in(&mut self, step: &Step) {
+        for change in &step.changes {
+            if let Change::Act(SignedAct { device, act: Act::LetIn(guest, _), .. }) = change
+                && device != guest
+                && self.disk.has_record()
+            {
+                let name = self.view().and_then(|view| self.doubts.name_of(guest, view));
+                self.emit(Event::LetIn { guest: *guest, name, by: *device });
+            }
+        }
+    }
+
+    /// Whether `device` is kept from hearing us only until somebody lets it in.
+    pub fn awaits_let_in(&self, device: &DeviceId) -> bool {
+        self.doubts.has(device) && !self.shuts_out(device)
+    }
+
+    /// Those who hold the open tickets, and whose way in this device does not doubt, for a cancel or a bar to spare.
+    pub fn undoubted(&self) -> impl Iterator<Item = Comer> {
+        self.view().into_iter().flat_map(|view| {
+            view.ticket_holders()
+                .filter(|it| !self.doubts.has(it))
+                .map(|it| view.lines.comer((&it).into()))
+        })
+    }
+
+    /// Whoever is good in the person's `own` branch stays so in this one, whichever ticket they show here.
+    pub(super) fn spare_guests_of(&mut self, own: &Self) {
+        let trust = &own.kept().trust;
+        let guests = Vec::from_iter(
+            own.undoubted().filter(|it| it.1.is_some() && !trust.spared().contains(it)),
+        );
+        if own.kept().has_spared && !guests.is_empty() {
+            self.remember(self.me.0, Memento::Spares(guests, Vec::new()));
+        }
+    }
+
+    /// Notes whom the merge of the branch that the person has `left` does not take along.
+    pub fn leave_behind(&mut self, now: Time, left: &Self) {
+        if let Some((loser, winner)) = left.view().zip(self.view().cloned())
+            && left.is_headed_for(self.call)
+        {
+            self.doubts.leave_behind(now, loser, &winner);
+        }
+    }
+
     /// Makes a voucher from each secret that we have learned, since a restart wipes the secrets.
     pub(super) fn keep_vouchers(&mut self) {
         let new = |key: &&Identity| self.notes.vouchers.of(&key.device()).is_none();

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Name};
+use muster_book::{Comer, DevicePrint, Reader, TicketPrint, Trust};
 use muster_consensus::Print;
 use serde::{Deserialize, Serialize};
 
-use crate::{Invited, ViewNumber};
+use crate::{View, ViewNumber};
 
 /// What the device remembers of each channel or family of calls, by its gate or its oldest call.
 pub type ChannelBars = Arc<BTreeMap<CallId, Remembered>>;
@@ -20,8 +21,12 @@ pub struct Remembered {
     /// Those of them on whom this device had no vote, or was outvoted. It asks about these bars, but
     /// does not answer for its person: else each device that is shown one would add a yes.
     pub hearsay: Vec<DeviceId>,
-    /// The public halves of the tickets that they have cancelled.
-    pub cancelled: Vec<DeviceId>,
+    /// The tickets that they have cancelled, and whom those cancels and the bars spare.
+    pub trust: Trust,
+    /// Whether this release has said whom to spare. An older one did not.
+    pub has_spared: bool,
+    /// The revoked devices that they have listed. Their later guests are doubted, like those of the barred.
+    pub revoked: Vec<DeviceId>,
     /// Whom one of them listed and the next did not, so that they can still be expelled by name.
     pub missed: Vec<(DeviceId, Name)>,
     /// See [`crate::Membership::suspect`].
@@ -30,23 +35,39 @@ pub struct Remembered {
     pub holders: Vec<(DeviceId, DeviceId)>,
     /// Tickets, each with a revoked device that has never been given its secret.
     pub withheld: Vec<(DeviceId, DeviceId)>,
-    /// Guests whom a bar covers, each with its subject. From a home of format 7, each has its own
-    /// host instead, and this device may be among them.
+    /// From homes of formats 7 and 8: guests whom a bar covers, each with its subject. In format 7 each has
+    /// its own host instead, and this device may be among them.
     pub hosts: Vec<(DeviceId, DeviceId)>,
-    /// All the guests whom this device has judged, and itself if it is one.
-    pub guests: Vec<(DeviceId, Invited)>,
-    /// Those of the barred whom a person had expelled, and from which call, as this device saw or was told.
-    pub expulsions: Vec<(DeviceId, CallId)>,
     /// The calls in which this device has left guests, each with the last view that it had there.
     pub left_guests: Vec<(CallId, ViewNumber, Print)>,
-    /// The calls that this device has entered on a relative's ticket.
-    pub led_to: Vec<CallId>,
 }
 
 impl Remembered {
     /// Who invited `guest`, if it is among the [`Self::hosts`].
     pub fn host_of(&self, guest: &DeviceId) -> Option<DeviceId> {
         self.hosts.iter().find(|it| it.0 == *guest).map(|(_, host)| *host)
+    }
+
+    /// Whether it holds cancels or bars from a release that kept no lines. Whoever has none is then taken on
+    /// trust, and the first view says who that is.
+    pub fn is_from_an_old_home(&self) -> bool {
+        !(self.has_spared || self.barred.is_empty() && self.trust == Trust::default())
+    }
+
+    /// Device `me`, as it reads the lines of `view`.
+    pub(crate) fn reader(&self, me: DeviceId, view: &View) -> Reader {
+        let is_covered = |guest: &&DeviceId| {
+            let host_of = |it: &DeviceId| self.host_of(it).filter(|_| *it != me);
+            let hosts = std::iter::successors(host_of(guest), host_of);
+            hosts.take(self.hosts.len()).any(|it| self.barred.contains(&it))
+        };
+        let covered = self.hosts.iter().map(|it| &it.0).filter(is_covered);
+        Reader {
+            me: Some((&me).into()),
+            barred: self.barred.iter().chain(&self.revoked).map(Into::into).collect(),
+            by_card: view.charter.channel.is_some() || self.is_from_an_old_home(),
+            covered: covered.map(DevicePrint::from).collect(),
+        }
     }
 }
 
@@ -60,7 +81,7 @@ pub enum Memento {
     Lifted,
     /// Barred by a vote in which this device had no part, or was outvoted.
     Hearsay,
-    /// No call is to have the ticket open.
+    /// In homes before format 9: no call is to have the ticket open.
     Cancelled,
     /// A call listed it by this name, and the next did not.
     Missed(Name),
@@ -78,12 +99,28 @@ pub enum Memento {
     HungUp(CallId, ViewNumber),
     /// See [`Remembered::hosts`]. `None` takes it off that list.
     GuestOf(Option<DeviceId>),
-    /// See [`Remembered::led_to`].
+    /// Only in homes of format 8, and of no effect.
     LedTo(CallId),
-    /// See [`Remembered::guests`].
-    Invited(Invited),
-    /// See [`Remembered::expulsions`].
+    /// The same.
+    Invited(OldLine),
+    /// The same.
     ExpelledFrom(CallId),
     /// See [`Remembered::left_guests`].
     LeftGuests(CallId, ViewNumber, Print),
+    /// These tickets are cancelled. It is about this device itself.
+    Cut(Vec<TicketPrint>),
+    /// The first are spared from now on, and the second no longer. It is about no device.
+    Spares(Vec<Comer>, Vec<Comer>),
+    /// See [`Remembered::revoked`].
+    RevokedHost,
 }
+
+impl Memento {
+    /// Spares one more.
+    pub fn spare(comer: Comer) -> Self {
+        Self::Spares(vec![comer], Vec::new())
+    }
+}
+
+/// The layout in which format 8 saved how a guest had come.
+type OldLine = ((DeviceId, [u8; 7]), Vec<DeviceId>, Vec<[u8; 7]>, Vec<(DeviceId, CallId)>, bool);

@@ -38,7 +38,7 @@ fn successor() -> (Room, Member, Ticket) {
 /// What the guide would send to peer 4 along with its proposal.
 fn word(ticket: &Ticket) -> Message {
     let voucher = Voucher::new(&ticket.secret.key(), &identity(4).device());
-    Message::Merge(ticket.clone(), Some(crate::message::Escort { voucher, cancels: None }))
+    Message::Merge(ticket.clone(), Some(crate::message::Escort { voucher: Some(voucher) }))
 }
 
 fn vote_to_go(room: &mut Room, other: &Member, ticket: &Ticket) {
@@ -150,7 +150,7 @@ fn a_merge_gives_each_member_its_own_voucher_and_nobody_the_secret() {
     let seen = sent.clone();
     room.meddler = Some(Box::new(move |to, letter| {
         if let Some(Message::Merge(way, escort)) = wire::decode(&letter.1) {
-            let voucher = escort.map(|it| it.voucher);
+            let voucher = escort.and_then(|it| it.voucher);
             seen.borrow_mut().push((to, way, voucher.unwrap()));
         }
         vec![letter]

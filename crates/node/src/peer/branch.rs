@@ -251,6 +251,10 @@ impl Branch {
         if self.membership.awaits_press() && self.is_shown() && shared.consent.warn(now) {
             actions.push_back(Action::Event(self.id(), Event::Unverified));
         }
+        if self.is_shown() {
+            let (id, doubts) = (self.id(), self.membership.take_doubts(now));
+            actions.extend(doubts.into_iter().map(|it| Action::Event(id, Event::Doubted(it))));
+        }
         let has_changed = self.changing_until == now + CHANGE;
         self.courier.recall(now, has_changed, &mut self.links, |it| self.membership.may_hear(it));
         actions.extend(std::iter::from_fn(|| self.links.poll_transmit(now)).map(Action::Send));

@@ -1,7 +1,7 @@
 //! What must outlive a call's record, which a hang-up or a move deletes: one list on disk, for each
 //! channel or family of calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Time};
@@ -58,17 +58,12 @@ impl Peer {
     pub(super) fn sweep(&mut self, now: Time) -> bool {
         let ended = self.calls.branches().filter(|it| it.is_over() && it.membership.is_member());
         let estates = ended.map(|branch| {
-            let cancelled = branch.membership.cancelled_tickets().iter();
             // The first closes only with all the others.
             let first = branch.membership.view().map(|view| Memento::Holds(view.tickets[0]));
             let missed = self.missed(now, branch).flat_map(|(device, name)| {
                 first.clone().into_iter().chain([Memento::Missed(name)]).map(move |it| (device, it))
             });
-            let mementos = cancelled.map(|it| (*it, Memento::Cancelled)).chain(missed);
-            (
-                branch.membership.family(),
-                Vec::from_iter(mementos.chain(branch.membership.way_back())),
-            )
+            (branch.membership.family(), Vec::from_iter(missed.chain(branch.membership.way_back())))
         });
         for (gate, mementos) in Vec::from_iter(estates) {
             self.remember_mementos(gate, mementos);
@@ -121,13 +116,49 @@ impl Peer {
     }
 
     pub(super) fn remember_mementos(&mut self, gate: CallId, mementos: Vec<(DeviceId, Memento)>) {
-        let bars = mementos.into_iter().map(|(device, memento)| Bar { gate, device, memento });
-        let new = Vec::from_iter(bars.filter(|bar| self.apply_bar(bar)).map(Kept::Bar));
+        let mementos = self.sparing(gate, &mementos).into_iter().chain(mementos);
+        let bars = mementos.map(|(device, memento)| Bar { gate, device, memento });
+        let new = Vec::from_iter(bars.filter(|bar| self.apply_bar(bar)));
         if !new.is_empty() {
-            // Ahead of the record's own write or deletion, so that no crash keeps that without these.
-            self.actions.push_front(Action::Keep(new));
+            // Ahead of the record's own write or deletion, so that no crash keeps that without these. But a
+            // cancel can be read from that write again, so no seat waits for it.
+            let can_wait =
+                new.iter().all(|it| matches!(it.memento, Memento::Cut(_) | Memento::Spares(..)));
+            let keep = Action::Keep(new.into_iter().map(Kept::Bar).collect());
+            self.actions.insert(if can_wait { self.actions.len() } else { 0 }, keep);
             self.calls.branches_mut().for_each(|call| call.membership.set_channel_bars(&self.bars));
         }
+    }
+
+    /// Whom to spare, if `news` has a cancel or a bar: all whom this device lists and does not doubt, and nobody
+    /// else. Whoever's bar the people have lifted is spared too.
+    fn sparing(&self, gate: CallId, news: &[(DeviceId, Memento)]) -> Option<(DeviceId, Memento)> {
+        let held = self.calls.branches().map(|it| &it.membership).filter(|_| !news.is_empty());
+        let held = Vec::from_iter(held.filter(|it| it.family() == gate && it.view().is_some()));
+        let (kept, views) = (held.first()?.kept(), || held.iter().filter_map(|it| it.view()));
+        let is_new = |(device, memento): &(DeviceId, Memento)| match memento {
+            Memento::Barred | Memento::Hearsay => !kept.barred.contains(device),
+            Memento::RevokedHost => !kept.revoked.contains(device),
+            Memento::Cut(tickets) => {
+                kept.is_from_an_old_home()
+                    || tickets.iter().any(|it| !kept.trust.has_cancelled(*it))
+            }
+            Memento::Spares(..) => kept.trust.spared().len() > 4 * MAX_REMEMBERED,
+            _ => false,
+        };
+        let memento = if news.iter().any(is_new) {
+            let new = BTreeSet::from_iter(held.iter().flat_map(|it| it.undoubted()));
+            let old = kept.trust.spared();
+            Memento::Spares(
+                new.difference(old).copied().collect(),
+                old.difference(&new).copied().collect(),
+            )
+        } else {
+            let (lifted, _) = news.iter().find(|it| matches!(it.1, Memento::Lifted))?;
+            let views = views().filter(|it| it.seat(lifted).is_some());
+            Memento::Spares(views.map(|it| it.lines.comer(lifted.into())).collect(), Vec::new())
+        };
+        Some((self.who.identity.device(), memento))
     }
 
     /// False if it changes nothing.
@@ -138,15 +169,23 @@ impl Peer {
             Memento::Barred => held.barred.contains(device) && !held.hearsay.contains(device),
             Memento::Lifted => !held.barred.contains(device),
             Memento::Hearsay => held.barred.contains(device),
-            Memento::Cancelled => held.cancelled.contains(device),
+            Memento::Cancelled => held.trust.has_cancelled(device.into()),
+            Memento::Cut(tickets) => tickets.iter().all(|it| held.trust.has_cancelled(*it)),
+            Memento::Spares(spared, no_longer) => {
+                held.has_spared
+                    && no_longer.is_empty()
+                    && spared.iter().all(|it| held.trust.spared().contains(it))
+            }
+            Memento::RevokedHost => held.revoked.contains(device),
             Memento::Missed(name) => held.missed.iter().any(|it| (&it.0, &it.1) == (device, name)),
             Memento::Suspected => held.suspects.contains(device),
             Memento::Cleared => !held.suspects.contains(device),
-            Memento::Revoked | Memento::HungUp(..) => true,
-            Memento::LedTo(call) => held.led_to.contains(call),
+            Memento::Revoked
+            | Memento::HungUp(..)
+            | Memento::LedTo(_)
+            | Memento::Invited(_)
+            | Memento::ExpelledFrom(_) => true,
             Memento::GuestOf(host) => held.host_of(device) == *host,
-            Memento::Invited(how) => held.guests.iter().any(|it| (&it.0, &it.1) == (device, how)),
-            Memento::ExpelledFrom(call) => held.expulsions.contains(&(*device, *call)),
             Memento::LeftGuests(call, at, print) => {
                 held.left_guests.contains(&(*call, *at, *print))
             }
@@ -160,24 +199,28 @@ impl Peer {
         match memento {
             Memento::Barred | Memento::Lifted | Memento::Hearsay => {
                 set(&mut held.barred, *device, !matches!(memento, Memento::Lifted));
-                held.expulsions.retain(|it| it.0 != *device || held.barred.contains(device));
                 set(&mut held.hearsay, *device, matches!(memento, Memento::Hearsay));
             }
-            Memento::Cancelled => add(&mut held.cancelled, *device),
+            Memento::Cancelled => held.trust.cancel(device.into()),
+            Memento::Cut(tickets) => tickets.iter().for_each(|it| held.trust.cancel(*it)),
+            Memento::Spares(spared, no_longer) => {
+                held.has_spared = true;
+                spared.iter().for_each(|it| held.trust.set_spared(*it, true));
+                no_longer.iter().for_each(|it| held.trust.set_spared(*it, false));
+            }
+            Memento::RevokedHost => add(&mut held.revoked, *device),
             Memento::Missed(name) => add(&mut held.missed, (*device, name.clone())),
             Memento::Suspected => add(&mut held.suspects, *device),
             Memento::Cleared => set(&mut held.suspects, *device, false),
-            Memento::Revoked | Memento::HungUp(..) => {}
-            Memento::LedTo(call) => add(&mut held.led_to, *call),
+            Memento::Revoked
+            | Memento::HungUp(..)
+            | Memento::LedTo(_)
+            | Memento::Invited(_)
+            | Memento::ExpelledFrom(_) => {}
             Memento::GuestOf(host) => {
                 held.hosts.retain(|(guest, _)| guest != device);
                 host.iter().for_each(|host| add(&mut held.hosts, (*device, *host)));
             }
-            Memento::Invited(how) => {
-                held.guests.retain(|(guest, _)| guest != device);
-                add(&mut held.guests, (*device, how.clone()));
-            }
-            Memento::ExpelledFrom(call) => add(&mut held.expulsions, (*device, *call)),
             Memento::LeftGuests(call, at, print) => {
                 held.left_guests.retain(|it| it.0 != *call);
                 add(&mut held.left_guests, (*call, *at, *print));

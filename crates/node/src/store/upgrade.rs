@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use muster_frozen::SavedCall;
 use muster_membership::{
-    Charter, Estate, Legacy, Listing, MAX_MEMBERS, Parting, Rump, Stay, StayId, Voucher,
+    Charter, Estate, Legacy, Lines, Listing, MAX_MEMBERS, Parting, Rump, Stay, StayId, Voucher,
 };
 
 use super::archive::CHAIN;
@@ -78,6 +78,8 @@ fn estate(mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
     };
     let mut elsewhere = BTreeMap::from_iter(notes.missing_before_stays(call));
     elsewhere.retain(|it, _| !barred.contains(it) && members.iter().all(|member| member.0 != *it));
+    let mut lines = Lines::default();
+    lines.close(cancelled.iter().map(Into::into), true, 0);
     let legacy = Legacy {
         charter,
         parting: today(saved.parting),
@@ -87,11 +89,12 @@ fn estate(mut relatives: Vec<SavedCall>, notes: &Board) -> Estate {
         barred,
         rump: Rump { lacks: saved.rump.0, bars: saved.rump.1 },
         tickets,
+        lines,
     };
     let vouchers =
         saved.vouchers.into_iter().map(|(ticket, signature)| Voucher { ticket, signature });
     let (vouchers, callsigns) = (vouchers.collect(), saved.callsigns);
-    Estate { legacy, addresses, callsigns, vouchers, cancelled, awaits_press, stay: None }
+    Estate { legacy, addresses, callsigns, vouchers, awaits_press, stay: None }
 }
 
 #[cfg(test)]

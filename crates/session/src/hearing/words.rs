@@ -170,7 +170,14 @@ impl<Who> Hearing<Who> {
 
     /// How many of those in touch do not hear, for each reason.
     fn reasons(&self) -> String {
-        let all = [Why::OutOfRange, Why::NoKey, Why::NotListening, Why::Losing, Why::ShutOut];
+        let all = [
+            Why::OutOfRange,
+            Why::NoKey,
+            Why::NotListening,
+            Why::Losing,
+            Why::ShutOut,
+            Why::NotLetIn,
+        ];
         let sentence = |why: Why| match self.count(|it| it == Some(why)) - 1 {
             0 => None,
             count => Some(format!("{count} {}.", why.words())),
@@ -272,6 +279,7 @@ impl Why {
             Self::NotListening => "not listening",
             Self::Losing => "losing your sound",
             Self::ShutOut => "shut out",
+            Self::NotLetIn => "not let in",
         }
     }
 

@@ -83,9 +83,7 @@ impl Vetting {
     }
 
     pub fn shut_out(name: &str) -> String {
-        format!(
-            "The device of {name} was voted out, or invited by one that was, but is in this call. It cannot hear you."
-        )
+        format!("The device of {name} was voted out, but is in this call. It cannot hear you.")
     }
 
     fn holder(&self, device: &str) -> Option<&CardHolder> {

@@ -45,6 +45,8 @@ pub enum Until {
     Ticket(Time),
     /// A tally about this device that includes our answer, by this time.
     Counted(DeviceId, Time),
+    /// The call has let this device in, by this time.
+    LetIn(DeviceId, Time),
     /// The peer is in another call, by this time.
     Moved(Time),
     /// The same, once the disk has shown by this time that it could save one.
@@ -175,6 +177,11 @@ impl Readers {
                 {
                     true
                 }
+                (Until::LetIn(guest, _), Report::LetIn { device, .. })
+                    if *device == guest.to_string() =>
+                {
+                    true
+                }
                 (Until::Seated, Report::View(_))
                 | (Until::Ticket(_), Report::Ticket { .. })
                 | (Until::Muted, Report::Microphone { open: false, .. })
@@ -186,7 +193,7 @@ impl Readers {
         });
         for waiter in finished {
             match waiter.until {
-                Until::Counted(..) | Until::Ended => self.deciders.push((call, waiter)),
+                Until::Counted(..) | Until::LetIn(..) | Until::Ended => self.deciders.push((call, waiter)),
                 _ => self.answered.push(waiter.sink),
             }
         }
@@ -245,7 +252,7 @@ impl Readers {
 
     /// Lets go of the commands that have finished or run out of time.
     pub fn release(&mut self, now: Time) {
-        let overdue = |waiter: &Waiter| matches!(waiter.until, Until::Ticket(due) | Until::Counted(_, due) | Until::Moved(due) if due <= now);
+        let overdue = |waiter: &Waiter| matches!(waiter.until, Until::Ticket(due) | Until::Counted(_, due) | Until::LetIn(_, due) | Until::Moved(due) if due <= now);
         self.fail(overdue, &Reason::CutOff.because("the members have not agreed to it yet"));
         self.answered.clear();
         self.news.iter_mut().for_each(|(at, _)| *at = at.or(Some(now)));
@@ -315,6 +322,8 @@ fn is_news(report: &Report) -> bool {
                 | Report::Unsent { .. }
                 | Report::NoAnswer { .. }
                 | Report::TurnedAway { .. }
+                | Report::Doubted(_)
+                | Report::LetIn { .. }
                 | Report::Twin { .. }
                 | Report::Unverified { .. }
         ),

@@ -269,6 +269,7 @@ impl ShownCall {
                 .collect(),
             safety_codes: view.map(|_| self.branch.milestones.codes()).unwrap_or_default(),
             polls: questions.list(cx, status),
+            doubted: questions.doubts.list(status),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: refusal.map(|refusal| self.explain(refusal)),
             voted_on: status.voted_on,

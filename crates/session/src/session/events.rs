@@ -116,6 +116,16 @@ impl Session {
             }
             Event::Unverified => Report::Unverified { call },
             Event::Twin => Report::Twin { call },
+            Event::Doubted(doubted) => Report::Doubted(self.questions.follow_doubt(id, &doubted)),
+            Event::LetIn { guest, name, by } => {
+                let by = entry.view.as_ref().map_or(names::tag("", by), |it| names::label(it, &by));
+                Report::LetIn {
+                    name: names::tag(name.as_ref().map_or("", |it| it.as_str()), guest),
+                    device: guest.to_string(),
+                    by,
+                    call,
+                }
+            }
             Event::TurnedAway(name) => Report::TurnedAway { name: name.to_string(), call },
             Event::Writable(writable) => Report::Writable { writable, call },
             Event::Forked { view, signers } => {

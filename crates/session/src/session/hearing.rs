@@ -143,6 +143,11 @@ impl Session {
             Some(Some(Unable::Losing)) => Some(Why::Losing),
             Some(Some(Unable::Silent)) => Some(Why::OutOfRange),
             None if in_touch.contains(device) && shut_out.contains(device) => Some(Why::ShutOut),
+            None if in_touch.contains(device)
+                && status.doubted.iter().any(|it| it.device == *device) =>
+            {
+                Some(Why::NotLetIn)
+            }
             None if in_touch.contains(device) => Some(Why::NoKey),
             None if speakers.is_some_and(|it| it.plays(cx.now, device)) => Some(Why::OutOfRange),
             None => Some(Why::OutOfTouch),

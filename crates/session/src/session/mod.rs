@@ -10,6 +10,7 @@ mod call_names;
 mod calls;
 mod channels;
 mod desk;
+mod doubts;
 mod events;
 mod floor;
 mod glance;

@@ -63,6 +63,20 @@ impl Session {
                 self.questions.note_motion(call, id, device);
                 ControlReply::Later(call, Until::Counted(device, now + PATIENCE))
             }
+            CallRequest::LetIn(name) => {
+                let device = pick_member(cx, status, &name)?;
+                cx.peer.let_in(now, call, device)?;
+                ControlReply::Later(call, Until::LetIn(device, now + PATIENCE))
+            }
+            CallRequest::Vote { yes, question: Some(number), .. }
+                if let Some((_, device)) = self.questions.doubts.find(number) =>
+            {
+                if yes {
+                    return self.obey(cx, status, CallRequest::LetIn(device.to_string()), sink);
+                }
+                self.questions.doubts.dismiss(call, device);
+                ControlReply::Now(self.polls(cx, std::slice::from_ref(status)))
+            }
             CallRequest::ListPolls => {
                 ControlReply::Now(self.polls(cx, std::slice::from_ref(status)))
             }
@@ -158,6 +172,7 @@ impl Session {
             calls.retain_mut(|CallStatus { call, polls, .. }| {
                 polls.retain(|poll| Some((*call, poll.id)) == shown);
                 !polls.is_empty()
+                    || self.questions.doubts.find(*number).is_some_and(|it| it.0 == *call)
             });
             if calls.is_empty() {
                 return Err(Reason::NotPossible.because(format!("question {number} is not open")));
@@ -224,7 +239,7 @@ fn is_awaited(status: &CallStatus, order: &CallRequest) -> bool {
     }
 }
 
-/// Whom `expel` means. Somebody whom only a relative listed is meant if the word fits nobody in this call.
+/// Whom `expel` or `let-in` means. Somebody whom only a relative listed is meant if the word fits nobody in this call.
 fn pick_member(cx: &Context, status: &CallStatus, word: &str) -> Result<DeviceId, Failure> {
     let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
     let seated = view.seats.iter().map(|seat| (&seat.name, seat.device));
@@ -233,7 +248,8 @@ fn pick_member(cx: &Context, status: &CallStatus, word: &str) -> Result<DeviceId
         let names = [Some(name), cx.peer.callsign(status.call, &device)];
         names.into_iter().flatten().map(move |name| (name.as_str(), device))
     }));
-    let unlisted = cx.peer.unlisted(cx.now, status.call);
+    let mut unlisted = cx.peer.unlisted(cx.now, status.call);
+    unlisted.extend(status.doubted.iter().map(|it| (it.device, it.name.clone())));
     if named.chunks(1).all(|one| find("member", word, one).is_err()) {
         named.extend(unlisted.iter().map(|(device, name)| (name.as_str(), *device)));
     }

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Context, DeviceId, Motion, Poll, PollId, Time, View};
+use muster_node::{
+    CallId, CallStatus, Context, DeviceId, Doubted, Motion, Poll, PollId, Time, View,
+};
 
+use super::doubts::Doubts;
 use crate::names::{label, tag};
 use crate::org::Vetting;
-use crate::report::PollReport;
+use crate::report::{DoubtReport, PollReport};
 
 /// Longer than a vote outlasts a newcomer who has stopped knocking.
 const LAPSE: Duration = Duration::from_secs(15);
@@ -16,6 +19,7 @@ const LAPSE: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub struct Questions {
     open: BTreeMap<(CallId, PollId), Question>,
+    pub doubts: Doubts,
     last_number: u32,
 }
 
@@ -56,6 +60,7 @@ impl Questions {
     /// asked anew.
     pub fn review(&mut self, now: Time, statuses: &[CallStatus]) {
         self.open.retain(|(call, _), _| statuses.iter().any(|status| status.call == *call));
+        self.doubts.review(statuses, &mut self.last_number);
         for status in statuses {
             status.polls.iter().for_each(|poll| self.number(now, status.call, poll));
         }
@@ -65,6 +70,10 @@ impl Questions {
                 question.number = self.last_number;
             }
         }
+    }
+
+    pub fn follow_doubt(&mut self, call: CallId, doubted: &Doubted) -> DoubtReport {
+        self.doubts.enter(call, doubted, &mut self.last_number)
     }
 
     pub fn note_answer(&mut self, call: CallId, id: PollId) {

@@ -64,6 +64,7 @@ pub enum CallRequest {
     Invite,
     CancelTickets,
     Expel(String),
+    LetIn(String),
     ListPolls,
     Vote {
         yes: bool,

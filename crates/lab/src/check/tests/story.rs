@@ -247,6 +247,7 @@ impl Story {
         Arc::new(View::unchecked(Content {
             elsewhere: Vec::new(),
             hang_ups: 0,
+            lines: Default::default(),
             charter: Charter {
                 call: CALL,
                 name: name.clone(),

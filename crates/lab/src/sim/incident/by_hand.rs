@@ -55,6 +55,20 @@ impl Incident {
         })
     }
 
+    /// Whom the person of `member` is asked to let in.
+    pub fn asked_about(&mut self, member: PeerIndex) -> Vec<PeerIndex> {
+        let doubted = self.status(member).into_iter().flat_map(|it| it.doubted);
+        let doubted = Vec::from_iter(doubted.map(|it| it.device));
+        (0..self.scenario.peers).filter(|it| doubted.contains(&self.device(*it))).collect()
+    }
+
+    /// Has the person of `member` let `guest` in.
+    pub fn let_in(&mut self, member: PeerIndex, guest: PeerIndex) -> &mut Self {
+        let guest = self.device(guest);
+        self.command(member, |peer, now, id| peer.let_in(now, id, guest)).expect("it is known");
+        self
+    }
+
     /// A ticket from `member`.
     pub fn invite(&mut self, member: PeerIndex) -> Ticket {
         self.command(member, |peer, now, call| peer.invite(now, call)).unwrap()

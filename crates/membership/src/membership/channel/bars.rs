@@ -5,9 +5,10 @@
 //! it asks the people, and meanwhile keeps its sound from those of the barred who have a seat.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use muster_base::{CallId, DeviceId, Time};
-use muster_consensus::MAX_BARRED;
+use muster_consensus::{Act, MAX_BARRED};
 
 use super::Membership;
 use crate::record::{ChannelBars, Memento, Remembered};
@@ -22,7 +23,6 @@ pub(in crate::membership) struct Barring {
     mementos: Vec<(DeviceId, Memento)>,
     /// See [`Membership::take_pardons`].
     pub pardoned: Vec<DeviceId>,
-    pub(super) hosts: super::hosts::Hosts,
     /// Whom the people of this call have been asked about.
     asked: BTreeSet<DeviceId>,
     /// The bars that we have from their vote alone.
@@ -39,7 +39,7 @@ impl Membership {
         if is_restored {
             self.barring.suspects = self.remembered(|it| &it.suspects).iter().copied().collect();
         }
-        self.note_outcasts();
+        self.judge_lines();
         self.note_first_drawn();
     }
 
@@ -58,14 +58,11 @@ impl Membership {
         root.or(self.post.as_ref().map(|post| post.gate)).unwrap_or(self.call)
     }
 
-    /// The members whom the channel has barred and this call has not, and their guests.
+    /// The members whom the channel has barred and this call has not.
     pub fn barred_listeners(&self) -> impl Iterator<Item = DeviceId> {
         let seated = |device: &DeviceId| self.view().is_some_and(|it| it.seat(device).is_some());
         let suspects = self.barring.suspects.iter().filter(|it| !self.lasting_bars().contains(it));
-        let guests = self.remembered(|it| &it.hosts).iter().map(|(guest, _)| guest);
-        let guests = guests
-            .filter(|it| self.is_guest_of_the_barred(it) && !self.lasting_bars().contains(it));
-        self.lasting_bars().iter().chain(suspects).chain(guests).copied().filter(seated)
+        self.lasting_bars().iter().chain(suspects).copied().filter(seated)
     }
 
     /// Notes whom a member has named as barred, as this call is left for its closing's successor. That
@@ -137,11 +134,6 @@ impl Membership {
         }
     }
 
-    /// The public halves of the tickets that this call, or one that we came from, has cancelled.
-    pub fn cancelled_tickets(&self) -> &[DeviceId] {
-        self.tickets.cancelled()
-    }
-
     /// Notes that a view of this call's family bars `devices`, so that no void condemnation or earlier refusal lifts those bars.
     pub fn confirm_bars(&mut self, devices: &[DeviceId]) {
         self.barring.voted_here.retain(|device| !devices.contains(device));
@@ -168,13 +160,13 @@ impl Membership {
         if self.who.probe.breaks(crate::Sabotage::IgnoreWarnings) && self.who.card.is_none() {
             return true;
         }
-        self.is_in_good_standing(device) && !self.may_be_their_guest(device)
+        self.is_in_good_standing(device)
     }
 
     pub(in crate::membership) fn is_in_good_standing(&self, device: &DeviceId) -> bool {
         !(self.shuts_out(device)
             || self.barring.suspects.contains(device)
-            || self.is_guest_of_the_barred(device))
+            || self.doubts.has(device))
     }
 
     /// Those whom our last vote would expel.
@@ -209,14 +201,21 @@ impl Membership {
 
     /// One `list` of what the device remembers of this call's family.
     pub fn remembered<T>(&self, list: fn(&Remembered) -> &Vec<T>) -> &[T] {
-        self.barring.all.as_ref().and_then(|all| all.get(&self.family())).map_or(&[], |it| list(it))
+        list(self.kept())
+    }
+
+    /// All of that.
+    pub fn kept(&self) -> &Remembered {
+        static NOTHING: LazyLock<Remembered> = LazyLock::new(Remembered::default);
+        self.barring.all.as_ref().and_then(|all| all.get(&self.family())).unwrap_or(&NOTHING)
     }
 
     /// Asks once about each of the barred, newest first, and again for as long as one has a seat.
     /// A cancel takes no vote of the people, and is simply made again.
     pub(super) fn uphold_bars(&mut self, now: Time, view: &View) {
-        if view.tickets.iter().any(|open| self.remembered(|it| &it.cancelled).contains(open)) {
-            self.sign_cancel(view);
+        if view.tickets.iter().any(|open| self.kept().trust.has_cancelled(open.into())) {
+            let is_ours = !self.revoked_ticket_holders(view).is_empty();
+            self.sign_close(view, if is_ours { Act::CancelTickets } else { Act::CloseTickets });
         }
         let (all, newest) = (self.lasting_bars(), self.newest_bars());
         let is_listed = |it: &&DeviceId| view.seat(it).is_some() || view.absentee(it).is_some();

@@ -8,7 +8,6 @@ use muster_base::{DeviceId, Incarnation, Time, wire};
 use muster_net::{Door, Knock, Net};
 
 use super::Membership;
-use super::hosts::Way;
 use crate::endorsement::Endorsement;
 use crate::message::{Answer, Flag, Message};
 use crate::{Lead, Memento, Output, View};
@@ -18,7 +17,8 @@ impl Membership {
     pub fn way_back(&self) -> Option<(DeviceId, Memento)> {
         let view = self.post.as_ref().and(self.view())?;
         let mut others = view.seats.iter().filter(|it| it.device != self.me.0);
-        let has_guests = others.any(|it| self.way_of(&it.device) != Some(Way::Card));
+        let has_guests = others.any(|it| !view.lines.of((&it.device).into()).is_empty())
+            || self.others_in_touch().any(|it| it.status.is(Flag::Guest));
         has_guests.then(|| (self.me.0, Memento::LeftGuests(self.call, view.number, view.print())))
     }
 
@@ -30,7 +30,7 @@ impl Membership {
         from: SocketAddr,
         answer: &Answer,
     ) {
-        if self.shuts_out(&answer.device) || self.is_guest_of_the_barred(&answer.device) {
+        if self.shuts_out(&answer.device) || self.doubts.has(&answer.device) {
             return;
         }
         // If it lies about a frozen call, that costs a person's tap.

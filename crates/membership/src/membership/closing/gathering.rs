@@ -285,7 +285,7 @@ impl Membership {
 
     /// An open ticket, if the successor needs no new one: somebody who stays still holds a secret.
     fn ticket_to_keep(&self, view: &View, steps: &[Arc<Step>]) -> Option<DeviceId> {
-        let cancels = steps.iter().flat_map(|step| &step.changes).any(Change::cancels_tickets);
+        let cancels = steps.iter().flat_map(|step| &step.changes).any(Change::closes_tickets);
         let mut running =
             self.presence.seats().iter().filter(|it| view.seat_of((it.device, it.voice)).is_some());
         let is_held = running

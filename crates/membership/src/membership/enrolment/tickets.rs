@@ -8,9 +8,8 @@ use muster_base::{DeviceId, Retry, Time, ms};
 use muster_keys::Holder;
 
 use crate::membership::Membership;
-use crate::message::TicketFact;
 use crate::ticket::TicketSecret;
-use crate::ticket_book::{Cancels, Withheld};
+use crate::ticket_book::Withheld;
 use crate::{Memento, TELL_BY, View};
 
 impl Membership {
@@ -65,23 +64,14 @@ impl Membership {
 
     pub(in crate::membership) fn handle_ticket(
         &mut self,
-        now: Time,
         view: &View,
         (giver, _): Holder,
         secret: TicketSecret,
-        facts: Vec<TicketFact>,
+        withheld: Vec<Withheld>,
     ) {
-        let (mut withheld, mut cancels) = (Vec::new(), Cancels::new());
-        for fact in facts {
-            match fact {
-                TicketFact::Withheld(pair) => withheld.push(pair),
-                TicketFact::Cancelled(all) => cancels = all,
-            }
-        }
         let is_believed = view.seat(&giver).is_some() && !self.shuts_out(&giver);
         if self.tickets.learn_if_open(secret, view) && is_believed {
             self.tickets.is_briefed = true;
-            self.tickets.handle_cancels(now, cancels);
             let counts =
                 |(ticket, device): &Withheld| *device != giver && view.tickets.contains(ticket);
             self.withhold(withheld.into_iter().filter(counts));
@@ -98,11 +88,16 @@ impl Membership {
     /// Takes such tickets for cancelled, so that each call that has one open is asked to cancel it,
     /// through any restart. If the next is drawn by one who does not know, that is done ever less often.
     pub(super) fn close_exposed_tickets(&mut self, now: Time, view: &View) {
+        for (_, device) in self.exposures(view) {
+            if !self.kept().revoked.contains(&device) {
+                self.remember(device, Memento::RevokedHost);
+            }
+        }
         // An expulsion cancels the tickets, and card holders vote for it unasked.
         let is_going = |device: &DeviceId| {
             self.polls.expelling(device).is_some() && self.verified().len() >= view.majority()
         };
-        let is_doomed = |open: &DeviceId| self.remembered(|it| &it.cancelled).contains(open);
+        let is_doomed = |open: &DeviceId| self.kept().trust.has_cancelled(open.into());
         // Whoever has drawn a new one may not have said so yet.
         let may_learn = || {
             now - self.round.began_at < TELL_BY
@@ -118,7 +113,10 @@ impl Membership {
             && !(view.tickets.iter().all(is_doomed) || can_ask())
         {
             if self.enrolment.cancelling.poll(now, ms(300), ms(600_000), &mut self.random) {
-                view.tickets.iter().for_each(|open| self.remember(*open, Memento::Cancelled));
+                self.remember(
+                    self.me.0,
+                    Memento::Cut(view.tickets.iter().map(Into::into).collect()),
+                );
             }
             self.wake_by(self.enrolment.cancelling.due_at());
         }

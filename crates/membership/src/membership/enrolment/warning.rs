@@ -21,6 +21,7 @@ use crate::message::{Application, Message};
 use crate::papers::Papers;
 use crate::ticket::mark;
 use crate::tuning::FEW;
+use crate::way_in::Came;
 use crate::{Output, View, ViewNumber};
 
 /// The most notices in one message.
@@ -82,31 +83,26 @@ impl Membership {
     pub(in crate::membership) fn is_invited_by_the_revoked(
         &self,
         view: &View,
-        Application { request, inviter, .. }: &Application,
+        Application { request, came, .. }: &Application,
     ) -> bool {
         let device = &request.claim.device;
-        let needs_ticket = view.seat(device).is_none()
-            && !view.dropped(device)
-            && (request.pass.is_none() || view.charter.channel.is_none());
+        let needs_ticket =
+            view.seat(device).is_none() && !view.dropped(device) && !view.takes_card(request);
         let shown = request.voucher.map(|it| it.ticket).filter(|it| view.tickets.contains(it));
-        inviter.zip(shown).filter(|_| needs_ticket).is_some_and(|(inviter, shown)| {
-            let Enrolment { notices, warnings, .. } = &self.enrolment;
-            let gave = |device: &DeviceId, ticket| mark(ticket, device) == inviter;
-            let voted_out =
-                view.seats.iter().map(|it| &it.device).filter(|it| self.is_voted_out(it));
-            let mut listed = self.listed_warnings(view).map(|it| &it.device).chain(voted_out);
-            // A successor keeps the tickets of somebody whom it no longer lists. And a mover may show
-            // another ticket than the one that it was given.
-            notices.iter().chain(warnings.held.iter()).any(|notice| gave(&notice.device, &shown))
-                || listed.any(|it| view.tickets.iter().any(|open| gave(it, open)))
-        })
+        let (Came::Invited(inviter), Some(shown), true) = (came, shown, needs_ticket) else {
+            return false;
+        };
+        let Enrolment { notices, warnings, .. } = &self.enrolment;
+        // A successor keeps the tickets of somebody whom it no longer lists.
+        let revoked = notices.iter().chain(warnings.held.iter()).map(|it| &it.device);
+        let voted_out = view.seats.iter().map(|it| &it.device).filter(|it| self.is_voted_out(it));
+        revoked.chain(voted_out).any(|it| mark(&shown, it) == *inviter)
     }
 
     /// What somebody must know before it talks in `view`.
     pub(in crate::membership) fn briefing(&self, view: &View) -> Vec<Message> {
         let notices = Vec::from_iter(self.listed_warnings(view).take(AT_ONCE).cloned());
-        let warnings = (!notices.is_empty()).then_some(Message::Papers(Papers::Warn(notices)));
-        warnings.into_iter().chain(self.cards_briefing(view)).collect()
+        Vec::from_iter((!notices.is_empty()).then_some(Message::Papers(Papers::Warn(notices))))
     }
 
     /// Those who are only proposed count too, so that the warning is there before their seat.

@@ -42,7 +42,7 @@ impl<'a> Line<'a> {
     pub fn may_yet_reach(&self, device: &DeviceId) -> bool {
         let it = self.membership;
         let is_suspect = it.suspects().contains(device) && !it.shuts_out(device);
-        self.is_open() && (it.awaits_host(device) || is_suspect)
+        self.is_open() && (it.awaits_let_in(device) || is_suspect)
     }
 
     /// The call in which the person gets what `speaker` says or writes, if at all. One whom we shut

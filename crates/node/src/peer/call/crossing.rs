@@ -422,10 +422,10 @@ fn unite(cx: &mut Context, loser: &Branch, winner: &mut Branch, is_asked: bool) 
     };
     // First, since that voids the vouchers too.
     if loser.membership.endangers(&theirs) {
-        winner.lend(|it, net| it.repeat_cancels(cx.now, net, &loser.membership));
-        _ = winner.membership.cancel_known_tickets();
+        _ = winner.membership.close_tickets();
         return Some(Outcome::Waiting);
     }
+    winner.membership.adopt_tickets(&loser.membership);
     let bars = winner.membership.unite_bars(cx.now, &ours.barred);
     // Last night's bars are put to the people, but keep nobody out of this morning's call.
     let are_old = loser.membership.is_alone_on_channel()

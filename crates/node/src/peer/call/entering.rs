@@ -63,8 +63,6 @@ impl Call {
     /// See [`crate::Peer::join`].
     pub fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
         let to = ticket.call();
-        let listing = self.branches.iter().filter(|it| it.membership.may_return_unasked());
-        let listing = Vec::from_iter(listing.map(Branch::id));
         let shown = self.own().filter(|it| it.is_shown() && !it.is_over()).map(Branch::id);
         if let Some(own) = shown.and_then(|own| self.branch_mut(own)) {
             own.membership.take_old_ticket(ticket);
@@ -87,7 +85,6 @@ impl Call {
         }
         for branch in self.branches.iter_mut() {
             branch.membership.take_word_of(cx.now, ticket);
-            branch.membership.rely_on(ticket, &listing);
         }
         self.own().map_or(to, Branch::id)
     }

@@ -41,7 +41,7 @@ impl Call {
         next.membership.take_over(&old.membership);
         next.membership.take_book(cx.now, &old.membership, true);
         next.lend(|it, net| it.take_over_gates(cx.now, net, &old.membership));
-        next.membership.stay_uninvited(&old.membership);
+        next.membership.leave_behind(cx.now, &old.membership);
         next.membership.keep_vote_of(&old.membership);
         old.audience.leave(&cx.who.identity.device(), old.membership.view());
         (next.listening, next.role) = (old.listening, Role::Own);
@@ -101,7 +101,7 @@ impl Call {
         old.tell_revoked(now);
         // Its notice may have come only after the move.
         if next.membership.view().is_some_and(|view| old.membership.endangers(view)) {
-            _ = next.membership.cancel_known_tickets();
+            _ = next.membership.close_tickets();
         } else if leads && old.membership.owes_the_way(now) && !next.membership.is_stranded(now) {
             let ticket = next.membership.invite(&next.links, cx.addresses);
             ticket
