@@ -100,6 +100,46 @@ fn the_log_tells_of_a_failed_expulsion_and_of_a_cancelled_ticket() {
     assert!(table.contains(",not_expelled,Cat,") && table.contains(",turned_away,Max,"), "{table}");
 }
 
+/// Cat cancels the tickets in a regroup of her own, and Eve uses one of them in the original.
+#[test]
+fn somebody_whose_ticket_was_cancelled_elsewhere_is_asked_about_let_in_and_logged() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let [mut anns, bobs, mut cats] = call_of(&devices);
+    let ([ann, _, cat], eve) = (&devices, Device::new("Eve"));
+    let ticket = ann.invite(&[]);
+    [&anns, &bobs].iter().for_each(|it| it.signal(Signal::SIGSTOP));
+    cats.phase("cut_off");
+    cat.ask(&["regroup"]);
+    cats.view_of(&["Cat"]);
+    cat.invite(&["--cancel"]);
+    cats.signal(Signal::SIGSTOP);
+    [&anns, &bobs].iter().for_each(|it| it.signal(Signal::SIGCONT));
+    anns.view_of(&["Ann", "Bob"]);
+    let mut eves = eve.join(&ticket);
+    cats.signal(Signal::SIGCONT);
+
+    let question = cats.next("doubted");
+    assert_eq!((&question["name"], &question["seated"]), (&json!("Eve"), &json!(true)));
+    let shown = scene(&mut Page::of(cat).watch(), |it| it["calls"][0]["questions"][0].is_object());
+    assert!(
+        shown["calls"][0]["questions"][0]["question"].as_str().unwrap().starts_with("Let Eve#")
+    );
+    anns.hears(&["Bob", "Cat", "Eve"]);
+    eves.hears(&["Ann", "Bob"]);
+    assert!(!eves.has_seen(|it| it["event"] == "hearing" && it.to_string().contains("Cat")));
+
+    // A no only takes the question away.
+    cat.ask(&["vote", "no", "--question", &question["number"].to_string()]);
+    assert_eq!(cat.ask(&["status"])["calls"][0]["doubted"][0]["number"], Value::Null);
+    assert!(cat.words(&["status"]).contains("`muster let-in "));
+    assert_ne!(cat.run(&["let-in", "Nobody"]).exit(), 0);
+    assert_eq!(ann.ask(&["let-in", "Eve"])["by"], "Ann");
+    eves.hears(&["Ann", "Bob", "Cat"]);
+    assert_eq!(cat.ask(&["status"])["calls"][0]["doubted"], json!([]));
+    let row = eventually(|| rows(cat, &[]).into_iter().find(|row| row["event"] == "let_in"));
+    assert_eq!((&row["name"], &row["by"]), (&json!("Eve"), &json!("Ann")));
+}
+
 #[test]
 fn a_card_holder_who_leaves_at_once_is_not_logged_as_a_guest() {
     let [ann, bo] = enrolled([("Ann", "A-1", ""), ("Bo", "B-2", "")]);

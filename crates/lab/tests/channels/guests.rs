@@ -132,12 +132,14 @@ fn a_guest_from_before_the_bar_hears_all_through_a_drop_a_blackout_and_newcomers
 
 /// Person 3 is shown the bar by another call, and person 6 is invited after it.
 #[test]
-fn such_a_guest_and_its_own_hear_somebody_who_had_the_bar_before_meeting_them() {
+fn such_a_guest_and_its_own_need_one_tap_to_hear_somebody_who_had_the_bar_before_meeting_them() {
     let mut site = shift(1);
     expel(invite(&mut site, 2, 5), &[0, 1, 5], 2);
     hang_up(invite(&mut site, 5, 6), 1).split(&["0,5,6", "1,3"]);
     gather(site.join_channel("1", MED, Alone), "1,3");
-    site.heal().becomes_call_of("0,1,3,5,6", 20_000);
+    site.heal().within(20_000, |it| it.members(3).len() == 5 && it.all_hear("0,1,5,6"));
+    assert_eq!((site.asked_about(3), site.last_played_if_any(5, 3)), (vec![5, 6], None));
+    site.let_in(0, 5).becomes_call_of("0,1,3,5,6", 1_000);
 }
 
 /// The bar is older than the merge, and the other side still lists its subject.
@@ -167,16 +169,18 @@ fn a_second_expulsion_clears_no_guest_with_somebody_who_missed_the_first() {
     });
 }
 
-/// Person 4 has been told which call voted the bar, and meets the guest only later.
+/// Person 4 may have been shown the bar by another call, and cannot tell this expulsion from a second one.
 #[test]
-fn who_is_told_of_the_first_expulsion_is_heard_by_a_guest_who_outlasted_that() {
+fn one_tap_at_most_lets_a_guest_who_outlasted_the_expulsion_hear_a_latecomer() {
     for_seeds(0..3, |seed| {
         let mut site = shift(seed);
         expel(invite(&mut site, 2, 5), &[0, 1, 5], 2);
         hang_up(site.advance(1_000), 1).split(&["0,5", "1-4"]);
         gather(site.join_channel("1", MED, Alone), "1,4");
         hang_up(hang_up(&mut site, 4), 1).heal().restart("4", "intact").show_lan("4", 0);
-        site.join_channel("4", MED, WithCompany).becomes_call_of("0,4,5", 5_000);
+        site.join_channel("4", MED, WithCompany).within(5_000, |it| it.all_hear("0,4"));
+        site.asked_about(4).into_iter().for_each(|it| _ = site.let_in(4, it));
+        site.becomes_call_of("0,4,5", 1_000);
     });
 }
 
@@ -209,7 +213,7 @@ fn a_covered_guest_is_cleared_where_it_sits_by_an_open_ticket_and_not_by_a_cance
 
 /// Those who vote the bar cannot tell whether the other side's guest came before it or after.
 #[test]
-fn nor_one_from_between_the_split_and_the_bar() {
+fn one_from_between_the_split_and_the_bar_needs_one_tap() {
     let mut site = shift(1);
     gather(&mut site, "0-4");
     invite(site.split(&["0,1", "2-5"]).advance(6_000), 2, 5).command(0, Peer::regroup).unwrap();
@@ -217,9 +221,8 @@ fn nor_one_from_between_the_split_and_the_bar() {
     expel(site.advance(2_000), &[0, 1], 2);
     site.heal().advance(10_000).vote("3-5", true).advance(10_000);
     assert!(site.hears(3, 0) && site.hears(5, 3));
-    muster_known::issue("A guest can be shut out wrongly", "does not hear", || {
-        assert!(site.hears(5, 0), "the guest does not hear");
-    });
+    assert_eq!((site.last_played_if_any(5, 1).is_some(), site.asked_about(1)), (false, vec![5]));
+    site.let_in(3, 5).becomes_call_of("0,1,3-5", 1_000);
 }
 
 #[test]
@@ -322,13 +325,16 @@ fn a_cancelled_ticket_does_not_clear_a_guest_who_has_missed_a_merge() {
 }
 
 #[test]
-fn a_ticket_given_in_a_dead_spot_outlasts_a_restart() {
+fn a_ticket_that_a_restart_has_lost_is_made_up_for_by_one_tap_which_outlasts_restarts() {
     let mut site = next_shift(1);
     holder_returns(invite(&mut site, 2, 5), &[], &[5]);
     let ticket = site.split(&["0-4", "5"]).advance(4_000).invite(3);
     site.join("5", &ticket).advance(2_000).restart("5", "intact").heal().advance(8_000);
     assert!(site.hears(5, 3));
-    muster_known::issue("A guest can be shut out wrongly", "does not hear", || {
-        assert!(site.last_played_if_any(5, 0).is_some(), "the guest does not hear");
-    });
+    assert_eq!((site.last_played_if_any(5, 0), site.asked_about(0)), (None, vec![5]));
+    holder_returns(
+        site.let_in(0, 5).advance(500).restart("0,5", "intact").advance(5_000),
+        &[5],
+        &[],
+    );
 }

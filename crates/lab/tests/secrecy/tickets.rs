@@ -1,7 +1,10 @@
-//! Whom a merge takes along, of those who came into a regrouped call on another branch's ticket.
+//! Whom a merge takes along, and who hears whom afterwards, of those who came on a ticket that one side has cancelled.
+//!
+//! No device can tell whether a cancel came before a join in another branch. So the order makes no difference, and a person is asked.
 
-use muster_lab::sim::Incident;
-use muster_node::{Peer, Ticket};
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Incident, Options, Sim};
+use muster_node::{Peer, Sabotage, Ticket};
 
 use crate::seeds::for_seeds;
 use crate::{call_of, gather};
@@ -30,12 +33,27 @@ fn merged(call: &mut Incident) -> usize {
     call.heal().advance(20_000).members(0).len()
 }
 
-#[test]
-fn a_cancel_on_either_side_spares_whoever_had_used_the_ticket() {
-    for canceller in [0, 3] {
-        let (mut call, ticket) = regrouped();
-        assert_eq!(merged(cancel(enter(&mut call, &ticket), canceller)), 6);
+/// The merge leaves the `newcomers` behind and asks peer 3 about them. Its word is enough for all.
+#[track_caller]
+fn need_a_tap(call: &mut Incident, newcomers: &[usize], all: &str) {
+    let members = merged(call);
+    assert_eq!((call.asked_about(3), call.asked_about(0)), (newcomers.to_vec(), Vec::new()));
+    for newcomer in newcomers {
+        assert!(
+            !call.members(0).contains(newcomer) && call.last_played_if_any(*newcomer, 0).is_none()
+        );
     }
+    newcomers.iter().for_each(|it| _ = call.let_in(3, *it));
+    assert_eq!(call.becomes_call_of(all, 5_000).members(0).len(), members + newcomers.len());
+    assert!(call.asked_about(3).is_empty());
+}
+
+#[test]
+fn a_cancel_spares_whoever_its_own_side_had_seated_and_the_rest_need_one_tap() {
+    let (mut call, ticket) = regrouped();
+    cancel(enter(&mut call, &ticket), 3).heal().becomes_call_of("0-5", 20_000);
+    let (mut call, ticket) = regrouped();
+    need_a_tap(cancel(enter(&mut call, &ticket), 0), &[5], "0-5");
 }
 
 #[test]
@@ -64,15 +82,21 @@ fn a_ticket_that_nobody_has_cancelled_is_good_through_a_closing() {
     assert_eq!(merged(&mut call), 6);
 }
 
+/// Peer 5 enters, and peer 0 cancels that ticket, in this order or the other.
+fn enter_and_cancel(is_cancelled_first: bool) -> Incident {
+    let (mut call, ticket) = regrouped();
+    match is_cancelled_first {
+        true => enter(cancel(&mut call, 0), &ticket),
+        false => cancel(enter(&mut call, &ticket), 0),
+    };
+    call
+}
+
 #[test]
-fn a_restart_of_the_newcomer_changes_neither_verdict() {
-    for (is_cancelled_first, members) in [(false, 6), (true, 5)] {
-        let (mut call, ticket) = regrouped();
-        match is_cancelled_first {
-            true => enter(cancel(&mut call, 0), &ticket),
-            false => cancel(enter(&mut call, &ticket), 0),
-        };
-        assert_eq!(merged(call.advance(1_000).restart("5", "intact").advance(3_000)), members);
+fn a_restart_of_the_newcomer_changes_nothing() {
+    for is_cancelled_first in [false, true] {
+        let mut call = enter_and_cancel(is_cancelled_first);
+        need_a_tap(call.advance(1_000).restart("5", "intact").advance(3_000), &[5], "0-5");
     }
 }
 
@@ -83,36 +107,38 @@ fn whoever_hangs_up_and_uses_the_ticket_again_after_its_cancel_is_left_out() {
     assert_eq!(merged(enter(cancel(call.advance(5_000), 0), &ticket)), 5);
 }
 
-/// With no clock that outlasts a restart, nobody can tell this from a use after the cancel.
 #[test]
-fn a_later_cancel_spares_the_newcomer_though_all_of_its_call_have_restarted_since() {
-    let (mut call, ticket) = regrouped();
-    cancel(enter(&mut call, &ticket), 0).advance(1_000);
-    let members = merged(call.restart("3-5", "intact").advance(5_000));
-    muster_known::issue("A merge can strand a newcomer", "is left out", || {
-        assert_eq!(members, 6, "it is left out");
-    });
+fn nor_does_a_restart_of_all_in_its_call() {
+    let mut call = enter_and_cancel(false);
+    need_a_tap(call.advance(1_000).restart("3-5", "intact").advance(5_000), &[5], "0-5");
+}
+
+#[test]
+fn a_tap_outlasts_restarts_and_not_a_cancel_before_its_guest_has_come() {
+    let mut call = enter_and_cancel(false);
+    need_a_tap(&mut call, &[5], "0-5");
+    call.restart("0-5", "intact").advance(500).becomes_call_of("0-5", 10_000);
+    let mut call = enter_and_cancel(false);
+    merged(&mut call);
+    cancel(call.split(&["0-4", "5"]).let_in(3, 5).advance(1_000), 0);
+    assert_eq!(merged(&mut call), 5);
 }
 
 /// Peer 5 has come into the regrouped call on its ticket, and invites peer 6.
 #[test]
 fn a_newcomers_own_guest_fares_as_the_newcomer_does() {
-    for (is_cancelled_first, members) in [(false, 7), (true, 5)] {
-        let (mut call, ticket) = regrouped();
-        match is_cancelled_first {
-            true => enter(cancel(&mut call, 0), &ticket),
-            false => cancel(enter(&mut call, &ticket), 0),
-        };
+    for is_cancelled_first in [false, true] {
+        let mut call = enter_and_cancel(is_cancelled_first);
         let ticket = call.advance(1_000).invite(5);
         call.join("6", &ticket).becomes_call_of("3-6", 3_000).advance(1_000);
-        assert_eq!(merged(&mut call), members);
+        need_a_tap(&mut call, &[5, 6], "0-6");
     }
 }
 
 #[test]
-fn a_merge_leaves_out_whom_the_expelled_has_invited_since_and_nobody_else() {
+fn a_merge_leaves_out_whom_the_expelled_has_invited_on_the_other_side_and_nobody_else() {
     for (host, is_expelled_first, restarts, members) in
-        [(4, true, false, 4), (4, true, true, 4), (4, false, false, 5), (3, true, false, 5)]
+        [(4, true, false, 4), (4, true, true, 4), (4, false, false, 4), (3, true, false, 5)]
     {
         let (mut call, _) = regrouped();
         let (ticket, subject) = (call.invite(host), call.device(4));
@@ -129,13 +155,14 @@ fn a_merge_leaves_out_whom_the_expelled_has_invited_since_and_nobody_else() {
             call.restart("5", "intact");
         }
         assert_eq!(merged(call.advance(3_000)), members, "{host} {is_expelled_first} {restarts}");
+        assert_eq!(call.last_played_if_any(5, 0).is_some(), host == 3);
     }
 }
 
 /// Peer 0 cancels in a regroup of its own, and again in the original as it goes back there.
 #[test]
-fn a_cancel_that_a_merge_repeats_is_as_old_as_the_first() {
-    for (is_cancelled_first, members) in [(false, 6), (true, 5)] {
+fn a_cancel_that_a_merge_repeats_holds_for_those_who_saw_the_first() {
+    for is_cancelled_first in [false, true] {
         let mut call = call_of(5, 6);
         let ticket = call.advance(1_000).invite(3);
         call.split(&["0", "1,2,4", "3,5"]).advance(5_000);
@@ -146,7 +173,10 @@ fn a_cancel_that_a_merge_repeats_is_as_old_as_the_first() {
             false => cancel(enter(&mut call, &ticket), 0),
         };
         call.split(&["0-2,4", "3,5"]).becomes_call_of("0-2,4", 20_000).advance(3_000);
-        assert_eq!(merged(&mut call), members);
+        assert_eq!(merged(&mut call), 6);
+        assert!(call.hears(5, 1) && call.last_played_if_any(5, 0).is_none());
+        assert_eq!([0, 1].map(|it| call.asked_about(it)), [vec![5], Vec::new()]);
+        call.let_in(1, 5).becomes_call_of("0-5", 1_000);
     }
 }
 
@@ -181,9 +211,9 @@ fn the_founder_of_a_call_that_fetches_another_takes_its_newcomer_along() {
 
 /// The order of the ids picks which of the two regroups goes first.
 #[test]
-fn those_who_have_cancelled_a_ticket_follow_no_fewer_who_have_seated_somebody_on_it_since() {
+fn whichever_regroup_goes_first_those_who_have_cancelled_a_ticket_are_not_heard_on_it() {
     for_seeds(0..6, |seed| {
-        for (is_cancelled_first, members) in [(false, 6), (true, 5)] {
+        for is_cancelled_first in [false, true] {
             let settings = format!("seed = {seed}\nnetwork.delay_ms = 10");
             let mut call = Incident::by_hand_with(7, &settings);
             gather(&mut call, 6, false);
@@ -197,8 +227,9 @@ fn those_who_have_cancelled_a_ticket_follow_no_fewer_who_have_seated_somebody_on
                 };
             }
             assert!(call.members(3).contains(&6));
-            assert_eq!(merged(&mut call), members);
-            assert_eq!(call.last_played_if_any(6, 0).is_none(), is_cancelled_first);
+            assert!(merged(&mut call) >= 5 && call.all_hear("0-4"), "they have not merged");
+            assert_eq!(call.last_played_if_any(6, 0), None);
+            call.let_in(3, 6).becomes_call_of("0-4,6", 5_000);
         }
     });
 }
@@ -210,12 +241,17 @@ fn nor_do_they_follow_more() {
     let ticket = call.invite(0);
     cancel(&mut call, 3).split(&["0-2,5", "3,4"]).join("5", &ticket);
     assert!(merged(call.becomes_call_of("0-2,5", 3_000)) >= 5, "they have not merged");
-    muster_known::issue("A cancel can come to nothing at a merge", "it hears", || {
-        assert!(!call.hears(5, 3), "it hears them");
-    });
+    assert!(call.hears(5, 0) && [3, 4].iter().all(|it| call.last_played_if_any(5, *it).is_none()));
+    // Nor does its guest, nor it after a blackout, a cancel, or its own word.
+    let ticket = call.invite(5);
+    call.join("6", &ticket).advance(2_000).let_in(5, 6).let_in(6, 5);
+    cancel(call.restart("0-6", "intact").advance(10_000), 0).advance(2_000);
+    assert!(call.hears(6, 0) && [5, 6].iter().all(|it| call.last_played_if_any(*it, 3).is_none()));
+    assert_eq!(call.asked_about(3), [5, 6]);
+    call.let_in(4, 5).let_in(0, 6).becomes_call_of("0-6", 1_000);
 }
 
-/// The blackout takes the age of their own cancel, which the merge repeats.
+/// The merge repeats their own cancel.
 #[test]
 fn a_calls_own_cancel_strands_none_of_its_members_and_hides_no_earlier_one() {
     for (have_others_cancelled, members) in [(false, 6), (true, 5)] {
@@ -228,18 +264,13 @@ fn a_calls_own_cancel_strands_none_of_its_members_and_hides_no_earlier_one() {
     }
 }
 
-/// No record says who gave a ticket, so after the blackout each could be the other's guest.
 #[test]
 fn two_newcomers_of_a_member_whom_the_winner_lists_go_along_after_a_blackout() {
     let (mut call, _) = regrouped();
     let ticket = call.invite(3);
     enter(&mut call, &ticket).join("6", &ticket).becomes_call_of("3-6", 3_000).advance(2_000);
     cancel(&mut call, 0).advance(1_000).restart("3-6", "intact").advance(5_000);
-    let members = merged(&mut call);
-    assert!(members >= 5, "they have not merged");
-    muster_known::issue("A merge can strand a newcomer", "are left out", || {
-        assert_eq!(members, 7, "they are left out");
-    });
+    call.heal().becomes_call_of("0-6", 20_000);
 }
 
 /// The order of the ids picks which of the two regroups goes first.
@@ -263,7 +294,27 @@ fn nor_do_they_follow_fewer_once_they_have_expelled_somebody() {
         call.last_played_if_any(10, 0).is_some()
     };
     let leaks = Vec::from_iter((0..6).filter(|&seed| hears(seed)));
-    muster_known::issue("A cancel can come to nothing at a merge", "it hears", || {
-        assert!(leaks.is_empty(), "it hears them on seeds {leaks:?}");
-    });
+    assert!(leaks.is_empty(), "it hears them on seeds {leaks:?}");
+}
+
+/// Peers 3 and 4 regroup and expel the dead peer 5, which cancels the ticket that peer 6 then uses in the original.
+#[test]
+fn the_checker_notices_a_stranger_who_hears_unasked() {
+    let text = "duration_s = 25\npeers = 9\nnetwork.delay_ms = 10
+        call = [{ name = 'ops', members = '0-5,7,8', talk = 'all' }]
+        step = [
+          { at_s = 1, do = 'kill', who = 5 },
+          { at_s = 1, do = 'split', sides = ['0-2,6-8', '3,4'] },
+          { at_s = 5, do = 'regroup', who = 3 },
+          { at_s = 7, do = 'expel', who = 5, vote_no = '0-2,7,8' },
+          { at_s = 9, do = 'join', who = 6, via = 0 },
+          { at_s = 11, do = 'heal' },
+        ]";
+    let play = |sabotage| {
+        let options = Options { sabotage, ..Options::default() };
+        Sim::new(Scenario::parse(text, None).unwrap(), options).run().check()
+    };
+    let [sound, broken] = [None, Some(Sabotage::TrustEveryLine)].map(play);
+    assert_eq!(sound.exit_status(), 0, "{sound}");
+    assert!(broken.violations.iter().any(|it| it.detail.contains("saw cancelled")), "{broken}");
 }

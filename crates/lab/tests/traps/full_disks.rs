@@ -269,9 +269,11 @@ fn a_disk_that_hangs_counts_as_failed_after_15_s_and_until_its_write_ends() {
     assert_eq!(says_writable(call.listen().advance(14_000)), []);
     assert_eq!(says_writable(call.advance(6_000)), [(2, false)]);
     assert!(call.is_call_of("0-2") && call.longest_gap("0-2") <= PROMISED_GAP);
-    // The simulated write ends one slow sync later at most.
-    call.step("do = 'disk', who = '2', sync_ms = 0").advance(600_000);
-    assert_eq!(says_writable(&mut call), [(2, true)]);
+    // The record's write ends 600 s after it began. The cancel's own, which waits behind it, ends one slow sync from now.
+    call.step("do = 'disk', who = '2', sync_ms = 0");
+    assert_eq!(says_writable(call.advance(579_000)), []);
+    assert_eq!(says_writable(call.advance(2_000)), [(2, true)]);
+    assert_eq!(says_writable(call.advance(20_000)), [(2, false), (2, true)]);
     churn_views(call.make("1", "kill"), 0, 1);
 }
 

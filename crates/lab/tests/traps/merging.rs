@@ -159,7 +159,9 @@ fn a_successor_is_told_of_a_relative_of_strangers_and_merges_by_one_ticket() {
     call.advance(20_000).heal().within(6_000, |call| call.take_events().iter().any(is_told));
     assert!(call.advance(3_000).are_apart("0", "1"));
     let ticket = call.invite(0);
-    call.join("1", &ticket).becomes_call_of("0,1", 3_000);
+    // Peer 1 has cancelled the tickets since it saw peer 0 hang up.
+    call.join("1", &ticket).within(3_000, |call| call.asked_about(1) == [0]);
+    call.let_in(1, 0).becomes_call_of("0,1", 1_000);
 }
 
 /// Peers 1 and 2 are the original's only quorum, and peer 1 still has its seat there.

@@ -108,7 +108,8 @@ fn no_device_that_was_shown_a_bar_answers_for_a_person_who_is_asked() {
         call.join(peer, &ticket);
     }
     assert!(!bars(call.advance(10_000), 0, 2), "it is expelled");
-    call.vote("0,5", true).becomes_call_of("0,3-7", 3_000);
+    // Peer 5 has come on a ticket that the expulsion had cancelled.
+    call.let_in(0, 5).vote("0,5", true).becomes_call_of("0,3-7", 3_000);
 }
 
 #[test]

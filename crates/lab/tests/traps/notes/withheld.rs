@@ -30,14 +30,16 @@ fn restarted_beside_the_barred() -> Incident {
 }
 
 #[test]
-fn a_text_waits_for_those_whose_hosts_are_not_yet_known_and_counts_them() {
+fn a_text_waits_for_a_guest_who_has_yet_to_be_let_in_and_counts_it() {
     let mut site = restarted_beside_the_barred();
     let sent = ["bridge out", "use the ford"];
     sent.into_iter().for_each(|it| write(&mut site, 0, Body::Text(it.into())));
-    assert_eq!(count(site.advance(100), 0), (0, 2));
+    assert_eq!(count(site.advance(100), 0), (0, 3));
     site.restart("0", "intact").heal().advance(12_000);
     assert_eq!([2, 3, 4, 5].map(|it| texts(&mut site, it)), [&[][..], &[], &sent, &sent]);
-    assert_eq!(count(&mut site, 0), (2, 2));
+    assert_eq!(count(&mut site, 0), (2, 3));
+    assert_eq!(texts(site.let_in(4, 3).advance(5_000), 3), sent);
+    assert_eq!((count(&mut site, 0), texts(&mut site, 2).len()), ((3, 3), 0));
 }
 
 #[test]
