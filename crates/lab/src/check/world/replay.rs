@@ -95,13 +95,15 @@ impl<'a> Builder<'a> {
         }
     }
 
+    fn is_revoked(&self, who: CastIndex, at: Micros) -> bool {
+        let mut deeds = self.cast[who].part.deeds.iter();
+        deeds.any(|(since, deed)| *since <= at && matches!(deed, Deed::Revoke(_)))
+    }
+
     fn suffer(&mut self, at: Micros, who: CastIndex, deed: &Deed) {
+        let is_revoked = self.is_revoked(who, at);
         let (state, witness) = (&mut self.now.peers[who], &self.cast[who]);
-        let revokes =
-            |(since, deed): &(Micros, &Deed)| *since <= at && matches!(deed, Deed::Revoke(_));
-        let expelled = || {
-            expelled_at(self.cast, self.chain, who) <= at || witness.part.deeds.iter().any(revokes)
-        };
+        let expelled = || expelled_at(self.cast, self.chain, who) <= at || is_revoked;
         match *deed {
             Deed::Found(_, call) | Deed::Join(_, call) if call == self.cast.call && !expelled() => {
                 (state.wanted, state.joins) = (true, state.joins + u32::from(!state.wanted));
@@ -172,10 +174,11 @@ impl<'a> Builder<'a> {
         self.now.quorums.clear();
         let mut news = NEVER;
         for (last, mut members) in views {
-            // A call that the barred have opened for themselves is no place for anybody else.
+            // A call that the barred have opened for themselves is no place for anybody else. Nor is one in
+            // which only the revoked are left: they give out no tickets, and nobody may heed their answers.
             let barred_at = |&who: &CastIndex| self.chain.barred.get(&self.cast[who].device);
             let is_barred = |who: &CastIndex| barred_at(who).is_some_and(|barred| *barred <= at);
-            if last.seats.keys().all(is_barred) {
+            if last.seats.keys().all(|who| is_barred(who) || self.is_revoked(*who, at)) {
                 continue;
             }
             members.retain(|&who| self.now.peers[who].runs());
