@@ -33,6 +33,7 @@ mod seating;
 mod secrecy;
 mod sframe;
 mod spans;
+mod strangers;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -91,6 +92,7 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     admission::check(case, &mut findings);
     alarms::check(case, &mut findings);
     bars::check(case, &mut findings);
+    strangers::check(case, &mut findings);
     unasked::check(case, &mut findings);
     left_behind::check(case, &mut findings);
     left_out::check(case, &mut findings);
