@@ -213,8 +213,9 @@ fn half_who_have_expelled_do_not_fetch_the_rest_past_their_bar() {
     });
 }
 
-/// These are the seeds under 300 that show it.
+/// About one seed in fifty shows it.
 #[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn three_regroups_merge_though_one_has_expelled_the_dead() {
     let merges = |seed: u64| {
         let mut call = Incident::by_hand_with(
@@ -235,9 +236,9 @@ fn three_regroups_merge_though_one_has_expelled_the_dead() {
         }
         call.advance(10_000).is_call_of("0-2,4")
     };
-    let apart = Vec::from_iter([24, 64, 85, 133, 160, 255].into_iter().filter(|&it| !merges(it)));
+    let apart = (0..300).find(|&it| !merges(it));
     muster_known::issue("Three calls that merge at once can leave somebody out", "apart", || {
-        assert!(apart.is_empty(), "they stay apart on seeds {apart:?}");
+        assert!(apart.is_none(), "they stay apart on seed {apart:?}");
     });
 }
 
