@@ -59,7 +59,16 @@ A stay is not needed for any of it. A device that was listed at a cancel may com
 `crates/model/src/lines.rs` drives the real `Lines` and `Trust` through random joins on leaked tickets, cancels, expulsions, hang-ups, regroups, merges and taps, on eight devices, with and without cards.
 It checks who hears whom against the true order of events. Five weakened rules each break a named property. It leaves out time, disks, revocations, forgers and `OpenTicket`.
 
-@FIGURES@
+## Figures
+
+613 seeds of up to 10 peers, with guests and revocations, from 100,000,091,000,000:
+
+| | Before | With lines |
+| --- | --- | --- |
+| Seeds that break `progress` | 17 | 10 |
+| Taps | | 166, in 57 seeds |
+
+**The fall is the checker's, and no gain.** Ten of the 17 were joins to a call in which every seat was revoked. Such a call gives out no ticket, and rightly. The checker now excuses it, as it did a call of the barred.
 
 ## Limits
 

@@ -193,7 +193,9 @@ impl Readers {
         });
         for waiter in finished {
             match waiter.until {
-                Until::Counted(..) | Until::LetIn(..) | Until::Ended => self.deciders.push((call, waiter)),
+                Until::Counted(..) | Until::LetIn(..) | Until::Ended => {
+                    self.deciders.push((call, waiter))
+                }
                 _ => self.answered.push(waiter.sink),
             }
         }
