@@ -1,15 +1,6 @@
 # A hang-up names a stay
 
-This is the second of the six steps of [the book](the-book.md). **It is built on the branch `side/standing-step-2`, and is not in the product.** Paths and tests below are that branch's.
-
-The same commits are in [stays.patch](stays.patch), which applies to `47f7ad0f`. Its first commit, the book and the model, has landed since, without `StayId`'s two constructors and its encoding.
-[stays-for-texts.patch](stays-for-texts.patch) is [the version of texts](who-had-a-seat.md) that goes by stays, on an earlier state of that branch.
-
-It stayed there because three of the lab's tests are red on its last build, none on safety: [`left_call_gains_a_companion`](#what-is-usual-takes-no-bytes); `lab_all_moved_since_a_closing`, with 640 ms lost at a change of address on seed 2; and `site_misses_views`, with 600 ms
-without a key on seed 5. The last two are not traced. Of that run's 1,627 tests, 1,622 passed. Two more failed only because their scenario and README were swapped under them, and were not run again.
-
-To land it: rebase, mend those three, write the wire's pin and the fixture of format 9 again, and run the slices, `eight_camps`, the tests of endurance and the commands' tests. But for the saved homes and the log, none of those has run on it.
-Its new tests have not been seen to fail on the parent, but for the two that were marked. If 0.8.0 has been released by then, raise the versions, and freeze its record as well.
+This is the second of the six steps of [the book](the-book.md). It waited a while as a patch, for [three red tests](#the-three-red-tests).
 
 ## The problem
 
@@ -98,6 +89,37 @@ The last [fails on one seed in eight](fixes-that-were-taken-back.md) in earlier 
 
 Those two changes are right in themselves, but each only rolled the dice again. More rolls would find a pass, and show nothing.
 
+## The three red tests
+
+With the step ported, and [texts by stays](who-had-a-seat.md) on top, each was traced.
+
+| Test | Cause | Mend |
+| --- | --- | --- |
+| `lab_all_moved_since_a_closing`, seed 2 | A branch that is being left stops sending to whoever has moved on. That list was cleared only on the way back by a merge. Somebody who hung up and joined the old branch again stayed silent to those members for good | The list is empty in any branch that is not being left |
+| `site_misses_views`, seed 5 | After a block, ten of a site waited at doubling gaps for two seniors, whose fetch was stuck on a stale relay. Two neighbours had had the views for 0.5 s | Whoever has waited 300 ms asks a neighbour whose multicast it cannot open |
+| The same | Eight then asked one neighbour. It took itself for congested, and sent the last across the backhaul | A neighbour is not sent on |
+| `left_call_gains_a_companion` | See below | **None** |
+
+**The report's guess misled.** It blamed the first on a change of address, which came 7 ms before the gap ended. The speaker had sent that listener nothing at all.
+
+| `site_misses_views` | Seed 5: worst gap | Seeds 200 to 239: over 500 ms | Their worst gap, and slowest key |
+| --- | --- | --- | --- |
+| Before | 660 ms | 2 | 800 and 1,035 ms |
+| Asking the neighbour | 620 ms | 0 | 480 and 688 ms |
+| And not sent on | 440 ms | 0 | The same |
+
+**`left_call_gains_a_companion` passes by luck.** The texts' new bytes dealt it again. On its seed 6, the way out of 624 kbit/s is offered this for ten seconds:
+
+| What | kbit/s |
+| --- | --- |
+| Sound: for each listener, in the old branch and the new, and repairs | 400 to 885 |
+| Downloads. One mover had its Welcome from three members, five copies at a time | 110 to 200 |
+| Tests of the path, of 1,232 bytes, since a full queue looks like a narrow path | 107 to 150 |
+| Challenges, answers to knocks, and searches for a bridge | About 170 |
+
+A scout's download then takes 3 to 5 s. Its crossing gives up after 2.5 s, and starts again. So the cure is to send less into a full backhaul, and is no part of this step.
+The neighbour's rule was first tried in calls of any size. This scenario then failed on seed 6, and on 3 of seeds 100 to 139. It is kept to calls of over 16, where its gain was measured, and smaller ones have a rule of their own.
+
 ## Against the parent
 
 `bench/versus.py` played the last build beside the parent's, both unoptimised: 300 seeds of up to 8 peers from 100,000,058,000,000, and three runs of two scenarios. It marked no difference as more than luck. That is too few seeds to show a change in a rate of failure.
@@ -123,7 +145,6 @@ It costs a vote that had no majority, and a device that upgrades alone has a cal
 
 ## Limits
 
-- A member who dies in a regroup that then has blackouts and merges can be told that the call is cut off, beside a live one. `regroup` gets them in. A tester (a model) found that with real processes, on 0.7.0 too.
 - A hang-up is lost if all who hold it go before a senior member has fetched it. That takes a second with no new view and no jam, and 0.2 s for each eight.
 - A device that loses its disk twice between two meetings of the branches leaves a stay that no hang-up ends. It is then listed as missing.
 - A member who hangs up while frozen records nothing, as before.

@@ -19,7 +19,7 @@ Who may be in a call is one value, the *book*. A closing or a regroup copies it,
 | Step | Builds | State |
 | --- | --- | --- |
 | 1 | Whoever drops out of a vote counts as a seat for 30 s | Built |
-| 2 | Stays, hang-ups as cuts, the roll, `Learn` | [Built on a side branch](stays.md) |
+| 2 | Stays, hang-ups as cuts, the roll, `Learn` | [Built](stays.md) |
 | 3 | Each member draws its own ticket. Grants and guides | [Built another way](own-tickets.md): views hold lines |
 | 4 | Cancels as cuts, the device's book decides who hears, revocations, *Let in* | The same, by `Trust` |
 | 5 | Bars in the device's book, and a founder's bars start its view | Not built |
