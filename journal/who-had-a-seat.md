@@ -65,6 +65,8 @@ The record now has whom each count names. A reader is excused only while the cou
 It raised nine alarms in its first 292 fresh seeds, from 30,000,000,910,000. Some were its own: it took any sending again for one to that reader, though the count did not name it yet.
 **Two were a real loss.** A holder's copy still bore the struck readers, and so undid the sender's choice to send it to them. An author now takes no such word about its text. The next search, of the first 700 seeds from there, raised no alarm about a note.
 
+A search with guests found one more, on seed 100,000,091,000,655. A branch that the author had hung up was still held for its vote, and struck the readers whose stays differed in its old list. Only the branch that the person is in now judges readers.
+
 ## Why it was taken back
 
 This is of the first version, in which the reader vouched for itself. With it, `left_call_gains_a_companion` fails on two of its nine seeds: gaps of up to 1,760 ms behind a full backhaul on seed 6, and a wait of 10,061 ms on seed 7.

@@ -31,6 +31,9 @@ impl Courier {
         (view, members, open): (&View, &Members, &[NoteId]),
     ) {
         let own = cx.board.pick(open).filter(|it| it.note.author == self.me.0 && it.has_doubts());
+        // A branch that the person has hung up may be held for its vote, with a list from before the text.
+        let current = cx.board.newest_view(cx.origin).map(|it| it.0);
+        let own = own.filter(|it| current.or(it.inquiry.written_in) == Some(view.call()));
         let own = Vec::from_iter(own.map(|it| it.note.id()));
         for &id in &own {
             cx.board.strike_leavers(cx.now, id, view);
