@@ -3,7 +3,7 @@
 use muster_lab::report::Promise;
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Incident, Options, Sim};
-use muster_node::{Event, Peer, Refusal};
+use muster_node::{Ending, Event, Peer, Refusal};
 
 use super::polls;
 use crate::seeds::for_seeds;
@@ -242,26 +242,43 @@ fn three_regroups_merge_though_one_has_expelled_the_dead() {
     });
 }
 
+/// Person 0 has regrouped alone and barred 3, who has regrouped with the others.
+fn barred_by_one(seed: u64) -> Incident {
+    let mut call = Incident::by_hand_with(4, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+    gather(&mut call, 4, false);
+    call.advance(1_000).split(&["0", "1", "2", "3"]).advance(5_000);
+    [0, 3].into_iter().for_each(|peer| _ = call.command(peer, Peer::regroup).unwrap());
+    move_to_expel(call.advance(1_000), 0, 3);
+    call.split(&["0", "1-3"]);
+    for peer in [1, 2] {
+        call.advance(2_000).command(peer, Peer::regroup).unwrap();
+    }
+    call.becomes_call_of("1-3", 10_000).advance(1_000).take_events();
+    call
+}
+
 /// The order of the ids picks who scouts.
 #[test]
 fn whom_only_one_person_has_barred_is_not_told_of_an_expulsion() {
     let is_told = |seed| {
-        let mut call = Incident::by_hand_with(4, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
-        gather(&mut call, 4, false);
-        call.advance(1_000).split(&["0", "1", "2", "3"]).advance(5_000);
-        [0, 3].into_iter().for_each(|peer| _ = call.command(peer, Peer::regroup).unwrap());
-        move_to_expel(call.advance(1_000), 0, 3);
-        call.split(&["0", "1-3"]);
-        for peer in [1, 2] {
-            call.advance(2_000).command(peer, Peer::regroup).unwrap();
-        }
-        call.becomes_call_of("1-3", 10_000).advance(1_000).take_events();
+        let mut call = barred_by_one(seed);
         let events = call.heal().advance(8_000).vote("1,2", false).advance(10_000).take_events();
         assert!(call.members(1).contains(&3));
         events.iter().any(|it| matches!(it, (3, Event::Refused(Refusal::Barred))))
     };
     let told = Vec::from_iter((0..12).filter(|&seed| is_told(seed)));
-    muster_known::issue("A member can be told wrongly of an expulsion", "it is told", || {
-        assert!(told.is_empty(), "it is told on seeds {told:?}");
+    assert!(told.is_empty(), "it is told on seeds {told:?}");
+}
+
+/// The same, but the others agree. They may expel it first, or go where it is barred.
+#[test]
+fn it_is_told_once_its_own_people_have_upheld_that_bar() {
+    for_seeds(0..12, |seed| {
+        let mut call = barred_by_one(seed);
+        let events = call.heal().advance(8_000).vote("1,2", true).advance(10_000).take_events();
+        let is_told = |it: &_| {
+            matches!(it, (3, Event::Refused(Refusal::Barred) | Event::Ended(Ending::Expelled)))
+        };
+        assert!(events.iter().any(is_told));
     });
 }

@@ -262,6 +262,10 @@ impl Call {
         };
         let lacks_ticket =
             matches!(refusal, Refusal::Cancelled | Refusal::Unlisted | Refusal::Unproven);
+        // Any other relative's bar is put to our own people, who may keep us.
+        let binds = own.membership.descends_from(to)
+            || own.membership.is_headed_for(to)
+            || !own.membership.has_followers();
         // A merge is tried every second, and nobody has asked for it.
         if matches!(cause, Cause::Merge(_)) && !own.membership.is_alone_on_channel() {
             if refusal == Refusal::Barred || lacks_ticket && is_news && refusal != Refusal::Unproven
@@ -270,7 +274,7 @@ impl Call {
             }
             if lacks_ticket {
                 self.ask_for_ticket(cx, to, Refusal::Apart);
-            } else if refusal == Refusal::Barred && own.membership.channel().is_none() {
+            } else if refusal == Refusal::Barred && own.membership.channel().is_none() && binds {
                 self.ask_for_ticket(cx, to, refusal);
             } else if matches!(refusal, Refusal::Denied | Refusal::Unanswered) {
                 cx.actions.push_back(Action::Event(from, Event::Refused(refusal)));
