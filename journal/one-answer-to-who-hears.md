@@ -60,5 +60,5 @@ A gateway that stalled while talk waited for its radio was taken to have lost it
 - The tile first said *3 on the air, 2 lost* in one line, and a tablet cut off the part that mattered. The trouble now takes the last speaker's line.
 - A message first went back to the last receipt for every listener. That also covered talk which a dead gateway had yet to air, and changed an exit status that a test demands. It now goes back only for listeners with no known loss.
 
-**Not done.** Whoever a move leaves off both lists counts as lost. So a device that was away while somebody hung up and the call closed shows that person as lost, until it is cleared: it cannot tell them from somebody left behind.
+**Not done.** Whoever a move leaves off both lists counts as lost, unless the device's [book](stays.md) has their hang-up. It gets that from the trail of a closing, or by a fetch if it is among the first eight. Somebody who comes back to a larger call from a regroup has neither, and clears the name by hand.
 A handset whose phone is out of range is shown as not listening, and not as lost: its laptop says the same of a muted channel. For the first second of an outage, the live count still includes the listener. Only a receipt at the start of every talk could change that, when the air is needed most.

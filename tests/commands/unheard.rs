@@ -232,6 +232,32 @@ fn status_names_the_lost_by_callsign_until_they_are_cleared() {
 }
 
 #[test]
+fn nobody_is_lost_who_hung_up_before_a_blackout_that_this_device_missed() {
+    let people = [("Ann", "A1"), ("Bob", "B1"), ("Cy", "C1"), ("Dee", "D1")];
+    let [ann, bob, cy, dee] = enrolled(people.map(|(name, callsign)| (name, callsign, "MED")));
+    let (anns, address) = ann.up(&[]);
+    let [bobs, _cys, dees] = [&bob, &cy, &dee].map(|it| it.up(&["--via", &address]).0);
+    let has = |count| {
+        move |call: &serde_json::Value| call["members"].as_array().map(Vec::len) == Some(count)
+    };
+    until(&ann, has(4));
+    anns.signal(Signal::SIGSTOP);
+    until(&bob, has(3));
+    assert_eq!(cy.run(&["leave"]).exit(), 0);
+    [&bob, &dee].into_iter().for_each(|it| until(it, has(2)));
+    let closed = bob.ask(&["status"])["calls"][0]["call"].clone();
+    drop((bobs, dees));
+    let _running = [&bob, &dee].map(|it| it.up(&[]));
+    until(&bob, |call| call["phase"] == "live" && call["call"] != closed);
+    anns.signal(Signal::SIGCONT);
+    until(&ann, |call| call["call"] != closed && has(3)(call));
+    // A loss is shown after 3 s.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let status = ann.words(&["status"]);
+    assert!(!status.to_lowercase().contains("lost"), "{status}");
+}
+
+#[test]
 fn a_count_names_who_lacks_a_text() {
     let [ann, bob, cy] =
         enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Cy", "C1", "MED")]);

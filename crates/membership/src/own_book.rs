@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_base::{CallId, Digest, Identity, Time, ms};
+use muster_base::{CallId, DeviceId, Digest, Identity, Time, ms};
 use muster_book::Book;
 use muster_consensus::{HangUp, Lesson, Listing, MAX_ELSEWHERE, MAX_LESSON, Stay};
 use serde::{Deserialize, Serialize};
@@ -115,6 +115,13 @@ impl OwnBook {
     /// Those who are on the roll by our word, though no view may say so yet.
     pub fn left_behind(&self) -> impl Iterator<Item = &Listing> {
         self.left_behind.iter().map(|(name, _)| name).filter(|it| !self.book.is_cut(it.stay))
+    }
+
+    /// Whether `device` has hung up, and is on no roll since: neither that of `view`, nor one that we have left.
+    pub fn has_left(&self, view: &View, device: &DeviceId) -> bool {
+        view.stay_of(device).is_none()
+            && self.left_behind().all(|it| it.stay.device != *device)
+            && self.proofs.values().any(|it| it.device() == *device)
     }
 
     /// What we ask `view` to learn.

@@ -1,6 +1,6 @@
 //! The branches that this device has come through, what it brings from them, and for which it answers knocks.
 
-use muster_base::{CallId, Time};
+use muster_base::{CallId, DeviceId, Time};
 use muster_consensus::{MAX_ANCESTORS, Parting};
 use muster_net::{Fact, Jam, Net, Work};
 
@@ -95,6 +95,11 @@ impl Membership {
     /// Whom the branches that we have left had on their rolls, until this one has learnt their names.
     pub fn left_behind(&self) -> impl Iterator<Item = &Listing> {
         self.book.left_behind()
+    }
+
+    /// Whether `device` is known to have hung up, here or in a relative, and not to have joined again.
+    pub fn has_left(&self, device: &DeviceId) -> bool {
+        self.view().is_some_and(|view| self.book.has_left(view, device))
     }
 
     /// Finds what `view` has to learn from our book, and fetches what that lacks.

@@ -12,7 +12,7 @@ use super::{Close, Membership};
 use crate::message::{Answer, Message};
 use crate::record::RecordItem;
 use crate::trail::{Progress, Stage, Stretch, Tracker};
-use crate::{Absentee, Ending, Event, Lead, Output, Trace, View, ViewNumber};
+use crate::{Absentee, Ending, Event, Lead, Output, Passage, Trace, View, ViewNumber};
 
 impl Membership {
     /// Gives `heir` our trail, and the way on from the `closed` view that `deed` makes.
@@ -203,6 +203,10 @@ impl Membership {
         for stage in way {
             let Some(next) = stage.follow(reached.clone()) else { break };
             let passages = stage.passages(std::mem::replace(&mut reached, next));
+            for Passage { view, made_by, .. } in &passages {
+                let steps = made_by.iter().map(|(_, certified)| &certified.step);
+                self.book.record(view, steps.flat_map(|it| it.hang_ups(view.call())));
+            }
             if !passages.is_empty() {
                 self.emit(Event::FilledIn(passages));
             }

@@ -48,6 +48,11 @@ impl Peer {
         named.filter(|(device, _)| own.view().is_some_and(|view| !knows(view, device))).collect()
     }
 
+    /// Whether `device` is known to have hung up in `call`, though its list may no longer say so.
+    pub fn has_left(&self, call: CallId, device: &DeviceId) -> bool {
+        self.calls.branch(call).is_some_and(|it| it.membership.has_left(device))
+    }
+
     /// The callsign on the card that a member of `call` has shown, even if it has lately gone.
     pub fn callsign(&self, call: CallId, device: &DeviceId) -> Option<&Name> {
         let own = self.card().map(|card| card.credential()).filter(|it| it.device == *device);

@@ -178,7 +178,9 @@ impl Session {
             _ => (*who, Whereabouts::Present(sites.get(who).copied())),
         }));
         let known = self.calls[&status.call].missing.known();
-        let put_out = known.chain(look.keys()).filter(|it| is_put_out(cx, view, it));
+        let has_left = |it| !look.contains_key(it) && cx.peer.has_left(status.call, it);
+        let put_out =
+            known.chain(look.keys()).filter(|it| is_put_out(cx, view, it) || has_left(*it));
         let put_out = Vec::from_iter(put_out.map(|it| (*it, Whereabouts::Gone)));
         look.extend(put_out);
         Some(look)

@@ -191,6 +191,24 @@ fn a_returner_does_not_report_as_missing_somebody_who_hung_up_before_a_closing()
     }
 }
 
+/// The screens go by that, since the successor's list has no line for the leaver.
+#[test]
+fn a_returner_knows_who_hung_up_before_a_closing_and_who_did_not() {
+    for (members, way) in [(7, "split"), (7, "kill"), (7, "regroup"), (12, "split")] {
+        let (mut call, last) = (Incident::with_members(members), members - 1);
+        let (returner, rest) = (last.to_string(), format!("2-{}", last - 1));
+        call.split(&[&returner, &format!("0-{}", last - 1)]).advance(4_000);
+        (way != "split").then(|| call.make(&returner, way).advance(1_000));
+        call.make("0", "leave").advance(1_000).make("1", "kill").advance(4_000);
+        call.restart(&rest, "intact").becomes_call_of(&rest, 9_000).heal();
+        (way == "kill").then(|| call.restart(&returner, "intact"));
+        call.becomes_call_of(&format!("2-{last}"), 20_000).advance(3_000);
+        let devices = [0, 1].map(|it| call.device(it));
+        let left = call.command(last, |peer, _, call| devices.map(|it| peer.has_left(call, &it)));
+        assert_eq!(left, [true, false], "{way} among {members}");
+    }
+}
+
 #[test]
 fn an_alert_reaches_or_names_a_sleeper_whose_channel_has_been_opened_afresh() {
     muster_known::issue("An alert can miss a channel's old call", "nobody knows", || {
