@@ -395,3 +395,18 @@ fn a_regroup_towards_a_call_that_has_just_merged_away_goes_straight_to_the_winne
         call.becomes_call_of("0-2", 1_000);
     }
 }
+
+/// The mover's trail of closings does not go along into the winner.
+#[test]
+fn whoever_has_missed_a_closing_and_then_a_merge_follows_unasked() {
+    let mut call = call_by_hand(8);
+    call.make("6,7", "kill").split(&["0,1", "2-5"]).advance(4_000);
+    regroup(&mut call, &[0, 1, 2, 3, 4, 5]);
+    call.becomes_call_of("2-5", 5_000).advance(4_000).make("5", "kill");
+    call.becomes_call_of("2-4", 5_000).restart("2-4", "intact").advance(7_000);
+    call.heal().becomes_call_of("0-4", 20_000).advance(20_000).restart("5", "intact");
+    let is_back = call.advance(10_000).is_call_of("0-5");
+    muster_known::issue("A returner can be told that a live call is cut off", "it is out", || {
+        assert!(is_back, "it is out");
+    });
+}
