@@ -66,6 +66,7 @@ It raised nine alarms in its first 292 fresh seeds, from 30,000,000,910,000. Som
 **Two were a real loss.** A holder's copy still bore the struck readers, and so undid the sender's choice to send it to them. An author now takes no such word about its text. The next search, of the first 700 seeds from there, raised no alarm about a note.
 
 A search with guests found one more, on seed 100,000,091,000,655. A branch that the author had hung up was still held for its vote, and struck the readers whose stays differed in its old list. Only the branch that the person is in now judges readers.
+And an author who had lost its disk got its text back with the leavers already struck, so its count did not name them. It now strikes them itself.
 
 ## Why it was taken back
 

@@ -10,7 +10,7 @@ use super::pace::{ORDINARY, Pace, URGENT};
 use super::{Arrival, Courier, GRACE, MAX_WAITING, Scope};
 use crate::board::{Doubts, Marks, tenure};
 use crate::envelope::{Envelope, Gloss, Word};
-use crate::note::Content;
+use crate::note::{Content, Devices};
 use crate::{Body, Held, Note, NoteId};
 
 /// How often a member whose disk has refused a note is asked again.
@@ -264,6 +264,10 @@ impl Courier {
                 true => cx.gives && gloss.predates_bar && !self.refused.has(content.id()),
                 false => author == me || (cx.is_heard)(&author),
             };
+        // We strike the readers of our own text ourselves: our count must name them, and our person may
+        // have sent it to them since its giver got it.
+        let (is_own_text, nobody) = (author == me && content.body.length() > 0, Devices::new());
+        let struck = if is_own_text { &nobody } else { &gloss.struck };
         let id = match Note::check(content, signature, |id| cx.board.has_had(id)) {
             Some(Err(id)) if !letter.is_overheard => id,
             Some(Ok(note)) if is_welcome => {
@@ -284,6 +288,9 @@ impl Courier {
                     held.age_at_coming = age;
                     let mut stays = gloss.stays.unpack(letter.view);
                     stays.remove(&me);
+                    for reader in gloss.struck.iter().filter(|_| is_own_text) {
+                        stays.entry(*reader).or_insert(None);
+                    }
                     held.marks.doubts =
                         Doubts { is_open: author == me && !stays.is_empty(), stays };
                     let memory = &mut held.marks.memory;
@@ -298,17 +305,14 @@ impl Courier {
                     cx.board.heed_lore(cx.now, cx.origin);
                     cx.board.given_back.push(id);
                 }
-                cx.board.strike(cx.now, id, &gloss.struck);
+                cx.board.strike(cx.now, id, struck);
                 cx.board.put_in_order(id, Some(letter.view));
                 cx.board.end_twins(cx.now, author);
                 id
             }
             _ => return,
         };
-        // Our person may have sent their text to these since its giver got it.
-        if cx.board.get(id).is_some_and(|it| author != me || it.note.body.length() == 0) {
-            cx.board.strike(cx.now, id, &gloss.struck);
-        }
+        cx.board.strike(cx.now, id, struck);
         let held = cx.board.get(id);
         let is_urgent = held.is_some_and(|held| held.note.body.is_urgent());
         letter.lane = Some(if is_urgent { URGENT } else { ORDINARY });

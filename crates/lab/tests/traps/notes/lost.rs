@@ -606,6 +606,17 @@ fn a_branch_that_was_hung_up_takes_no_reader_from_a_later_text() {
     let mut call = Incident::with_members(5);
     call.split(&["3", "0-2,4"]).make("0-1", "kill").advance(3_000).make("4", "regroup");
     call.advance(1_000).make("2,3", "leave").advance(1_000).heal().make("2,3", "join");
-    call.advance(1_500).make("3", "text").within(1_000, |call| count(call, 3) == (2, 2));
+    assert_eq!(count(call.advance(1_500).make("3", "text").advance(1_000), 3), (2, 2));
     call.finish();
+}
+
+#[test]
+fn a_text_that_is_given_back_to_its_author_still_counts_the_reader_who_hung_up() {
+    let mut call = Incident::with_members(6);
+    call.split(&["3", "0-2,4-5"]).advance(100).make("4", "leave").advance(200).make("3", "text");
+    call.advance(3_700).make("5", "kill").advance(300).heal().advance(4_000).restart("3", "empty");
+    call.advance(3_000).restart("5", "intact").advance(9_000);
+    let leaver = call.device(4);
+    let is_counted = |it: &muster_node::Held| Some(it.absent().any(|it| *it.0 == leaver));
+    assert_eq!(held(&mut call, 3, is_counted), [true]);
 }
