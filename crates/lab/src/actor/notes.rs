@@ -61,8 +61,15 @@ impl<S: Sink> Actor<S> {
                 }
             }
             Errand::Cancel => {
-                if let Ok(end) = peer.withdraw_note(now, call, (Body::ALERT, 0)) {
-                    self.recorder.memo(now, origin, end.id(), Memo::Cancelled);
+                let Ok(end) = peer.withdraw_note(now, call, (Body::ALERT, 0)) else { return };
+                self.recorder.memo(now, origin, end.id(), Memo::Cancelled);
+                // The command also cancels the copies that the session has raised in other calls.
+                for twin in peer.board().cancelled_elsewhere(me) {
+                    let call = self.program.session().call_of(twin.origin);
+                    let end =
+                        call.and_then(|it| peer.withdraw_note(now, it, (Body::ALERT, 0)).ok());
+                    let id = end.map_or(twin.id(), |it| it.id());
+                    self.recorder.memo(now, twin.origin, id, Memo::Cancelled);
                 }
             }
             Errand::Acknowledge => {
