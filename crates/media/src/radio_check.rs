@@ -150,8 +150,11 @@ impl RadioCheck {
             (reader.vouched, reader.owes) = (newest, None);
         }
         let judged = told.skip(UNDER_WAY).take(JUDGED).filter(|(place, _)| *place >= reader.first);
-        let (all, played) = (judged.clone().count(), judged.filter(|(_, it)| *it).count());
-        reader.answer = Some((now, (2 * all >= JUDGED).then(|| played as f32 / all as f32)));
+        let (all, played) = (judged.clone().count(), judged.clone().filter(|(_, it)| *it).count());
+        // Whoever has all of the newer half hears again, whatever went before.
+        let is_back = judged.take(JUDGED / 2).all(|(_, it)| it);
+        let share = if is_back { 1.0 } else { played as f32 / all as f32 };
+        reader.answer = Some((now, (2 * all >= JUDGED).then_some(share)));
     }
 
     /// Whether `listener` hears us, and why not. None if its answers do not say.
