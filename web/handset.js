@@ -159,7 +159,7 @@ export class HandsetSound {
   #link() {
     const link = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
     const direction = this.#microphone ? "sendrecv" : "recvonly";
-    const { sender, receiver } = link.addTransceiver(this.#microphone ?? "audio", { direction });
+    const { receiver } = link.addTransceiver(this.#microphone ?? "audio", { direction });
     const channel = link.createDataChannel("time", { ordered: false, maxRetransmits: 0 });
     channel.binaryType = "arraybuffer";
     this.#channel = channel;
@@ -175,11 +175,13 @@ export class HandsetSound {
       this.#linked = true;
       if (performance.now() < countedAt + STATISTICS_MS) return;
       countedAt = performance.now();
-      const answer = new Uint8Array(13);
+      const answer = new Uint8Array(17);
       answer.set(new Uint8Array(data));
       answer[12] = Number(!this.#speaker.paused);
-      (await sender.getStats()).forEach(({ type, packetsSent }) => {
-        if (type === "outbound-rtp") new DataView(answer.buffer).setUint32(8, packetsSent, true);
+      const counts = new DataView(answer.buffer);
+      (await link.getStats()).forEach(({ type, packetsSent, packetsReceived }) => {
+        if (type === "outbound-rtp") counts.setUint32(8, packetsSent, true);
+        if (type === "inbound-rtp") counts.setUint32(13, packetsReceived, true);
       });
       if (channel.readyState === "open") channel.send(answer);
     };

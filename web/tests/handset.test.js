@@ -532,6 +532,28 @@ test("words that a phone loses out of range are told to their speaker, and to th
   await sees(phone, "You missed talk");
 });
 
+test("an order that a phone loses in an outage of under a second is told, too", async (t) => {
+  const { lan, desk } = await laptopOnLan(t);
+  const { certificate, page } = await addHandset(desk, "Hal");
+  lan.install(certificate);
+  const phone = await lan.browse(page);
+  await sees(phone, "Hal");
+  const ana = await new Peer(t, "Ana").start("call");
+  const anas = await ana.page();
+  await joinWith(phone, ana);
+  await eventually("Hal listens", () => ana.ask("status").calls[0].listeners.length);
+  await hold(anas);
+  await sees(anas, "Heard by 1 of 1");
+  await sleep(1000);
+  lan.lose(99);
+  await sleep(480);
+  lan.lose(0);
+  await sleep(1500);
+  await anas.mouse.up();
+  await sees(anas, "may have missed what you said");
+  await sees(phone, "You missed talk");
+});
+
 test("a newer window raises the alert that an older one could not", async (t) => {
   const { lan, desk } = await laptopOnLan(t);
   const { certificate, page } = await addHandset(desk, "Hal");

@@ -1,9 +1,10 @@
 //! One WebRTC connection: Opus both ways, and a channel on which the page shows that it is awake.
 //!
 //! Twice a second the peer sends its time on that channel, as 8 bytes. The page sends them back with 4
-//! more, the count of packets that it has sent, and a last that is 1 while it plays what it gets. The
-//! numbers are little-endian. Text on it is for the peer.
+//! more, the count of packets that it has sent, one that is 1 while it plays what it gets, and 4 for
+//! the count of packets that it has got. The numbers are little-endian. Text on it is for the peer.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, UdpSocket};
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ const STAMP_EVERY: Duration = ms(500);
 const UNANSWERED_EVERY: Duration = ms(120);
 /// A page that answers none for this long has lost words.
 const OUTAGE: Duration = ms(1_100);
+/// So has one that lacks so many packets between two answers, if they are a third of those sent.
+const WORD: i64 = 20;
 /// A page that answers none for this long is locked, hung or out of range.
 const PATIENCE: Duration = ms(3_000);
 /// How long the handshakes may take.
@@ -66,6 +69,31 @@ pub struct Link {
     /// When the page last answered, and when that is next too long ago.
     answered: (Time, Time),
     is_playing: bool,
+    delivery: Delivery,
+}
+
+/// Finds an outage that is too short for the stamps to show, from the page's count of packets.
+#[derive(Default)]
+struct Delivery {
+    sent: i64,
+    /// The stamps that are not answered, each with how many packets went before it.
+    stamps: VecDeque<(Time, i64)>,
+    /// The same of the last that is.
+    answered: (Time, i64),
+    /// The most that an answer has lacked. One that is slow counts some from after its stamp.
+    lost: i64,
+}
+
+impl Delivery {
+    /// Gives the time after which words were lost, if any were.
+    fn handle_answer(&mut self, stamp: Time, received: u32) -> Option<Time> {
+        let at = self.stamps.iter().position(|(it, _)| *it == stamp)?;
+        let (_, sent) = self.stamps.drain(..=at).next_back()?;
+        let (since, sent_before) = std::mem::replace(&mut self.answered, (stamp, sent));
+        let lost = (sent - i64::from(received) - self.lost).max(0);
+        self.lost += lost;
+        (lost >= WORD && 3 * lost >= sent - sent_before).then_some(since)
+    }
 }
 
 impl Link {
@@ -92,6 +120,7 @@ impl Link {
             stamped: (Instant::now(), false),
             answered: Default::default(),
             is_playing: false,
+            delivery: Delivery::default(),
         };
         Ok((link, answer))
     }
@@ -113,7 +142,9 @@ impl Link {
                 self.channel.filter(|_| now >= stamp_at).and_then(|id| self.rtc.channel(id))
             {
                 self.stamped = (now, false);
-                channel.write(true, &peer.now().as_micros().to_le_bytes())?;
+                let stamp = peer.now();
+                self.delivery.stamps.push_back((stamp, self.delivery.sent));
+                channel.write(true, &stamp.as_micros().to_le_bytes())?;
             } else if now >= timer {
                 self.rtc.handle_input(Input::Timeout(now))?;
             } else {
@@ -150,9 +181,7 @@ impl Link {
                         channel.write(false, reply.as_bytes())?;
                     }
                 }
-                Output::Event(Event::ChannelData(answer)) => {
-                    self.handle_answer(peer.now(), &answer.data)
-                }
+                Output::Event(Event::ChannelData(answer)) => self.handle_answer(peer, &answer.data),
                 Output::Event(Event::MediaData(packet)) => self.handle_packet(peer, &packet),
                 Output::Event(Event::Closed | Event::ChannelClose(_)) => self.rtc.disconnect(),
                 Output::Event(_) => {}
@@ -160,9 +189,15 @@ impl Link {
         }
     }
 
-    fn handle_answer(&mut self, now: Time, answer: &[u8]) {
-        let Some((stamp, &[a, b, c, d, plays])) = answer.split_first_chunk() else { return };
+    fn handle_answer(&mut self, peer: &mut impl Earpiece, answer: &[u8]) {
+        let Some((stamp, &[a, b, c, d, plays, e, f, g, h])) = answer.split_first_chunk() else {
+            return;
+        };
+        let now = peer.now();
         let stamp = Time::from_micros(u64::from_le_bytes(*stamp)).min(now);
+        if let Some(since) = self.delivery.handle_answer(stamp, u32::from_le_bytes([e, f, g, h])) {
+            peer.doubt(since);
+        }
         self.clock.handle_answer(stamp, u32::from_le_bytes([a, b, c, d]).into());
         (self.deadline, self.is_playing) = (Instant::now() + PATIENCE, plays == 1);
         (self.stamped.1, self.answered) = (true, (now, now + OUTAGE));
@@ -207,6 +242,7 @@ impl Link {
         {
             let place = MediaTime::new(self.played * 960, Frequency::FORTY_EIGHT_KHZ);
             writer.start_of_talkspurt(is_first).write(opus, now, place, packet)?;
+            self.delivery.sent += 1;
         }
         Ok(())
     }
