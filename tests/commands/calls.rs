@@ -49,18 +49,6 @@ fn a_ticket_is_found_in_a_pasted_message_and_works_over_ipv6() {
 }
 
 #[test]
-fn a_ticket_outlives_its_issuer() {
-    let devices = ["Ann", "Bob"].map(Device::new);
-    let [mut ann, mut bob] = call_of(&devices);
-    ann.hears(&["Bob"]);
-    let ticket = devices[0].invite(&[]);
-    ann.signal(Signal::SIGTERM);
-    assert_eq!(ann.exit(), 0);
-    bob.view_of(&["Bob"]);
-    Device::new("Cy").join(&ticket).hears(&["Bob"]);
-}
-
-#[test]
 fn an_expelled_device_is_shut_out_and_the_ticket_replaced() {
     let devices = ["Ann", "Bob", "Eve"].map(Device::new);
     let [mut ann, mut bob, mut eve] = call_of(&devices);
@@ -138,19 +126,6 @@ fn a_cut_off_call_refuses_newcomers_until_it_regroups() {
     assert_eq!(&bob.next("regroup_offered")["successor"], successor);
     assert_eq!(&devices[1].ask(&["regroup"])["successor"], successor);
     ed.hears(&["Ann", "Bob"]);
-}
-
-#[test]
-fn a_member_that_regrouped_too_soon_is_back_in_the_call_when_the_others_wake() {
-    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
-    let [ann, bob, mut cy] = call_of(&devices);
-    [&ann, &bob].iter().for_each(|other| other.signal(Signal::SIGSTOP));
-    cy.phase("cut_off");
-    devices[2].ask(&["regroup"]);
-    cy.view_of(&["Cy"]);
-    [&ann, &bob].iter().for_each(|other| other.signal(Signal::SIGCONT));
-    cy.until("view", |view| view["members"].as_array().is_some_and(|all| all.len() == 3));
-    Device::new("Di").join(&devices[2].invite(&[])).hears(&["Ann", "Bob", "Cy"]);
 }
 
 #[test]

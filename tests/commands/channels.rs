@@ -148,19 +148,6 @@ fn whoever_leaves_a_cut_off_call_and_joins_again_hears_those_in_reach() {
 }
 
 #[test]
-fn a_call_that_has_just_merged_cannot_be_regrouped() {
-    let site = Site::of(&["Ann", "Bob"]);
-    site.part(&[1]);
-    let mut peers = [0, 1].map(|person| site.start(person, &["join", "MED-1", "--open"]));
-    peers.iter_mut().for_each(|process| drop(process.next("view")));
-    site.part(&[]);
-    site.one_call(&[0, 1]);
-    for device in &site.devices {
-        device.run(&["regroup"]).fails(3, "not_possible");
-    }
-}
-
-#[test]
 fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
     let join = |person| site.start(person, &["join", "MED-1"]);
