@@ -20,7 +20,7 @@ impl Membership {
         let mut doubts = std::mem::take(&mut self.doubts);
         let news = doubts.judge(&view, self.me.0, self.kept());
         // An entrant's first write does not wait behind these.
-        if self.disk.has_record() {
+        if self.disk.has_record() && self.barring.is_known() {
             news.into_iter().for_each(|(device, memento)| self.remember(device, memento));
         }
         self.doubts = doubts;

@@ -31,6 +31,13 @@ pub(in crate::membership) struct Barring {
     suspects: BTreeSet<DeviceId>,
 }
 
+impl Barring {
+    /// Whether the device has said what it remembers.
+    pub fn is_known(&self) -> bool {
+        self.all.is_some()
+    }
+}
+
 impl Membership {
     /// Says which bars the device remembers.
     pub fn set_channel_bars(&mut self, bars: &ChannelBars) {
