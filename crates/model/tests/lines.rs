@@ -24,7 +24,7 @@ fn each_rule_is_needed() {
         (Rule::SparesTheDoubted, 0, Breach::StrangerHears),
         (Rule::SparesNobody, 0, Breach::DoubtedAtHome),
         (Rule::MoversLoseTheirLines, 0, Breach::StrangerHears),
-        (Rule::OnlyOneLink, 3, Breach::StrangerHears),
+        (Rule::OnlyOneLink, 1, Breach::StrangerHears),
     ] {
         let found = search(rule, cards, 150, 0..200);
         assert!(found.iter().any(|it| it.0 == breach), "{rule:?}: {found:?}");
