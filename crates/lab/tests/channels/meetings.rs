@@ -2,7 +2,7 @@
 
 use muster_lab::sim::Incident;
 use muster_node::Opening::{Alone, WithCompany};
-use muster_node::Refusal;
+use muster_node::{Phase, Refusal};
 
 use crate::{
     MED, UNNOTICED, bars, expel, follow, for_seeds, gather, open, refusal, site, site_with,
@@ -218,5 +218,27 @@ fn a_call_that_knows_only_a_member_whom_it_bars_is_found_by_the_others() {
         site.advance(16_000).make("1", "move").heal();
         site.within(10_000, |site| site.status(2).is_some_and(|it| !it.polls.is_empty()));
         site.vote("2", true).becomes_call_of("1,2", 5_000);
+    });
+}
+
+/// Only neighbours are in range. The last to move can ask only one who has just moved itself, and so
+/// lacks the view that their vote names.
+#[test]
+fn two_calls_in_a_line_become_one() {
+    for_seeds(0..12, |seed| {
+        let radio = "radio = [{ name = 'valley', members = '0-5', multicast_kbit = 6000 }]";
+        let mut site = Incident::by_hand_with(6, &format!("seed = {seed}\n{radio}"));
+        site.issue_cards("0-5", &[MED]).show_lan("0-5", 0);
+        site.drop_datagrams(|from, to, _| from.abs_diff(to) > 1 || (from < 3) != (to < 3));
+        for [first, others] in [["1", "0,2"], ["4", "3,5"]] {
+            open(&mut site, first.parse().unwrap());
+            site.join_channel(others, MED, WithCompany).advance(2_000);
+        }
+        site.drop_datagrams(|from, to, _| from.abs_diff(to) > 1);
+        site.within(15_000, |site| {
+            let calls = [0, 5]
+                .map(|end| site.status(end).filter(|it| it.phase == Phase::Live).map(|it| it.call));
+            calls[0].is_some() && calls[0] == calls[1]
+        });
     });
 }
