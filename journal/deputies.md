@@ -1,6 +1,6 @@
 # Deputies change the plan in the field
 
-**This is a design. None of it is in the product.**
+**This is a first draft, and none of it is in the product.** A reviewer (a model) broke it in eleven ways. Build it only with [the cures at the end](#what-the-review-found), which overrule the draft.
 
 ## The problem
 
@@ -85,3 +85,26 @@ A deed is on disk before the command says that it is done. The command also says
 | Members of a channel hand over its secret | Two who are assigned could not talk until a third came into reach |
 | Everybody holds every deed | Sixty on one radio would fetch 90 MB |
 | A withdrawal is an expulsion | Its bar would need a vote to lift, at each change of shift |
+
+## What the review found
+
+All of this is on paper. The cures have not been reviewed in their turn.
+
+| Fault of the draft | Cure |
+| --- | --- |
+| **The wrong person hears for ever.** A closing ends a seat only through the pass that it shows, and a seat that shows none is heard. In a crowd credentials take four minutes | The view's line for that seat names its deputy and period |
+| **A thief's deeds cannot be voided.** A lost deputy revokes 1,024 devices. Each is barred and erases its card, and the office can undo neither | A deputy's revocation shuts out and hides. Only the office's bars and erases |
+| Rule 1 depends on order: whoever has yet to see B's warrant takes A's revocation of B as valid, and bars B | The same, since nothing lasting follows from a deed. Withdrawals of a deputy are void too |
+| A withdrawal loses if its deputy has not heard of a closing, and its command exits with 0 | It binds until an assignment or a closing *names* it |
+| A move strands. The withdrawal travels in calls, and the assignment only through an introducer. Somebody behind a relay hangs up, and then nothing reaches them | A move is one deed, which travels in the old channel's call. A standing alert moves with its person |
+| A closing outruns the next period's assignments, so all who stay are voted out in mid-talk. If they are a majority, the call can freeze | A closing names what is carried over |
+| Voiding runs time backwards. If the deputy who closed a period is lost, yesterday's walk-ins are back | A void closing still ends grants. A deputy's tap restores them |
+| Several assignments may share out the withdrawals, but a door sees one pass | One assignment names them all |
+| Every move is a no, and all hold all noes: the 90 MB of the option that lost. A cap for each period allows 4 GB | Withdrawals go only to that channel's people. One cap holds for all periods, and one signature for a batch |
+| With no bar, the removed device returns through any member who has not heard, or from the list of the dropped. Its own guests stay | End its stay in the book, and let voters refuse its entry |
+| The lower hash wins a name, so a typo cannot always be corrected, and a thief can rename every walk-in | A later enrolment names the one that it replaces |
+
+Smaller points: two walk-ins can get one callsign. A card's channels must be among the 16 that stay. `enrol` must say that a warrant outlasts the roster's change.
+Introducers must save deeds, or a dead deputy loses confirmed ones. And a lost deputy can work out the secret of every *later* field channel, and read later deeds.
+
+**The wrong guess** behind most of these was that a no and the yes that goes with it may travel apart, and that a no may have effects that outlast it.
