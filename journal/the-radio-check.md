@@ -18,3 +18,10 @@ So the speaker asks, and only while it talks and has a screen. The answer is a b
 And frames were noted only when sent, so a branch that sent nothing went on counting its members.
 
 **Not judged.** A press of under 15 frames, a count of a press that is too low, and a listener who hears but whose answers cannot get back.
+
+**Where it stands.** 4 of 1,006 fresh seeds break the promise (from 2,000,002,000, up to 24 peers), each for 2.1 to 2.8 s. Two count a listener who plays nothing, and two doubt one who plays it all.
+They were not traced. It also breaks on thin links, and where many talk, since they share the questions: `a_listener_whom_no_sound_reaches_is_not_counted_while_thirty_talk` is marked.
+A listener is counted again once it has played 20 frames in a row. Judged by 40, one who came back amid churn stayed doubted for 2.3 s.
+
+**A handset** is one hop further than the check goes. Its page adds the count of packets that it has got to each answer, and 20 that are missing between two answers are told as an outage.
+Quicker stamps were the other way, but a page that is only busy would then have seemed to lose words.

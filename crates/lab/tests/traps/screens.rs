@@ -87,3 +87,17 @@ fn a_branch_that_is_still_being_hung_up_casts_no_doubt_on_a_press_in_another() {
     call.talk("0", true).advance(1_000).talk("0", false).advance(4_000);
     assert_eq!(call.hearing(0).press, Some(Press::Settled(vec![Got::All; 2])));
 }
+
+/// The talkers share the questions, so each gets round to a listener only every few seconds.
+#[test]
+fn a_listener_whom_no_sound_reaches_is_not_counted_while_thirty_talk() {
+    let mut call = Incident::with_settings(30, "screens = true");
+    call.advance(3_000)
+        .drop_datagrams(|from, to, bytes| (from == 1 || to == 1) && bytes[0] == MEDIA);
+    call.advance(5_000);
+    muster_known::issue("The count of listeners can lag", "ms (limit 2000)", || {
+        let mut untruths = call.report().violations;
+        untruths.retain(|it| it.promise == Promise::Hearing);
+        assert!(untruths.is_empty(), "{untruths:?}");
+    });
+}
