@@ -27,6 +27,8 @@ import { wireUrgent } from "./urgent.js";
 
 /** How long the reason for a failed act stays up. */
 const PROBLEM_MS = 8000;
+/** How long a page takes to lend its microphone to a peer that has none. */
+const TAKING_UP_MS = 1500;
 /** The peer repeats the scene every second. After this long, the last one cannot be trusted. */
 const STALE_MS = 4000;
 /** A handset's sound tells of a loss in 3 s. After a shorter one, TCP may need this long. */
@@ -101,6 +103,7 @@ let hasEnded = false;
 let alerts = [];
 let problem = "";
 let problemTimer = 0;
+let takingUpTimer = 0;
 let staleTimer = 0;
 /** The number of the latest question that has come up. */
 let lastAsked = 0;
@@ -135,6 +138,10 @@ function handle(data) {
     : window.setTimeout(end, STALE_MS, LOST);
   const first = !scene;
   scene = word.scene;
+  if (first) {
+    clearTimeout(takingUpTimer);
+    takingUpTimer = window.setTimeout(handleTakenUp, TAKING_UP_MS);
+  }
   draw(scene);
   handset?.draw(scene.button);
   pursueAlerts(scene, send);
@@ -144,6 +151,11 @@ function handle(data) {
     sound.start();
     stayAwake();
   } else sound.setNeeded(scene.sound);
+}
+
+function handleTakenUp() {
+  takingUpTimer = 0;
+  if (scene) draw(scene);
 }
 
 function handleClose() {
@@ -217,7 +229,8 @@ function draw(scene) {
   if (button.state === "waiting") find(document, "#own").hidden = true;
   find(document, "#status .banner").hidden = button.state === "waiting";
   drawDesk(desk, send);
-  drawButton(button);
+  const isTakingUp = takingUpTimer !== 0 && button.state === "missing";
+  drawButton(isTakingUp ? { ...button, headline: "Starting the microphone" } : button);
   drawUrgent(button, own);
   write(find(document, "#alarm"), scene.alarm ?? "");
   notes.draw(scene);

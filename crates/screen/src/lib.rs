@@ -145,7 +145,7 @@ impl Screens {
         let call = calls.first().copied().flatten();
         let urgent = call.is_some_and(|call| call.urgent.contains(&glance.device));
         let button = match call {
-            None if chosen.is_some() && glance.ring.is_none() => {
+            None if chosen.is_some() && glance.ring.is_none() && !glance.is_ending => {
                 let id = chosen.map(|id| id.to_string());
                 let channel = glance.channels.iter().flatten().find(|it| it.call == id);
                 Button::on_a_silent_channel(channel.map(|it| it.channel.as_str()))

@@ -26,7 +26,7 @@ pub struct Scene {
     /// Only with a card.
     pub desk: Option<Desk>,
     pub ring: Option<RingScene>,
-    /// Only while there is no call.
+    /// Only while there is no call, and the peer could take one.
     pub standby: Option<Banner>,
     pub calls: Vec<CallScene>,
     /// Whether a page should have its microphone and loudspeaker going.
@@ -58,6 +58,7 @@ impl Scene {
         if let Some(tile) = tiles.find(|tile| tile.chosen && tile.level.muted) {
             faults.push(format!("{} is muted, so you will not hear an answer.", tile.name));
         }
+        faults.extend(glance.is_ending.then(|| "Hanging up.".to_owned()));
         faults.extend(warnings(glance, chosen));
         faults.extend(OtherVersion::warning(&glance.other_versions));
         faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
@@ -69,7 +70,8 @@ impl Scene {
             notes,
             ring: glance.ring.as_ref().map(|ring| RingScene::new(ring, button.urgent)),
             button,
-            standby: calls.is_empty().then(|| desk::standby(desk.as_ref(), glance)),
+            standby: (calls.is_empty() && !glance.is_ending)
+                .then(|| desk::standby(desk.as_ref(), glance)),
             desk,
             calls,
             sound: true,

@@ -28,6 +28,8 @@ pub struct Glance {
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
     pub revoked: bool,
+    /// Whether the peer only finishes a hang-up, and then exits.
+    pub is_ending: bool,
     pub other_versions: Vec<OtherVersion>,
     pub lost_carriers: Vec<LostCarrier>,
     /// The names of the calls that have put this device out, and why.
@@ -79,6 +81,10 @@ impl Session {
             unanswered,
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
+            is_ending: !self.stays_up
+                && cx.peer.current_ring().is_none()
+                && !self.rings.is_awaited()
+                && !self.calls.values().any(ShownCall::is_shown),
             other_versions: self.whereabouts.other_versions.clone(),
             lost_carriers: self.lost_carriers(cx),
             put_out: Vec::from_iter(self.put_out.clone()),
