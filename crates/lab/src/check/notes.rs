@@ -226,10 +226,10 @@ impl<'a> Post<'a> {
         named.without(&resent.map(|it| it.1..NEVER).into_iter().collect())
     }
 
-    /// The readers whom the author must still wait for at `time`.
+    /// The readers whom the author must still wait for at `time`. Several counts can share one instant.
     fn due_readers(&self, id: NoteId, text: &Written, time: Micros) -> Vec<CastIndex> {
         let readers = text.readers.difference(&text.left).copied();
-        readers.filter(|it| !self.offered(id, text, *it).touches(time..time + 1)).collect()
+        readers.filter(|it| !self.offered(id, text, *it).touches(time - 1..time + 1)).collect()
     }
 
     /// Whether a peer has lost nothing that it chose at `time`.
