@@ -15,3 +15,11 @@ a hang-up waits for its notes, a channel rests for the session's time, the succe
 
 **Screens are off by default** (`--screens`, or `screens = true`). A person who watches one has the program's sound, so speakers send recaps and [radio checks](the-radio-check.md),
 and a look at each screen costs processor time. With them on, no run could be compared with an earlier release's.
+
+**It costs processor time, above all in a crowd.** In one run of each, on a busy machine and with the same frames played, `two_camps` took 38.5 s against 36.2, and `busload` 163 s against 102.
+Unread reports are no longer made, and reviews are spaced by the size of the call. What remains in a crowd was not profiled.
+
+**Not done.** Only three command tests have moved here (`traps/sessions.rs`). Most others check the words or exit status of a command, or need people who vote and regroup through the session.
+
+**A lead.** An early build broke `secrecy` once with screens, on seed 2,000,000,077. Just after a move, a talker sealed three frames in the branch that it had left, whose view seated somebody whom it knew to be barred.
+That was not traced. Later builds play that seed differently and hold, as they do on some 1,500 other seeds.
