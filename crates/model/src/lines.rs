@@ -384,7 +384,8 @@ impl World {
         Ok(())
     }
 
-    /// Which visits owe nothing to what decision `id` had closed. Whom its branch listed needs no more.
+    /// Which visits owe nothing to what decision `id` had closed. Whom its branch listed needs no more, and nor
+    /// does a device that has rightly come since: it could have stayed.
     fn licit(&self, id: usize, judge: usize) -> impl Fn((usize, usize)) -> bool {
         let decision = &self.decisions[id];
         let is_root = move |visit: (usize, usize)| {
@@ -403,6 +404,10 @@ impl World {
         };
         while let Some(next) = self.grants.iter().filter(counts).find(|it| is_next(it, &reached)) {
             reached.insert(next.visit);
+            if next.time > id {
+                let (device, visit) = next.visit;
+                reached.extend((visit..=self.devices[device].visit).map(|later| (device, later)));
+            }
         }
         move |visit| is_root(visit) || reached.contains(&visit)
     }
