@@ -221,7 +221,9 @@ impl World {
         }
         branch.seats.iter().for_each(|it| self.devices[*it].witnessed.push(self.decisions.len()));
         let tickets = branch.lines.cancelled().iter().copied().collect();
-        self.decisions.push(Decision { tickets, subject, listed: branch.listed() });
+        let mut listed = BTreeSet::from_iter(self.branches.iter().flat_map(Branch::listed));
+        listed.retain(|it| Some(*it) != subject);
+        self.decisions.push(Decision { tickets, subject, listed });
     }
 
     fn regroup(&mut self, who: usize, at: usize) {
@@ -384,8 +386,8 @@ impl World {
         Ok(())
     }
 
-    /// Which visits owe nothing to what decision `id` had closed. Whom its branch listed needs no more, and nor
-    /// does a device that has rightly come since: it could have stayed.
+    /// Which visits owe nothing to what decision `id` had closed. A device that some branch then listed could have
+    /// stayed, and so could one that has rightly come since. All their visits count.
     fn licit(&self, id: usize, judge: usize) -> impl Fn((usize, usize)) -> bool {
         let decision = &self.decisions[id];
         let is_root = move |visit: (usize, usize)| {
@@ -398,16 +400,14 @@ impl World {
             let is_closed = it.ticket.is_some_and(|it| decision.tickets.contains(&ticket(it)));
             it.time <= id || !(is_closed || Some(it.host.0) == decision.subject)
         };
-        let mut reached = BTreeSet::new();
-        let is_next = |it: &&Grant, reached: &BTreeSet<_>| {
-            !reached.contains(&it.visit) && (is_root(it.host) || reached.contains(&it.host))
-        };
-        while let Some(next) = self.grants.iter().filter(counts).find(|it| is_next(it, &reached)) {
-            reached.insert(next.visit);
-            if next.time > id {
-                let (device, visit) = next.visit;
-                reached.extend((visit..=self.devices[device].visit).map(|later| (device, later)));
-            }
+        let (mut reached, mut grants) =
+            (BTreeSet::new(), Vec::from_iter(self.grants.iter().filter(counts)));
+        while let Some(at) =
+            grants.iter().position(|it| is_root(it.host) || reached.contains(&it.host))
+        {
+            let Grant { visit, time, .. } = *grants.swap_remove(at);
+            let all = (0..=self.devices[visit.0].visit).map(|other| (visit.0, other));
+            reached.extend(all.filter(|it| *it == visit || time > id));
         }
         move |visit| is_root(visit) || reached.contains(&visit)
     }
