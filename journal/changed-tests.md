@@ -1200,6 +1200,48 @@ Nobody else has judged these.
 **Taken back since:** the changes of checker and tests that came with [a text's seats](who-had-a-seat.md#why-it-was-taken-back). Those files are as they were before, the one looser rule included, and the old mark is back with its bug.
 **Not judged by anybody else:** that, and the homes of format 9, which were written again.
 
+### A second judge
+
+Another model, which wrote none of the product, judged what was left, and each later change. **None is refused.** It sabotaged the product only for the checker of texts, and read the rest.
+
+| Change | Verdict |
+| --- | --- |
+| `067a2573` takes a text's seats back | **As strict.** The checker, its forgeries, `PROMISES.md` and the tests of texts are byte for byte those of `7cea2a52`, from before that design. One marked test is new |
+| `a872a455` keeps a crowd's leaver from fetching its log's steps | **It changes no test.** It narrows a promise that no release had made, and the log marks the gap. No test shows that case |
+| N85: one word of a longer name rings nobody | **Weaker, with need.** A device cannot know that the word is the callsign of somebody out of reach. The four words that left the old test are in a new one, which demands that nobody is rung and that the person is named |
+| `4e4c2192`, homes of formats 5 to 8 | **Stricter.** The same members must come together with no Regroup. That copies cannot close a call is still demanded of today's format. Two marks go, and their assertions stay |
+| `435cd017`, `1a2d0e4f`, TCP in `checks/networks` | **As strict; stricter.** The story of a new port shuts TCP, so it still needs that port. The random check gains a bound of 5 s. TCP may now mend its older changes, so only the directed stories hold those to UDP |
+| `b90212e8`, `f6189dd3`, the layout of a bundle | **As strict,** by reading. The hand-made packets have the new layout field for field, so the one that must cap nobody is still read |
+| `e62bda61`, `e34cf421`, `a43b5d16` | **As strict.** Tests move with their crates. Other seeds, and the lab's aids, are off unless asked for |
+| `16074447`, `d007d316`, the checker of texts by stays | **Stricter on secrecy, and looser on delivery with need.** A reader is excused only while the count names it. With the product made to name nobody, dozens of 105 fresh seeds raise an alarm. With it made to ignore stays, two directed scenarios do, but no seed does: the search seldom draws that case. **It is blind to a hang-up in the 3 s before a text,** and no longer has other holders owe a text to a reader who has hung up since. Directed tests hold both |
+| `3f3049c6`, the tests of dead spots | **Looser, as the first judge accepted:** an offer in place of a guess. Those that end with an offer no longer call the checker |
+| `5dc4ae4d`, a stranger on a cancelled ticket | **Stricter.** It reads no line, and has a sabotage. The lab's people let anybody in at once, so it watches only the time before that question |
+| `e333b761`, a call of only revoked devices | **Looser, with need.** They give out no tickets, so no join can succeed |
+| `5f0f8645`, the tests of cancels and guests | **Stricter on secrecy, and looser on who gets in unasked.** Six marks go. About a dozen tests demand a tap where the order of a cancel and a join was guessed, and that nothing is heard before it. One now demands that a hung disk is called writable for 15 s, between two slow writes |
+| `1586b8e5`, a guest's link | **As strict.** It probes where opening a link used to. Its assertion and timing stand |
+| `7a5f8ed9`, the promise of hearing | **Stricter:** a new promise, judged by played frames alone, with two sabotages. It passes a counted listener who plays over 3% |
+| `aabdbaf4`, `6699adc7`, the lab's people use the session | **As strict.** The program's own rest and hang-up replace their imitations. **But screens are off by default, so the lab's speakers send no radio check, and the program's always do.** Figures of the lab leave that traffic out |
+| `378025de`, `31fafa4a`, `c8e682d5` | **As strict.** A mark goes, and its test now has screens. One alert must stand that names the later, where two stood. Three tests of a call's two ids become two of its one |
+| `21ebfe63`, `81c30d73`, `f3a9c50b` | **Stricter.** The tests that end with an offer call the checker again, but for one. A mark goes, and its opposite is demanded too |
+| `6e31e49c`, `5fbb521d`, two marks | **No wider.** One looks for its bug on 300 seeds, since its six no longer show it. The other is on a new test, of a bug that had none |
+| `f4141e2d`, a regroup at a heal | **No wider.** The marked test had stopped showing its bug, since the move comes later. It now heals at two times, and shows it again. Its scenario has lost 33 s of later faults, which a marked test played only up to its first failing seed |
+| `bf059ea0`, three command tests | **As strict on the protocol,** on eight seeds each. They no longer use real processes |
+| `2e25f622`, `80cca801`, the lab's people | **The lab was wrong.** The session copies an alert into other calls, and the lab's cancel ended only one, where the command ends all. The second follows what the session does by itself |
+
+#### Does a newcomer's clock start too early?
+
+The clock of `on_air_ms` and of `progress` runs while any healthy relative of the call is in reach. So it does start when a newcomer's side of a split regroups.
+Nine peers played that, with a newcomer who asks 3 s into a split of 15 or 21 s.
+
+| The newcomer has | Counted | Right? |
+| --- | --- | --- |
+| A card | 0.4 to 0.8 s | Yes. It is on the air in the regrouped call, before the heal |
+| A ticket from its own side | 0.6 s at most | Yes |
+| A ticket from beyond the cut, and a radio in common with its side | 0.4 s at most | Yes. It finds them as neighbours |
+| A ticket from beyond the cut, and no radio in common | 8.4 s; with the longer split 14.7 s, which breaks `progress` | **No.** Nothing that it holds leads to that call |
+
+The last takes a step whose `via` names a peer beyond the cut, and errs on the strict side. The checker is left as it is.
+
 ## Stays, and texts by stays
 
 - The calls of homes 5 to 8 go on as successors, as those of homes 1 to 4 do. Four tests in `saved_homes.rs` waited to be told `cut_off`, and regrouped by hand. They now demand that the same members come together with no act, and then all that they did before.

@@ -20,3 +20,12 @@ Each was read for whether it loses data that was confirmed as saved, or breaks a
 | A closed call's proof can be lost | The returner is told, and believes nothing unproven. It costs a ticket or a Regroup |
 
 One was mended: a join that ended with `cancelled` though nobody had cancelled. Its reason is now `needs_ticket`. Its status stays 11, since the remedy is the same and scripts go by it.
+
+## Agreed by somebody who wrote none of the code
+
+The tester (a model) read these, and agrees that no design mends them.
+
+| Limit | Why |
+| --- | --- |
+| `log --verify` passes a log that its holder has shortened and sealed anew, or left unsealed | Those are the bytes of a device that stopped logging, or of an earlier release. It says who has sealed it, or that nobody has |
+| A reader never gets a text whose sender is shut out before it arrives, unless a holder was then with the majority | After a restart, a text from before the bar and one from after it are the same bytes to holder and reader. A measured age could save some, and would be a guess at an order. The sender's count stays short |
