@@ -29,3 +29,20 @@ One run each, on a machine whose load was three to eight times its cores. The fi
 **Neither has been seen to level off.** Memory grows at a little over half the rate. Each part that was found has a bound, but the archive's is reached only after some 14,000 views, and the last run ended at 5,900.
 The cost of a view is no better in these runs: `Courier::work` still took 39% there, 8 points of it in the walk that is left, and the roll call's lore 9%. The last two changes to that, of the lore and of three more walks, were not measured.
 An index of open notes that the board keeps up would end the walk.
+
+## A longer soak
+
+A tester (a model) ran the same churn for 80 minutes, on a build of 0.8.0 with stays that was no release build, and a machine with two to four times as much load as cores. A release build from before stays had the same shape for 45.
+
+| Minute | 1 | 10 | 22 | 32 | 42 | 52 | 62 | 72 | 80 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Views | 363 | 3,318 | 7,058 | 9,777 | 12,439 | 15,827 | 18,540 | 21,154 | 23,709 |
+| A stayer's MB | 6 | 15 | 23 | 34 | 39 | 46 | 49 | 52 | 56 |
+| Its ms for each view | 12 | 24 | 33 | 37 | 43 | 49 | 55 | 55 | 55 |
+| `calls/`, MB | 1 | 4 | 9 | 12 | 15 | 18 | 19 | 25 | 27 |
+
+- **The cost of a view levels off, but only after an hour, at over four times its first.** At minute 10 of the shorter run `Courier::work` took 40%, half of that in `open_notes`. Roll calls' lore took 10%, and multicast DNS 11%.
+- **Memory has not levelled off.** It grows by 0.4 MB a minute at the end, and by 10 MB at the log's first turnover. Between minutes 62 and 67 the largest arena stood at 24 MB, and three smaller ones grew.
+  The log's file of kept rows is read whole at each turnover, and grows with the texts, up to its limit. That it is the cause is a guess.
+- The file of notes was 6 to 11 MB by then, and that of bars 0.6 MB and growing, with nobody barred. Neither is traced.
+- All 13,106 joins succeeded, and all six got each of 4,010 texts once. The two logs that were looked at had them all, and verified.
