@@ -1203,6 +1203,7 @@ Nobody else has judged these.
 ### A second judge
 
 Another model, which wrote none of the product, judged what was left, and each later change. **None is refused.** It sabotaged the product only for the checker of texts, and read the rest.
+Some of these commits have since got other ids, and those of thin links are not in this release.
 
 | Change | Verdict |
 | --- | --- |
@@ -1227,6 +1228,8 @@ Another model, which wrote none of the product, judged what was left, and each l
 | `f4141e2d`, a regroup at a heal | **No wider.** The marked test had stopped showing its bug, since the move comes later. It now heals at two times, and shows it again. Its scenario has lost 33 s of later faults, which a marked test played only up to its first failing seed |
 | `bf059ea0`, three command tests | **As strict on the protocol,** on eight seeds each. They no longer use real processes |
 | `2e25f622`, `80cca801`, the lab's people | **The lab was wrong.** The session copies an alert into other calls, and the lab's cancel ended only one, where the command ends all. The second follows what the session does by itself |
+| `4696b608`, two counts in one instant | **Looser by a microsecond, with need.** A count was held against the names of the next. A reader who then stays unnamed and lacks the text still breaks `progress`. It has no forgery |
+| `8433df89`, holes in each 100 transmissions | **As strict.** It adds a figure, and no verdict |
 
 #### Does a newcomer's clock start too early?
 

@@ -66,3 +66,45 @@ The same eight had none with [the step that names stays](the-book.md), which is 
 - A listener seemed to get nothing after a carrier's restart. The tester's count of frames had started anew.
 - A blocked port seemed never to be left. The tester's rule had dropped the carrier's replies too.
 - One-way cuts seemed to make a good listener count as losing. It was the spell of loss before them.
+
+## A second tester
+
+Another model, which had written none of the code, tried stays, lines, TCP and the rebuilt session in the same way. Each script drew its story from a seed, and held the answers against what had truly happened.
+The control was the build that the first tester left.
+
+| Story | Control | Along the way | The last build |
+| --- | --- | --- | --- |
+| A text from a dead spot, with a drawn fate for its sender, a leaver, a bystander and the rest | The leaver read it in 13 of 30 | 0 of 37 | 0 of 24, and no reader lacked it untold |
+| Two or three branches cancel, invite, expel and restart, and then meet | A stranger heard a canceller in 13 of 40 | 0 of 48. Eleven needed *Let in* | 0 of 30, and nobody was stranded |
+| After such a merge the stranger comes again on its own ticket or under a new key, regroups, cancels, and lets itself in | It heard them in 3 of 3 | 0 of 40 | 0 of 15 |
+| Thirty random acts, some with old and empty disks | One doubtful leaver on a roll call, in 29 | One leaver shown as lost, in 32 | Not run |
+| `status` against the frames played, under cuts, loss, pauses and restarts | Held in 4 | Held in 8. So this story does not tell the two apart | Not run |
+
+The last build lacked a few later changes. On it, eight recorded rounds made 157,630 checks. Their 24 alarms had four causes, and none is a new bug:
+a sender who was expelled; an alert that waited for a press in an `unverified` call; a view that a one-way cut still let in; and a reader whom the count named as dropped.
+`checks/outside` played 73 stories on it, with those of the page and the upgrade, and everything held, time too. Its calls of 50 and 60 were not played.
+
+### Finds
+
+| Steps | What came of them | Now |
+| --- | --- | --- |
+| UDP is blocked, and a router silently drops packets of over 1,400 bytes | The device never got on the air over TCP | Mended |
+| One is out of reach. Another hangs up, and the rest restart | The first showed the leaver as lost for good | Mended |
+| The search, with the product made to ignore stays | No seed of 105 noticed. Unsabotaged, one counted a text as *0 of 1* in a call of four | That seed now holds, and a test has the case. The search still seldom draws a leaver beside a dead spot |
+| Two card holders behind NATs, both given a carrier, try a call by ticket | Nobody answers, with UDP or without | A limit: carriers serve channels and rings |
+| A filter passes only UDP of up to 120 bytes | Hails pass, so the device stays off TCP, and deaf. At 540 bytes all is well | Not tried again |
+| With `--screens`, two thin scenarios | A screen was wrong for over 2 s in 4 of 5 runs | Open |
+| Churn for 80 minutes | [Memory did not level off](memory-under-churn.md#a-longer-soak) | Open |
+
+TCP otherwise cost 1 to 2.4 s of speech at each of these: a cold start, a refusal by ICMP or the host's own firewall, a block of one way, new addresses, resets, a closed port, an outage of 55 s and a sleep.
+A second carrier took over with no loss that could be measured, and an idle device was rung through a NAT that forgets after 25 s.
+
+The old lead of a text that never came has no record to trace. No text went missing untold in any of these stories, or on 196 fresh seeds.
+
+**Not tried:** calls of over twenty, real sound devices, power cuts, *Let in* on the page, and altered code.
+
+### Wrong guesses
+
+- A long text seemed to cost 2 s of speech over TCP on a narrow path. The tester's filter had measured packets that the kernel had yet to cut up.
+- A leaver seemed to be stranded in 3 dead spots. It had given up its ticket after 8 s out of reach, as the manual says.
+- On seed 30000000960311 a count seemed to leave out a reader who had rejoined. Most likely the checker had held it against a later list of the same instant. The seed passes on a build in which that is mended, and whose run ends in the same way but is not the same throughout.
