@@ -1230,6 +1230,8 @@ Some of these commits have since got other ids, and those of thin links are not 
 | `2e25f622`, `80cca801`, the lab's people | **The lab was wrong.** The session copies an alert into other calls, and the lab's cancel ended only one, where the command ends all. The second follows what the session does by itself |
 | `4696b608`, two counts in one instant | **Looser by a microsecond, with need.** A count was held against the names of the next. A reader who then stays unnamed and lacks the text still breaks `progress`. It has no forgery |
 | `8433df89`, holes in each 100 transmissions | **As strict.** It adds a figure, and no verdict |
+| `c024a260`, `a65a4a06`, the model of lines | **Looser, and fitted to the product.** A device that any branch listed at a cancel, or that has rightly come since, is no stranger in any of its visits. The first follows the promise, which is about later use of a ticket. The second also clears the guests whom a stranger had before it was let in, so the model cannot object to that. The judge did not run its weakened rules |
+| `8965f26c`, a closing beside the barred | **As strict,** by reading. Only the way into its scene changes. It has no sabotage |
 
 #### Does a newcomer's clock start too early?
 
