@@ -131,7 +131,17 @@ The neighbour's rule was first tried in calls of any size. This scenario then fa
 
 So the trigger was narrowed until it left seed 4 alone. It mends that one wait, and **not the scenario:** 15 of seeds 100 to 199 fail with it, and 13 on a build from just before it.
 
-A later change to a channel's regroup dealt it once more. Then seed 7 failed with this mend, and seed 4 without it. With no tests of a path's width behind a queue as well, seed 6 had a gap of 520 ms. All three were the full backhaul.
+A later change to a channel's regroup dealt it once more. Then seed 7 failed with this mend, and seed 4 without it. With no tests of a path's width behind a queue as well, seed 6 had a gap of 520 ms. All three were the full backhaul. That change was [taken back](inherited-ticket.patch). It had a channel's regroup give out its inherited ticket, to save a view in `dishes`, whose late key this mend cures too.
+
+The mend also fired in a healthy rush of sixty, where `split_and_restart` then left somebody mute for 3,100 ms. Its bound is 3,000, and it had 2,940 before. Three more triggers were tried:
+
+| Narrowed by | Result |
+| --- | --- |
+| Waiting for one more repeated request | The rush holds. Seed 8's key is as late as with no mend, and seed 7 fails |
+| The company that a request names | No change. That counts a cut-off side, and not a rush: a wrong guess |
+| No more than 16 others being in sight at the channel's gate. **This was taken** | Both tests hold, and `dishes` |
+
+**So seven triggers were tried against these same seeds, and their passing is no evidence of a gain.** The wait for a dead sponsor is real, but its mend has no directed test. A rule that tells a dead sponsor from a busy one would be better than both conditions.
 
 **The neighbour's rule has limits.** On a build with cheaper links, `site_misses_views` had a gap of 700 ms on seed 1. A busy leader's referral began the 300 ms anew, and so did each view for one who lacked only keys. Mending both gave 540 ms, and changed none of seeds 200 to 229.
 Four then asked one neighbour, which paced their commits at about 500 kbit/s. [The patch](borrow-next-door.patch) has both mends, and also borrows that neighbour's key. That last part has never been built.
