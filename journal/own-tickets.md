@@ -49,8 +49,8 @@ A stay is not needed for any of it. A device that was listed at a cancel may com
 - **Lines would stay short.** In `chains.rs` each newcomer invites the next, a hundred times, while two members are cut off. On their return those doubted everybody. Now guests of guests on one ticket add no link.
   The link that stands for them says how many bars the branch had, so a reader knows whether any of its own could be among them.
 - **A regroup's ticket could end at the merge,** as the design allows. Four tests said otherwise, one for a newcomer who knocks during the merge. `OpenTicket` costs the winner one view.
-- **That could be done on channels too.** There every follower of a regroup asked for the new secret, in calls that mostly have no guest. `field/dishes` then had a key 2,064 ms late, and holds without it, though that may be luck.
-  So a guest of a channel's regroup needs a tap if the other side has cancelled.
+- **Channels could do without that.** There every follower of a regroup asked for the new secret, in calls that mostly have no guest. `field/dishes` then had a key 2,064 ms late, and holds without it, though that may be luck.
+  That exception [was taken back](stays.md), since it turned `left_call_gains_a_companion` red, and the late key had another mend.
 - **A device could keep as many cancels as a view.** With 512 from each of two branches, the lists pushed each other out without end. Like bars, they now have no limit.
 - **A founder could pass on which guests had outlasted a bar.** That was built, and helped only if the device with the bar also opened the call. It was taken out, and such a guest may need a tap.
 - **A cancel need spare only members.** Somebody who joins later takes the view's cancels too, and then doubted the guests of whoever had hung up just before it came. So it also spares those who have left since the tickets were last closed.
@@ -67,7 +67,7 @@ That was taken as meant, and the checker now judges by device. No property then 
 
 ## Figures
 
-`bench/versus.py` played this change beside its parent, on seeds of up to 10 peers. A channel's regroup still gave out its own ticket then.
+`bench/versus.py` played this change beside its parent, on seeds of up to 10 peers.
 
 | | Parent | With lines |
 | --- | --- | --- |
