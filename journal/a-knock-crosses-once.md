@@ -1,0 +1,88 @@
+# A knock's bytes cross once
+
+This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
+
+All runs are simulated. Bytes include 28 of headers. "Hard" is 60 seeds of 9 to 12 peers with a cap, a backhaul or a slow radio.
+
+## The problem
+
+A knock is 450 to 950 bytes: it holds a signed request and a key package, or is padded to the length of its answer. It was sent whole each time.
+A device that was out of range of six channels offered 1.6 Mbit/s to an uplink of 280 kbit/s, and so still seemed lost when the link came back.
+
+On the hard seeds knocks were 30% of all control bytes, and their answers 9%. A scratch build told what became of each.
+
+| Knocks | kB a run |
+| --- | --- |
+| Never answered | 215 |
+| A repeat, to a door that had just answered the very same bytes | 139 |
+| A repeat that was the first to be answered | 27 |
+| New, and answered | 158 |
+
+## The options
+
+| Option | Why not, or what it gave |
+| --- | --- |
+| Fewer knocks, or slower | Three such rules were tried on 0.7.0, and gained nothing that chance would not |
+| The keyless hail as a probe | Every neighbour replies to it, on whatever channel, so a sweep would save nothing. Not built |
+| A byte budget alone | It must be 100 kbit/s for one returner to be quick, and five devices behind one backhaul then send more than they did. Not built |
+| **A tap under the gate's key, for guesses and for repeats** | Below |
+
+A tap has the knock's first byte and 32 bytes, which is the least to which another version replies. So a mismatch of versions is still told.
+
+**A repeat must prove its address.** A knock's padding pays for one answer. If taps drew more, one forged knock would be an amplifier of twelve.
+So a tap holds the last 8 bytes of the answer that it has had, and the door looks the knock up by those and the address.
+
+**Many taps in flight must draw one knock.** Each names how often the knock has been sent, and a beckon for an earlier count is ignored.
+
+**Slices come for a reason now.** A long knock was sliced after 400 ms of silence, which every cut gave. Now the door must have beckoned twice.
+
+## What it gains, by itself
+
+| | Before | After |
+| --- | --- | --- |
+| Hard: knocks and answers, kB a run | 702 | 372 |
+| Hard: their datagrams | 1,225 | **1,456** |
+| Hard: slices and tests of width, kB | 109 | 33 |
+| Hard: all control, kB | 1,798 | 1,419 |
+| Hard: on the air, p50 and p99, ms | 477, 5,458 | 520, 5,656 |
+| `knocks_fill_the_uplink`, 4 seeds: p50 and p99 | 1,656, 2,962 | 244, 377 |
+| Six channels on 280 kbit/s, 4 seeds | 3,475, 7,294 | 565, 1,677 |
+
+The last row includes one pace of 50 taps a second for all the calls that a device has lost. There are more datagrams, since a door that is there costs four where it cost two.
+
+## What it costs
+
+A round trip, at any door that is only guessed. So whoever waits for a heal still sends the leader whole knocks, within 96 kbit/s for the device.
+
+With the rules for downloads, against their parent, on three sets of seven fresh seeds:
+
+| On the air, ms | Before | After |
+| --- | --- | --- |
+| `split_33_27`, p50 | 376, 377, 382 | **423, 445, 444** |
+| The same, p99 | 665, 683, 758 | 721, 739, 721 |
+| The same, runs of 21 that miss a bound | 14 | **21** |
+| `small_calls`, p50 | 176, 175, 176 | 180, 177, 178 |
+| The same, p99 | 844, 849, 891 | 923, 863, 820 |
+
+So a large side returns about a round trip later. That is not traced. A likely cause is that a door to which a member points gets only a tap, if the same knock was sent there during the cut.
+`busy_call` and `leader_lost` did not finish in the time given, so the headline is **not measured**.
+
+## Wrong guesses
+
+- That the leader needed whole knocks only on links with room. A change of delay looks like a queue for a minute, and a side of two then came back 140 ms later, which a trap noticed.
+- That adding the leader to every turn was free. The turns are paid in tries, so the other doors came half as often. A tap now counts as one try, and the leader has no turn of its own.
+- That sending less would cure `left_call_gains_a_companion`. See [downloads](downloads-by-site.md#the-test-that-passes-by-being-slow).
+
+## Met on the way
+
+- A straggler asked the way of whoever answered most often, though few hold a closed call's early views. That failed 3 of 7 variants of one trap before taps, and 3 of 8 after. Asking each in turn passes all 8.
+- With one more draw from its random source, a link test took jitter with 30% loss for a cap of 120 kbit/s, once in 100 rounds. The draw was not needed, and is gone. The fault is not traced.
+- In a rush of 30 newcomers on 1 Mbit/s, the leader handed over while the last was held for the others' probation. It now waits: 1,516 ms where it took 1,691, and of nine other seeds one is 16 ms slower. Leaving out the newcomer's window there gained nothing.
+
+## What is left
+
+Six channels on 280 kbit/s still miss their p99 of 1 s on 2 seeds of 8, with 1.7 and 1.8 s. That is not traced, so the scenario is not yet a test.
+A device also knocks at its own address, which now costs a tap.
+
+New knocks that are answered are now three fifths of the bytes. A knock is new after 4 s, and whenever what it lacks changes. An enquiry could lose its padding if a beckon carried a cookie.
+Every door that beckons still gets the request, though the leader may have it already: a closing needs them all, and the link cannot tell.
