@@ -14,6 +14,30 @@ The lab's people now [hand out tickets in more runs](bugs/five-alarms-of-the-lab
 
 No failure here is traced, and no call of over 30 was searched. Each unchecked run stopped while somebody waited to be dropped.
 
+## With stays and lines
+
+Fresh seeds of up to 12 peers, after [stays](stays.md) and [lines](own-tickets.md). A seed counts under each promise that it breaks.
+
+| Seeds from | Played | Failed | `time` | `progress` | Unchecked | Safety |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1000093000000 | 1,090 | 18 | 16 | 2 | 0 | 0 |
+| 30000093000000, with roll calls | 511 | 5 | 5 | 1 | 0 | 0 |
+| 100000093000000, with guests, revocations and noes | 1,084 | 39 | 16 | 24 | 1 | 1 |
+
+Without guests 1.4% fail, which is within chance of the figure above. With guests 3.6% do, and 2.2% are stuck. That fall is the checker's, which now owes no seat in a call of only revoked devices.
+
+The alarm is of `minority`, on seed 100000093000304, and 0.7.0 raises it at the same moment. Two card holders open a channel's call beside a guest who is cut off from the rest.
+That looks like the known issue of guests who are not found, but nobody has traced it.
+
+## Two checks that fail now and then
+
+Each failed once in a whole run of CI on that build. Neither check was changed, and neither fault is mended.
+
+| Check | What failed | Played again |
+| --- | --- | --- |
+| `lone_talker_on_thin_uplink` | 94% of frames came, where 97% must | This build 0 failures of 4, and `7b1bfd6c` 1 of 4, also with 94%. It has [a thin margin](bugs/token-bucket.md). [One waiting mend](two-caps-found-late.md) is for such a bucket |
+| `carriers` | A carrier's death changed the leader, 230 ms later. The members stayed, and the gap was 180 ms | This build 0 of 27, and `7b1bfd6c` 0 of 24. Both have gaps of 160 to 200 ms, so the next carrier races with the leader's successor |
+
 ## Time to be on the air
 
 `bench/on_air.py --seed 8101 busy_call,leader_lost`, with real processes on 32 cores, in three alternate runs of each commit. The figures are p99, in ms.
