@@ -7,6 +7,7 @@ use std::path::Path;
 
 use muster_node::{
     Card, Channel, Credential, Entry, Folder, MAX_MEMBERS, Name, PaperError, Person, Register,
+    Teams,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{
@@ -52,10 +53,11 @@ pub fn enrol(
         || roster::parse(&text, register.channels()),
     );
     let listed = listed.and_then(|it| Ok((namesakes::check(&it.people, register)?, it)));
-    let (namesakes, Roster { people, left_out, other_statuses }) = listed.map_err(|problem| {
-        Reason::BadRoster
-            .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
-    })?;
+    let (namesakes, Roster { people, rights, left_out, other_statuses }) =
+        listed.map_err(|problem| {
+            Reason::BadRoster
+                .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
+        })?;
     Folder::open(out).map_err(|error| files::unwritable(out, error))?;
     if files::is_there(&out.join(NOTICES))? {
         office.recall_from(&out.join(NOTICES))?;
@@ -70,13 +72,15 @@ pub fn enrol(
             .is_some_and(|all| !all.iter().any(|it| it.device == new.device && gives_all(it)))
     };
     let place = out.canonicalize().map_err(|error| files::unwritable(out, error))?;
+    let teams = if rights.is_empty() { Teams::new() } else { teams(&office.register, &people) };
     let look = |register: &Register, person: &Person| {
-        let card = register.card(person);
+        let rights = rights.get(&person.callsign).copied().unwrap_or_default();
+        let card = register.authority().warrant(register.card(person), rights, &teams);
         let held =
             fs::read_to_string(out.join(sheet::file_name(&card, "card"))).unwrap_or_default();
         let is_same = held == sheet::card_file(&card);
         let earlier = match is_same {
-            true => Some(card.credential().clone()),
+            true => Some(card.clone()),
             false => earlier_card(out, &card, &held)?,
         };
         let image = check_image(out, &card, given_to(&card).is_some())?;
@@ -85,11 +89,11 @@ pub fn enrol(
         // A card's file may be gone, as the folder should be once the cards are given out.
         let was_other = handed.differs(&card);
         let is_changed = match &earlier {
-            Some(earlier) => earlier != card.credential() || was_other == Some(true),
+            Some(earlier) => !is_same && earlier.text() != card.text() || was_other == Some(true),
             None => was_other.unwrap_or_else(|| lacks_a_channel(&card)),
         };
         let is_new = earlier.is_none() && !is_changed;
-        let unrecorded = earlier.filter(|it| !register.has(it));
+        let unrecorded = earlier.map(|it| it.credential().clone()).filter(|it| !register.has(it));
         let is_recorded = unrecorded.is_none() && register.has(card.credential());
         let is_handed = was_other == Some(false) && !is_changed;
         // With only its key, a backup lists no card.
@@ -132,6 +136,7 @@ pub fn enrol(
     handed.owe(those(|it| it.is_changed)).map_err(|error| office.unusable(error))?;
     // A card is on record before it exists, so that every card can be revoked.
     those(|it| !it.is_recorded).for_each(|card| office.register.record(card.credential()));
+    cards.iter().for_each(|it| office.register.record_rights(it.credential().device, it.rights()));
     office.save()?;
 
     let due = Vec::from_iter(those(|it| it.finished.is_none()));
@@ -168,6 +173,9 @@ pub fn enrol(
         namesakes,
         from_backup: those(|it| it.is_remade).count(),
         strays,
+        with_rights: BTreeMap::from_iter(
+            rights.iter().map(|(who, it)| (who.to_string(), it.to_string())),
+        ),
         without_channel: Vec::from_iter(
             people.iter().filter(|it| it.channels.is_empty()).map(|it| it.callsign.to_string()),
         ),
@@ -191,6 +199,18 @@ fn head_counts(cards: &[Card]) -> BTreeMap<&Channel, usize> {
     counts
 }
 
+/// Each channel's head count. A roster may be only a part of the organisation, so earlier cards count too.
+fn teams(register: &Register, people: &[Person]) -> Teams {
+    let earlier = register.issued().filter(|it| !register.notices().revokes(&it.device));
+    let earlier = earlier.map(|it| (it.callsign.folded(), &it.channels));
+    let all = earlier.chain(people.iter().map(|it| (it.callsign.folded(), &it.channels)));
+    let mut teams = Teams::new();
+    for channel in HashMap::<_, _>::from_iter(all).into_values().flat_map(BTreeSet::from_iter) {
+        *teams.entry(channel.clone()).or_default() += 1;
+    }
+    teams
+}
+
 fn by_callsign(register: &Register) -> HashMap<String, Vec<Entry>> {
     let mut given = HashMap::<_, Vec<Entry>>::new();
     register
@@ -200,12 +220,12 @@ fn by_callsign(register: &Register) -> HashMap<String, Vec<Entry>> {
 }
 
 /// The card in `text`, which is from the file of that callsign. Another organisation's card is never overwritten.
-fn earlier_card(out: &Path, card: &Card, text: &str) -> Result<Option<Credential>, Failure> {
+fn earlier_card(out: &Path, card: &Card, text: &str) -> Result<Option<Card>, Failure> {
     let path = out.join(sheet::file_name(card, "card"));
     match text.parse::<Card>() {
         Ok(earlier) if earlier.organisation() != card.organisation() => Err(Reason::NotPossible
             .because(format!("{path:?} is a card of another organisation: choose another --out"))),
-        Ok(earlier) => Ok(Some(earlier.credential().clone())),
+        Ok(earlier) => Ok(Some(earlier)),
         Err(PaperError::Damaged(_)) => Ok(None),
         Err(_) => ours_to_replace(&path, card.text().as_bytes()).map(|()| None),
     }
@@ -254,12 +274,14 @@ fn leftovers<'a>(
     let key = |name: &str, callsign: &str| [name, callsign].map(Name::plain);
     let gone = BTreeSet::from_iter(left_out.iter().map(|it| key(&it.name, &it.callsign)));
     let now: HashMap<_, _> =
-        cards.map(|card| (card.credential().callsign.folded(), card.credential())).collect();
+        cards.map(|card| (card.credential().callsign.folded(), card)).collect();
     let leftover = |old: &Entry| {
         let why = match now.get(&old.callsign.folded()) {
-            Some(new) if new.device == old.device => {
-                let is_covered = old.channels.iter().all(|it| new.channels.contains(it));
-                (!is_covered).then_some(Why::FewerChannels)?
+            Some(new) if new.credential().device == old.device => {
+                let has_rights = new.rights().union(register.rights(&old.device)) == new.rights();
+                let is_covered = old.channels.iter().all(|it| new.channels().contains(it));
+                let why = if has_rights { Why::FewerChannels } else { Why::FewerRights };
+                (!is_covered || !has_rights).then_some(why)?
             }
             _ if gone.contains(&key(old.name.as_str(), old.callsign.as_str())) => Why::LeftOut,
             None => Why::NotOnRoster,

@@ -68,7 +68,7 @@ impl Drawn {
     }
 
     pub fn mark(out: &Path, card: &Card, image: &[u8]) -> String {
-        Digest::of("muster drawn card", &(out.to_str(), card.credential(), Bytes::new(image)))
+        Digest::of("muster drawn card", &(out.to_str(), digest(card), Bytes::new(image)))
             .to_string()
     }
 
@@ -86,5 +86,10 @@ fn callsign(card: &Card) -> String {
 }
 
 fn digest(card: &Card) -> String {
-    Digest::of("muster handed card", card.credential()).to_string()
+    match card.warrant() {
+        None => Digest::of("muster handed card", card.credential()).to_string(),
+        Some(it) => {
+            Digest::of("muster handed card", &(card.credential(), it, card.teams())).to_string()
+        }
+    }
 }

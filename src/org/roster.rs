@@ -11,7 +11,7 @@ mod swaps;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use csv::StringRecord;
-use muster_node::{Channel, Person};
+use muster_node::{Channel, Name, Person, Rights};
 use muster_session::names::{as_seen, tidy};
 use muster_session::org::news::LeftOut;
 
@@ -35,6 +35,8 @@ const SAVE_AS: &str = "save the file as \"CSV UTF-8\" or \"Unicode text\"";
 pub struct Roster {
     /// Those who get cards.
     pub people: Vec<Person>,
+    /// The rights of those who have any, by callsign.
+    pub rights: BTreeMap<Name, Rights>,
     /// Those whom it marks as no longer members.
     pub left_out: Vec<LeftOut>,
     /// How many of the people have each status that means nothing here.
@@ -114,12 +116,17 @@ pub fn parse(text: &str, declared: &BTreeSet<Channel>) -> Result<Roster, String>
         let person = seen.and_then(|seen| {
             let person = person?;
             match *first_use.entry(seen).or_insert(row) {
-                first if first == row => Ok(person),
+                first if first == row => Ok((person, header.rights(cells)?)),
                 first => Err(format!("row {first} has the callsign \"{}\" too", person.callsign)),
             }
         });
         match person {
-            Ok(person) => roster.people.push(person),
+            Ok((person, rights)) => {
+                roster
+                    .rights
+                    .extend((!rights.is_empty()).then(|| (person.callsign.clone(), rights)));
+                roster.people.push(person);
+            }
             Err(problem) => problems.entry(problem).or_default().push(row),
         }
     }

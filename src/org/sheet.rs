@@ -55,7 +55,7 @@ pub fn card_file(card: &Card) -> String {
 
 /// A PNG of one bit a pixel.
 pub fn qr_code(card: &Card) -> Result<Vec<u8>, Failure> {
-    let modules = qr::modules(&card.text(), qr::Medium::Paper)?;
+    let modules = qr::modules(&card.short_text(), qr::Medium::Paper)?;
     let row = |row: &Vec<bool>| {
         row.iter().map(|dark| if *dark { 0 } else { 0xff }).collect::<Vec<u8>>().repeat(SCALE)
     };
@@ -101,5 +101,6 @@ pub fn page(cards: &[Card]) -> String {
 }
 
 fn channels(card: &Card) -> String {
-    muster_session::org::news::listed(card.channels())
+    let channels = muster_session::org::news::listed(card.channels());
+    card.warrant().map_or(channels.clone(), |it| format!("{channels}. Rights: {}", it.rights))
 }

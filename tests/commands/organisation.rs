@@ -3,6 +3,7 @@
 mod mishaps;
 mod paperwork;
 mod plans;
+mod rights;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -92,6 +92,17 @@ impl Letters {
         }
         papers.into_iter().min_by_key(Result::is_err).unwrap_or(Err(PaperError::Missing(kind)))
     }
+
+    /// The same for a paper that need not be there.
+    pub fn read_if_there<T: Serialize + DeserializeOwned>(
+        &self,
+        kind: &'static str,
+    ) -> Result<Option<T>, PaperError> {
+        match self.read(kind) {
+            Err(PaperError::Missing(_)) => Ok(None),
+            read => read.map(Some),
+        }
+    }
 }
 
 /// The same, where `text` is read for one paper only.

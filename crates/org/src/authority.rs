@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::card::CardContent;
-use crate::{Card, Channel, Credential, Entry, Notice, OrgId, PaperError, Secret, armour};
+use crate::{
+    Card, Channel, Credential, Entry, Notice, OrgId, PaperError, Rights, Secret, Teams, Warrant,
+    armour,
+};
 
 const KIND: &str = "key";
 
@@ -76,6 +79,14 @@ impl Authority {
             CardContent { seed, credential, organisation_name, secret, channel_secrets },
             identity,
         )
+    }
+
+    /// The same card with these rights. If there are any, it also lists the `teams`.
+    pub fn warrant(&self, card: Card, rights: Rights, teams: &Teams) -> Card {
+        let warrant =
+            (!rights.is_empty()).then(|| Warrant::new(card.credential(), rights, &self.key));
+        let teams = warrant.as_ref().map(|_| teams.clone());
+        card.with(warrant, teams)
     }
 
     pub(crate) fn read(letters: &armour::Letters) -> Result<Self, PaperError> {

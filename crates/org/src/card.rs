@@ -8,9 +8,13 @@ use muster_base::{Identity, Name};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::{Channel, Credential, Notice, OrgId, PaperError, Secret, armour};
+use crate::{
+    Channel, Credential, Notice, OrgId, PaperError, Right, Rights, Secret, Teams, Warrant, armour,
+};
 
 const KIND: &str = "card";
+const WARRANT: &str = "warrant";
+const TEAMS: &str = "teams";
 
 /// A device's key, its credential, and the secrets of its channels and its organisation. Whoever
 /// holds it is that person. Clones share one copy.
@@ -18,6 +22,8 @@ const KIND: &str = "card";
 pub struct Card {
     content: Arc<CardContent>,
     identity: Identity,
+    warrant: Option<Arc<Warrant>>,
+    teams: Option<Arc<Teams>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -32,7 +38,31 @@ pub(crate) struct CardContent {
 
 impl Card {
     pub(crate) fn new(content: CardContent, identity: Identity) -> Self {
-        Self { content: Arc::new(content), identity }
+        Self { content: Arc::new(content), identity, warrant: None, teams: None }
+    }
+
+    pub(crate) fn with(self, warrant: Option<Warrant>, teams: Option<Teams>) -> Self {
+        Self { warrant: warrant.map(Arc::new), teams: teams.map(Arc::new), ..self }
+    }
+
+    /// What shows others its rights, if it has any.
+    pub fn warrant(&self) -> Option<&Warrant> {
+        self.warrant.as_deref()
+    }
+
+    /// What it may do, beyond talking on its channels.
+    pub fn rights(&self) -> Rights {
+        self.warrant().map(|it| it.rights).unwrap_or_default()
+    }
+
+    /// Whether it has this right.
+    pub fn may(&self, right: Right) -> bool {
+        self.rights().has(right)
+    }
+
+    /// All the organisation's teams when it was made. Only a card with rights has them, and only its whole [`Self::text`].
+    pub fn teams(&self) -> Option<&Teams> {
+        self.teams.as_deref()
     }
 
     /// The device's key.
@@ -82,7 +112,14 @@ impl Card {
 
     /// The card as one word of text.
     pub fn text(&self) -> Zeroizing<String> {
-        armour::write(KIND, &*self.content)
+        let teams = self.teams().map(|it| armour::write(TEAMS, it)).unwrap_or_default();
+        Zeroizing::new([self.short_text().as_str(), &teams].concat())
+    }
+
+    /// The same without the teams, which would not fit a QR code.
+    pub fn short_text(&self) -> Zeroizing<String> {
+        let warrant = self.warrant().map(|it| armour::write(WARRANT, it)).unwrap_or_default();
+        Zeroizing::new([armour::write(KIND, &*self.content).as_str(), &warrant].concat())
     }
 }
 
@@ -91,12 +128,19 @@ impl FromStr for Card {
     type Err = PaperError;
 
     fn from_str(text: &str) -> Result<Self, PaperError> {
-        let content: CardContent = armour::read(KIND, text)?;
+        let letters = armour::Letters::of(text);
+        let content: CardContent = letters.read(KIND)?;
+        let warrant: Option<Warrant> = letters.read_if_there(WARRANT)?;
+        let teams = letters.read_if_there(TEAMS)?;
         let (identity, credential) = (Identity::from_seed(&content.seed), &content.credential);
         let sound = credential.device == identity.device()
             && credential.channels.len() == content.channel_secrets.len()
-            && credential.is_signed();
-        sound.then(|| Self::new(content, identity)).ok_or(PaperError::Forged(KIND))
+            && credential.is_signed()
+            && (warrant.iter())
+                .all(|it| it.device == credential.device && it.is_from(credential.organisation));
+        sound
+            .then(|| Self::new(content, identity).with(warrant, teams))
+            .ok_or(PaperError::Forged(KIND))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The [`Authority`] is the organisation's key, and is never needed online. It makes a secret
 //! [`Card`] for each person, which holds a public [`Credential`], and a public [`Notice`] for each
-//! device that is lost. `docs/organisation.md` tells the story.
+//! device that is lost. A card may bear a [`Warrant`] for more rights. `docs/organisation.md` tells the story.
 
 mod armour;
 mod authority;
@@ -14,6 +14,7 @@ mod notices;
 mod pass;
 mod register;
 mod secret;
+mod warrant;
 
 pub use armour::PaperError;
 pub use authority::{Authority, Person};
@@ -25,6 +26,7 @@ pub use notices::{MAX_NOTICES, Mark, NoticeRange, Notices, Summary};
 pub use pass::Pass;
 pub use register::{Register, RegisterFull};
 pub use secret::Secret;
+pub use warrant::{Right, Rights, Teams, UnknownRight, Warrant};
 
 /// An organisation: the public half of its key. Two of one name are still two.
 pub type OrgId = muster_base::DeviceId;

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Authority, Card, Channel, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person, armour,
+    Authority, Card, Channel, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person, Rights,
+    armour,
 };
 
 const KIND: &str = "register";
 const PLAN: &str = "declaration";
+const RIGHTS: &str = "rights";
 
 /// The organisation's key and its two lists. Both only grow, so any two copies merge into one.
 #[derive(Debug)]
@@ -22,6 +24,8 @@ pub struct Register {
     issued: BTreeMap<DeviceId, Entry>,
     notices: Notices,
     plan: Plan,
+    /// All that each device was ever given, if any.
+    rights: BTreeMap<DeviceId, Rights>,
 }
 
 /// The declared channels. Of two copies, the one that was declared more often stands, and in a tie both do.
@@ -46,6 +50,7 @@ impl Register {
             issued: BTreeMap::new(),
             notices: Notices::default(),
             plan: Plan::default(),
+            rights: BTreeMap::new(),
         }
     }
 
@@ -94,6 +99,18 @@ impl Register {
         }
     }
 
+    /// Every right that a card of `device` was ever given.
+    pub fn rights(&self, device: &DeviceId) -> Rights {
+        self.rights.get(device).copied().unwrap_or_default()
+    }
+
+    /// Notes that a card with these rights was given out. The device's earlier warrants still hold.
+    pub fn record_rights(&mut self, device: DeviceId, rights: Rights) {
+        if !rights.is_empty() {
+            self.rights.insert(device, rights.union(self.rights(&device)));
+        }
+    }
+
     fn note(&mut self, mut entry: Entry) {
         entry
             .channels
@@ -134,6 +151,7 @@ impl Register {
         other.notices.iter().for_each(|notice| self.recall(notice));
         other.issued().for_each(|entry| self.record(entry));
         self.plan.merge(&other.plan);
+        other.rights.iter().for_each(|(device, rights)| self.record_rights(*device, *rights));
     }
 
     /// The key on a line of its own, so that it outlives damage to the lists, and then the lists.
@@ -143,8 +161,13 @@ impl Register {
             0 => String::new(),
             _ => format!("{}\n", *armour::write(PLAN, &self.plan)),
         };
+        let rights = match self.rights.len() {
+            0 => String::new(),
+            _ => format!("{}\n", *armour::write(RIGHTS, &self.rights)),
+        };
         Zeroizing::new(
-            [&self.authority.text(), "\n", &plan, &armour::write(KIND, &lists), "\n"].concat(),
+            [&self.authority.text(), "\n", &plan, &rights, &armour::write(KIND, &lists), "\n"]
+                .concat(),
         )
     }
 
@@ -168,6 +191,9 @@ impl Register {
         }
         for plan in plans {
             register.plan.merge(&plan?);
+        }
+        for rights in letters.read_all::<BTreeMap<DeviceId, Rights>>(RIGHTS) {
+            rights?.into_iter().for_each(|(device, rights)| register.record_rights(device, rights));
         }
         Ok(register)
     }

@@ -150,3 +150,26 @@ fn a_backup_with_any_bit_flipped_is_refused_or_whole() {
         }
     }
 }
+
+#[test]
+fn a_warrant_follows_its_own_card_and_leaves_that_as_it_was() {
+    let (office, rights) = (authority(1), "Orders; watch".parse().unwrap());
+    let (plain, teams) = (office.card(&ann(), 0), Teams::from([("LOG".parse().unwrap(), 3)]));
+    let card = office.warrant(plain.clone(), rights, &teams);
+    assert!(card.text().starts_with(&*plain.text()) && plain.warrant().is_none());
+    let [whole, scanned] = [card.text(), card.short_text()].map(|it| it.parse::<Card>().unwrap());
+    assert_eq!((whole.teams(), scanned.teams()), (Some(&teams), None));
+    assert!(scanned.may(Right::Orders) && scanned.may(Right::Watch) && !scanned.may(Right::Deputy));
+
+    let mut warrant = card.warrant().unwrap().clone();
+    assert!(warrant.grants(office.id(), Right::Orders));
+    assert!(!warrant.grants(authority(2).id(), Right::Orders));
+    warrant.rights = "deputy".parse().unwrap();
+    assert!(!warrant.grants(office.id(), Right::Deputy));
+
+    let papers = &card.text()[plain.text().len()..];
+    let borrowed = office.card(&person("Bo", "M8", &[]), 0).text().to_string() + papers;
+    assert_eq!(borrowed.parse::<Card>().err(), Some(PaperError::Forged("card")));
+    let cut = &card.text()[..plain.text().len() + 40];
+    assert_eq!(cut.parse::<Card>().err(), Some(PaperError::Damaged("warrant")));
+}

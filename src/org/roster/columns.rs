@@ -1,6 +1,8 @@
 //! The header of a roster, and how a row is read under it.
 
-use muster_node::{Name, Person};
+use std::str::FromStr;
+
+use muster_node::{Name, Person, Rights};
 
 use super::channels::Known;
 use super::status::{Status, StatusColumns};
@@ -50,6 +52,8 @@ pub struct Columns {
     /// A column of notes or the like just after the channels, into which those spill if they lack quotes.
     notes: Option<usize>,
     status: StatusColumns,
+    /// The columns that are called "Rights".
+    rights: Vec<usize>,
 }
 
 impl Columns {
@@ -66,6 +70,9 @@ impl Columns {
             Some((at, name)) => {
                 let how_many = if at.is_empty() { "no" } else { "more than one" };
                 Err(format!("row {}: the header has {how_many} column \"{name}\"", header.row))
+            }
+            None if header.rights.len() > 1 => {
+                Err(format!("row {}: the header has more than one column \"rights\"", header.row))
             }
             None if header.has_open_quote => Err(format!("row {}: {OPEN_QUOTE}", header.row)),
             None => Ok(header),
@@ -101,6 +108,7 @@ impl Columns {
         let notes = next.filter(|at| has(*at, &REMARKS) || has(*at, &CONTACTS));
         let titled = row.cells.iter().map(|cell| !tidy(cell).is_empty()).collect();
         let status = StatusColumns::of(row);
+        let rights = Vec::from_iter((0..words.len()).filter(|at| words[*at] == "rights"));
         let Row { number: row, has_open_quote, .. } = *row;
         Self {
             delimiter,
@@ -113,6 +121,7 @@ impl Columns {
             more_channels,
             notes,
             status,
+            rights,
         }
     }
 
@@ -123,7 +132,8 @@ impl Columns {
     /// Sheets that were pasted together repeat their header.
     pub fn is_repeated_in(&self, row: &Row) -> bool {
         let layout = |it: &Self| {
-            (it.columns.clone(), it.surname, it.half, it.more_channels.clone(), it.status.clone())
+            let others = (it.more_channels.clone(), it.status.clone(), it.rights.clone());
+            (it.columns.clone(), it.surname, it.half, others)
         };
         TITLES[1].contains(&letters(self.callsign(row)).trim_end_matches('s'))
             && layout(&Self::of(self.delimiter, row)) == layout(self)
@@ -155,6 +165,12 @@ impl Columns {
 
     pub fn channels<'a>(&self, row: &'a Row) -> &'a str {
         row.cell(self.channels_at())
+    }
+
+    pub fn rights(&self, row: &Row) -> Result<Rights, String> {
+        let cell = self.rights.first().map(|at| tidy(row.cell(*at))).unwrap_or_default();
+        let cell = if is_placeholder(&cell) { "" } else { &cell };
+        Rights::from_str(cell).map_err(|error| error.to_string())
     }
 
     pub fn name_at(&self) -> usize {

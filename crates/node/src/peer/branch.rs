@@ -16,9 +16,9 @@ use muster_net::LinkEvent;
 use muster_notes::Courier;
 
 pub(super) use self::line::Line;
-use super::Action;
 use super::audience::{Audience, Stale};
 use super::call::{Consent, Overlap};
+use super::{Action, extras};
 
 /// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
 const CHANGE: Duration = ms(400);
@@ -47,6 +47,8 @@ pub(super) struct Branch {
     told: Vec<DeviceId>,
     /// Notices from its members, for the peer to collect.
     pub learnt: Vec<crate::Notice>,
+    /// Optional messages from its members, likewise.
+    pub extras: Vec<(Incarnation, Vec<u8>)>,
     /// The bars of its newest view, until the peer has collected them.
     pub new_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
@@ -113,6 +115,7 @@ impl Branch {
             key: None,
             told: Vec::new(),
             learnt: Vec::new(),
+            extras: Vec::new(),
             new_bars: None,
             untold: Vec::new(),
             awaits_bars: false,
@@ -300,6 +303,9 @@ impl Branch {
                 match event {
                     LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
                     LinkEvent::Multicast(from, packet) => self.hear(now, (from, true), &packet),
+                    LinkEvent::Message(from, it) if it.first() == Some(&extras::TAG) => {
+                        self.extras.push((from, it))
+                    }
                     event => {
                         let Some(event) =
                             self.courier.handle_link(now, event, self.links.reads_backlog)

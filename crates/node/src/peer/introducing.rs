@@ -9,6 +9,7 @@ mod carriage;
 mod carried;
 mod client;
 mod directory;
+mod extras;
 mod parcel;
 mod session;
 mod streamed;

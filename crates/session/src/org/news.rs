@@ -14,6 +14,8 @@ const OLD_KEYS: &str = "These earlier cards still work, until `muster org revoke
 const SAME_KEYS: &str = "These people's earlier cards still open a channel that the roster has taken \
     away. The new card has the same key, so to revoke one ends both. To shut that channel, revoke \
     the callsign, run `enrol` again, and give out the card that it makes then:";
+const SAME_RIGHTS: &str = "These people's earlier cards still have a right that the roster has taken \
+    away. To end it, revoke the callsign, run `enrol` again, and give out the card that it makes then:";
 const NAMESAKES: &str = "While its holder is out of reach, each of these callsigns can ring another \
     person. Give it a number, and revoke the earlier card:";
 const FROM_BACKUP: &str = "came from a backup, which knows of no later revocation. A card that was \
@@ -83,6 +85,8 @@ pub struct EnrolReport {
     pub from_backup: usize,
     /// Channels that may be slips of the pen.
     pub strays: Vec<NearMiss>,
+    /// The rights of those who have any, by callsign.
+    pub with_rights: BTreeMap<String, String>,
     /// The callsigns of those who have no channel, as in a row that was cut short.
     pub without_channel: Vec<String>,
     pub overfull: Vec<Overfull>,
@@ -142,6 +146,7 @@ pub struct Leftover {
 #[serde(rename_all = "snake_case")]
 pub enum Why {
     FewerChannels,
+    FewerRights,
     Renamed,
     LeftOut,
     NotOnRoster,
@@ -155,6 +160,8 @@ pub struct Cardholder {
     organisation: String,
     organisation_id: String,
     channels: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rights: Vec<String>,
 }
 
 /// A device that a notice is about.
@@ -193,6 +200,7 @@ impl Cardholder {
             organisation: card.organisation_name().to_string(),
             organisation_id: card.organisation().to_string(),
             channels: card.channels().iter().map(ToString::to_string).collect(),
+            rights: card.rights().words().into_iter().map(String::from).collect(),
         }
     }
 }
@@ -275,10 +283,15 @@ impl Display for EnrolReport {
         let statuses = self.other_statuses.iter().map(|(it, count)| format!("{it:?}: {count}"));
         section(f, "Cards were made for every other status:", statuses)?;
         section(f, "Give these people their cards again:", changed.iter())?;
+        let rights = self.with_rights.iter().map(|(who, rights)| format!("{who}: {rights}"));
+        section(f, "These cards have rights:", rights)?;
         let (same, old): (Vec<_>, Vec<_>) =
             still_valid.iter().partition(|it| it.why == Why::FewerChannels);
+        let (demoted, old): (Vec<_>, Vec<_>) =
+            old.into_iter().partition(|it| it.why == Why::FewerRights);
         let person = |it: &&Leftover| format!("{} ({})", it.holder.name, it.holder.callsign);
         section(f, SAME_KEYS, same.iter().map(person))?;
+        section(f, SAME_RIGHTS, demoted.iter().map(person))?;
         section(f, OLD_KEYS, old.iter())?;
         section(f, NAMESAKES, self.namesakes.iter())?;
         for NearMiss { channel, callsign, people, resembles } in &self.strays {
@@ -328,6 +341,7 @@ impl Display for Leftover {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let why = match self.why {
             Why::FewerChannels => "it opens a channel that the roster no longer gives",
+            Why::FewerRights => "it has a right that the roster no longer gives",
             Why::Renamed => "the callsign now has another name",
             Why::LeftOut => "the roster marks them as no longer a member",
             Why::NotOnRoster => "not on this roster",
@@ -341,7 +355,12 @@ impl Display for Cardholder {
         let CardHolder { name, callsign, .. } = &self.holder;
         let organisation = tag(&self.organisation, &self.organisation_id);
         write!(f, "Enrolled in {organisation} as {name} ({callsign}). ")?;
-        write!(f, "Channels: {}.", listed(&self.channels))
+        write!(f, "Channels: {}.", listed(&self.channels))?;
+        if self.rights.is_empty() {
+            Ok(())
+        } else {
+            write!(f, " Rights: {}.", listed(&self.rights))
+        }
     }
 }
 

@@ -91,7 +91,14 @@ impl Peer {
     ) -> bool {
         let Some(it) = self.introducing.as_deref_mut() else { return false };
         let Some(client) = it.clients.iter_mut().find(|client| client.awaits(envelope)) else {
-            let sends = it.directory.carry(now, from, envelope, &self.notices);
+            let sends = match it.directory.unwrap(now, from, envelope, &self.notices) {
+                Some((from, Parcel::Extra(extra))) => {
+                    self.take_extra(now, from, extra);
+                    return true;
+                }
+                Some((_, parcel)) => it.directory.carry(now, (envelope, parcel), &self.notices),
+                None => None,
+            };
             let is_taken = sends.is_some();
             self.actions.extend(sends.into_iter().flatten().flatten().map(Action::Send));
             return is_taken;
@@ -105,6 +112,11 @@ impl Peer {
                 self.handle_datagram(now, party.address(), &mut bytes);
             }
             Some(Parcel::Unknown(party)) => it.carriage.handle_unknown(now, party, client.address),
+            Some(Parcel::Extra(extra)) => {
+                if let Some(from) = client.contact(&self.notices) {
+                    self.take_extra(now, from, extra);
+                }
+            }
             Some(_) => {}
             None => return false,
         }

@@ -14,6 +14,7 @@ use super::parcel::Parcel;
 use super::session::{
     End, Envelope, Gossip, IntroSession, IntroducerReply, IntroducerRequest, Lookup, Sighting,
 };
+use crate::{Contact, Way};
 
 /// The first wait for a reply. That after a knock grows to a third of the silence so far.
 const RETRY: Duration = ms(400);
@@ -346,12 +347,25 @@ impl Client {
             wants_receipt: line.receipts.ask(now),
             bytes: transmit.bytes,
         };
-        Some(Transmit { to: self.address, bytes: parcel.seal(&line.session, number, is_voice) })
+        self.seal(number, &parcel, is_voice)
+    }
+
+    pub fn seal(&self, number: u64, parcel: &Parcel, is_voice: bool) -> Option<Transmit> {
+        let bytes = parcel.seal(&self.line.as_ref()?.session, number, is_voice);
+        Some(Transmit { to: self.address, bytes })
+    }
+
+    /// The introducer, if it has proved itself and is not revoked.
+    pub fn contact(&self, notices: &Notices) -> Option<Contact> {
+        let line = self.line.as_ref()?;
+        let device = line.introducer.filter(|it| !notices.revokes(it))?;
+        Some(Contact { device, way: Way::Introducer(line.session.id) })
     }
 
     pub fn unwrap(&mut self, now: Time, envelope: &Envelope) -> Option<Parcel> {
         let line = self.line.as_mut().filter(|line| line.introducer.is_some())?;
-        Parcel::open(&line.session, envelope, &mut line.parcels)
-            .inspect(|parcel| line.receipts.hear(now, !matches!(parcel, Parcel::Datagram { .. })))
+        Parcel::open(&line.session, envelope, &mut line.parcels).inspect(|parcel| {
+            line.receipts.hear(now, matches!(parcel, Parcel::Receipt | Parcel::Unknown(_)))
+        })
     }
 }

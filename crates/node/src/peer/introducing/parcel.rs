@@ -6,6 +6,7 @@ use muster_org::Card;
 use serde::{Deserialize, Serialize};
 
 use super::session::{Envelope, IntroSession, prefix};
+use crate::peer::extras::Extra;
 
 #[derive(Serialize, Deserialize)]
 pub enum Parcel {
@@ -19,6 +20,8 @@ pub enum Parcel {
     Receipt,
     /// That party is no client of this carrier.
     Unknown(Alias),
+    /// For the other end of the session itself.
+    Extra(Extra),
 }
 
 impl Parcel {

@@ -7,8 +7,9 @@ use muster_link::Transmit;
 use muster_org::Notices;
 
 use super::super::parcel::Parcel;
-use super::super::session::Envelope;
+use super::super::session::{Envelope, SessionId};
 use super::{Directory, Listing};
+use crate::{Contact, Way};
 
 /// Bytes that one client may send: 2 Mbit/s, and a second of that at once.
 type Cap = Bucket<250_000, 250_000>;
@@ -22,23 +23,45 @@ pub(super) struct Account {
 }
 
 impl Directory {
-    /// Passes a parcel on, and gives a receipt if it asks. `None` if it is no fresh one of a client.
-    pub fn carry(
+    /// What is in a fresh parcel of a client, and whose it is.
+    pub fn unwrap(
         &mut self,
         now: Time,
         from: SocketAddr,
         envelope: &Envelope,
         notices: &Notices,
-    ) -> Option<[Option<Transmit>; 2]> {
+    ) -> Option<(Contact, Parcel)> {
         let is_client = |it: &&mut Listing| it.address == from && it.is_present(now, notices);
-        let sender =
-            self.clients.get_mut(&envelope.id).filter(is_client).filter(|_| self.carries)?;
+        let sender = self.clients.get_mut(&envelope.id).filter(is_client)?;
         let account = sender.account.get_or_insert_default();
-        let Parcel::Datagram { party, wants_receipt, bytes } =
-            Parcel::open(&sender.session, envelope, &mut account.seen)?
-        else {
-            return None;
-        };
+        let parcel = Parcel::open(&sender.session, envelope, &mut account.seen)?;
+        Some((sender.contact(), parcel))
+    }
+
+    pub fn contacts(&self, now: Time, notices: &Notices) -> impl Iterator<Item = Contact> {
+        self.clients.values().filter(move |it| it.is_present(now, notices)).map(Listing::contact)
+    }
+
+    pub fn seal_for(
+        &mut self,
+        now: Time,
+        id: &SessionId,
+        parcel: &Parcel,
+        notices: &Notices,
+    ) -> Option<Transmit> {
+        Some(self.clients.get_mut(id).filter(|it| it.is_present(now, notices))?.send(parcel, false))
+    }
+
+    /// Passes on the parcel that was in `envelope`, and gives a receipt if it asks. `None` if it is not to be carried.
+    pub fn carry(
+        &mut self,
+        now: Time,
+        (envelope, parcel): (&Envelope, Parcel),
+        notices: &Notices,
+    ) -> Option<[Option<Transmit>; 2]> {
+        let sender = self.clients.get_mut(&envelope.id).filter(|_| self.carries)?;
+        let account = sender.account.get_or_insert_default();
+        let Parcel::Datagram { party, wants_receipt, bytes } = parcel else { return None };
         if !account.cap.take(now, bytes.len() + OVERHEAD) {
             return Some([None, None]);
         }
@@ -56,6 +79,10 @@ impl Directory {
 }
 
 impl Listing {
+    fn contact(&self) -> Contact {
+        Contact { device: self.device, way: Way::Client(self.session.id) }
+    }
+
     /// No other listing has ever had this one's key, so its numbers can start from nothing.
     fn send(&mut self, parcel: &Parcel, is_voice: bool) -> Transmit {
         let account = self.account.get_or_insert_default();
