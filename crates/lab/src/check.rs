@@ -20,6 +20,7 @@ mod ending;
 mod findings;
 mod hearing;
 mod holds;
+mod holes;
 mod keyless;
 mod keys;
 mod left_behind;
@@ -63,10 +64,19 @@ const NEVER: Micros = Micros::MAX / 4;
 
 /// Judges a run by the director's log and the record of every life of every peer, in any order.
 pub fn check(log: &Log, records: &[LifeRecord]) -> RunReport {
+    judge(log, records, log.expect.at_most.contains_key("holes_per_100"))
+}
+
+/// The same, and counts the [`holes`] that a person would hear, which takes up to half a second more.
+pub fn check_and_listen(log: &Log, records: &[LifeRecord]) -> RunReport {
+    judge(log, records, true)
+}
+
+fn judge(log: &Log, records: &[LifeRecord], listens: bool) -> RunReport {
     let script = Script::new(log);
     let lives = Life::by_peer(&script, records);
     let calls = (0..log.calls.len()).into_par_iter();
-    let findings = calls.map(|call| check_call(&script, &lives, call)).collect();
+    let findings = calls.map(|call| check_call(&script, &lives, call, listens)).collect();
     tally::report(&script, &lives, findings)
 }
 
@@ -78,7 +88,7 @@ struct Case<'a> {
     world: &'a World,
 }
 
-fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings {
+fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex, listens: bool) -> Findings {
     let mut findings = Findings::default();
     let mut cast = Cast::read(script, lives, call);
     let chain = &Commits::new(script, &cast, &mut findings);
@@ -101,6 +111,9 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     secrecy::check(case, &mut findings);
     removed::check(case, &mut findings);
     audio::check(case, air, &mut findings);
+    if listens {
+        findings.holes = holes::count(case, air);
+    }
     changes::check(case, air, &mut findings);
     hearing::check(case, &mut findings);
     notes::check(case, &mut findings);

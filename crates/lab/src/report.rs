@@ -38,6 +38,10 @@ pub struct RunReport {
     pub played_percent: Option<f64>,
     /// The frames in `mute_ms`, of all between people in reach on a channel. Null without those.
     pub mute_percent: Option<f64>,
+    /// Turns of a speaker of which a staying listener got anything, for each such listener.
+    pub transmissions_heard: u64,
+    /// The silences of over 100 ms that the player leaves in each 100 of those. Null if nobody has counted.
+    pub holes_per_100: Option<f64>,
     /// Views committed since the calls formed.
     pub views: u64,
     /// Joins and leaves that a minority refused or made wait.

@@ -161,6 +161,11 @@ impl Ears {
         speakers.filter(move |(_, (it, _))| it.audible_at.is_some_and(lately)).map(|(id, _)| *id)
     }
 
+    /// The sequence number whose turn comes next, while `speaker` is being played.
+    pub fn position(&self, speaker: &DeviceId) -> Option<i64> {
+        self.speakers.get(speaker)?.0.position()
+    }
+
     /// What became of the frames of somebody heard lately.
     pub fn reception(&self, speaker: &DeviceId) -> Option<Reception> {
         self.speakers.get(speaker).map(|(buffer, _)| buffer.reception)

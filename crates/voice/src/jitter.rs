@@ -150,6 +150,11 @@ impl JitterBuffer {
         }
     }
 
+    /// The sequence number whose turn comes next, during a stretch of talk.
+    pub fn position(&self) -> Option<i64> {
+        Some(self.playing.as_ref()?.next)
+    }
+
     /// Gives up so many of the oldest frames.
     fn discard(&mut self, now: Samples, count: usize) {
         for (sequence, _) in std::iter::from_fn(|| self.frames.pop_first()).take(count) {

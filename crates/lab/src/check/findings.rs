@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Micros;
+use super::holes::Holes;
 use crate::record::PeerIndex;
 use crate::report::{Checked, Promise};
 
@@ -27,6 +28,7 @@ pub struct Findings {
     /// Frames between people in reach on a channel, and those of them that `mute_ms` counts.
     pub frames_in_reach: u64,
     pub frames_mute: u64,
+    pub holes: Holes,
     pub views: u64,
     pub refused: u64,
     pub notes_refused: u64,

@@ -55,6 +55,9 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
     report.played_percent = ratio(100 * report.frames_played, report.frames_due);
     let sum = |count: fn(&Findings) -> u64| findings.iter().map(count).sum::<u64>();
     report.mute_percent = ratio(100 * sum(|it| it.frames_mute), sum(|it| it.frames_in_reach));
+    report.transmissions_heard = sum(|it| it.holes.transmissions);
+    let holes: f64 = findings.iter().map(|it| it.holes.holes).sum();
+    report.holes_per_100 = ratio(100, report.transmissions_heard).map(|share| share * holes);
     let held = ratio(100 * sum(|it| it.frames_held), sum(|it| it.frames_captured));
     report.held_percent = held.unwrap_or_default();
     let last_held = findings.iter().filter_map(|found| found.last_held).max();

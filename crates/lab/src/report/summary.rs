@@ -133,6 +133,13 @@ impl RunReport {
             self.false_evictions,
             self.late_drops
         )?;
+        if let Some(holes) = self.holes_per_100 {
+            let heard = self.transmissions_heard;
+            writeln!(
+                f,
+                "{holes:.1} holes of over 100 ms in each 100 transmissions, of {heard} heard"
+            )?;
+        }
         if let Some(percent) = self.mute_percent {
             writeln!(
                 f,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::layout::Layout;
 use super::outside::Outside;
-use crate::check::check;
+use crate::check::check_and_listen;
 use crate::record::{LifeRecord, Log, PeerIndex, RecordFile};
 use crate::report::RunReport;
 
@@ -67,7 +67,7 @@ pub fn check_folders(folders: &[PathBuf], outside: Option<&Path>) -> Result<RunR
         let why = account.log.failures.first().map_or(advice, String::as_str);
         bail!("there is no record of peer {peer}, of host {host}: {why}");
     }
-    let report = check(&account.log, &records.into_values().collect::<Vec<_>>());
+    let report = check_and_listen(&account.log, &records.into_values().collect::<Vec<_>>());
     report.write(first).with_context(|| format!("cannot write in {}", first.display()))?;
     Ok(report)
 }

@@ -41,6 +41,20 @@ fn a_quiet_call_counts_frames_and_costs_within_its_duration() {
 }
 
 #[test]
+fn a_hole_is_over_100_ms_that_the_player_cannot_fill() {
+    let holes = |lost: &[std::ops::Range<u64>]| {
+        let mut story = Story::new(2, 5000);
+        story.log.expect.at_most.insert("holes_per_100".into(), 1e3);
+        story.lost.extend(lost.iter().map(|it| (0, 1, it.clone())));
+        let report = story.check();
+        (report.holes_per_100.unwrap(), report.transmissions_heard)
+    };
+    assert_eq!(holes(&[2000..2100, 3000..3060]), (0.0, 2));
+    assert_eq!(holes(&[2000..2160, 3000..3060, 4000..4400]), (100.0, 2));
+    assert_eq!(holes(&[900..1200, 4800..9000]), (100.0, 2));
+}
+
+#[test]
 fn a_late_frame_is_not_played_and_a_slow_link_is_allowed_longer() {
     let played = |delay_ms| {
         let mut story = Story::new(2, 2000);
