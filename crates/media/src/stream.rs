@@ -205,14 +205,14 @@ impl Stream {
         self.stall.map(|(at, _)| at).into_iter().chain(self.lapse).min()
     }
 
-    /// Whether a bundle has just become overdue.
-    pub fn poll_lapse(&mut self, now: Time) -> bool {
-        self.lapse.take_if(|at| now >= *at).is_some()
+    /// Whether a bundle has just become overdue, though it may `lag`.
+    pub fn poll_lapse(&mut self, now: Time, lag: Duration) -> bool {
+        self.lapse.take_if(|at| now >= *at + lag).is_some()
     }
 
     /// How often this stall has been reported before, if a report is due.
-    pub fn poll_stall(&mut self, now: Time) -> Option<u32> {
-        let (_, reports) = self.stall.take_if(|(at, _)| now >= *at)?;
+    pub fn poll_stall(&mut self, now: Time, lag: Duration) -> Option<u32> {
+        let (_, reports) = self.stall.take_if(|(at, _)| now >= *at + lag)?;
         let again = (now + FIRST_REPEAT * (1 << reports), reports + 1);
         self.stall = Some(again).filter(|(_, reports)| *reports < STALL_REPORTS);
         Some(reports)

@@ -26,6 +26,9 @@ pub struct Pressure {
     pub thin: bool,
     /// Whether the device has been short of processor time in the last minute.
     pub starved: bool,
+    /// While it is, how long it may stall. Others are most likely as slow, so what comes from them may be
+    /// this much later, and a reply twice as much, before it is taken for lost.
+    pub lag: Duration,
     /// How many other calls the device is in.
     pub other_calls: u32,
 }

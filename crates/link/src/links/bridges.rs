@@ -71,6 +71,7 @@ impl Links {
             TO_SPARE.saturating_sub(trip)
         };
         let wait = spare
+            + 2 * self.pressure(now).lag
             + if multicast {
                 let ranks = self.table.len() + 1;
                 let rank = 1 + self.common.random.below(ranks);

@@ -129,16 +129,17 @@ impl Listening {
         if cx.now >= self.roll_call.0 {
             self.call_roll(cx);
         }
-        if self.stall_due.is_none_or(|due| cx.now < due) {
+        self.lag = cx.links.pressure(cx.now).lag;
+        if self.poll_timeout().is_none_or(|due| cx.now < due) {
             return;
         }
-        let now = cx.now;
+        let (now, lag) = (cx.now, self.lag);
         let is_few = self.talkers <= super::SEVERAL && !cx.links.pressure(now).filled;
         let is_explained = self.is_throng(cx) || are_taking_turns(cx);
         for (speaker, stream) in self.streams.iter_mut() {
             let source = stream.multicast_by;
             // Anybody can forge a multicast that we cannot open, and none explains a stall of unicast.
-            if stream.poll_lapse(now)
+            if stream.poll_lapse(now, lag)
                 && stream.passed_by.is_none_or(|it| is_few && cx.links.is_near(&it))
                 && !self.on_hook
                 && !is_explained
@@ -148,7 +149,7 @@ impl Listening {
             }
         }
         let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
-            let before = stream.poll_stall(now)?;
+            let before = stream.poll_stall(now, lag)?;
             let answered = stream.heard_at > stream.reported_at;
             let way = (stream.multicast_by, stream.talk.repeats);
             Some((*speaker, way, before, answered, stream.report(now, true)))
