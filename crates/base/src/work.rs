@@ -1,10 +1,13 @@
-//! A count of the costly things that a thread does, from which the simulator charges for computing.
+//! A count of the costly things that a thread does, from which the simulator charges for computing, and by
+//! which a peer cuts its work short without a clock.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use crate::Digest;
 
 thread_local!(static DONE: RefCell<Option<Vec<Done>>> = const { RefCell::new(None) });
+thread_local!(static TALLY: Cell<Duration> = const { Cell::new(Duration::ZERO) });
 
 /// Something that takes a processor a fixed time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +46,27 @@ pub struct Done {
 }
 
 impl Work {
+    /// On one core of a server. journal/charging-for-computing.md says how these were measured.
+    pub fn price(self) -> Duration {
+        Duration::from_micros(match self {
+            Self::Hash => 2,
+            Self::Sign => 15,
+            Self::Verify => 55,
+            Self::Agree => 45,
+            Self::Share => 450,
+            Self::UnpackShare => 45,
+            Self::AddShare => 55,
+            Self::UnpackKey => 25,
+            Self::AddKey => 20,
+            Self::Pairing => 1_300,
+        })
+    }
+
+    /// The price of all that this thread has done. Only a difference means anything.
+    pub fn tally() -> Duration {
+        TALLY.get()
+    }
+
     /// Counts it, if this thread [counts](Self::count).
     pub fn note(self, times: usize) {
         self.push(times, None);
@@ -60,6 +84,7 @@ impl Work {
     }
 
     fn push(self, times: usize, once_for: Option<Digest>) {
+        TALLY.set(TALLY.get() + self.price() * times as u32);
         DONE.with_borrow_mut(|done| {
             done.iter_mut().for_each(|done| done.push(Done { work: self, times, once_for }));
         });

@@ -34,6 +34,7 @@ mod presence;
 mod record;
 mod round;
 mod seeker;
+mod stint;
 mod telling;
 #[cfg(test)]
 mod tests;
@@ -59,5 +60,6 @@ pub use neighbours::Neighbours;
 pub use output::*;
 use presence::Standing;
 pub use record::{ChannelBars, Memento, Place, Remembered};
+pub use stint::Stint;
 pub use telling::TELL_BY;
 pub use ticket::{Ticket, TicketError};

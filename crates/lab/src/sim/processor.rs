@@ -14,22 +14,6 @@ pub(super) const WAKE: Duration = Duration::from_micros(40);
 pub(super) const RECEIVE: Duration = Duration::from_micros(10);
 pub(super) const SEND: Duration = Duration::from_micros(15);
 
-/// On one core of a server. journal/charging-for-computing.md says how these were measured.
-fn price(work: Work) -> Duration {
-    Duration::from_micros(match work {
-        Work::Hash => 2,
-        Work::Sign => 15,
-        Work::Verify => 55,
-        Work::Agree => 45,
-        Work::Share => 450,
-        Work::UnpackShare => 45,
-        Work::AddShare => 55,
-        Work::UnpackKey => 25,
-        Work::AddKey => 20,
-        Work::Pairing => 1_300,
-    })
-}
-
 /// A peer that has waited for a processor keeps it for this long.
 const TURN: Duration = Duration::from_millis(3);
 
@@ -107,7 +91,7 @@ impl Processor {
         let (result, done) = Work::count(code);
         for Done { work, times, once_for } in done {
             if once_for.is_none_or(|subject| self.remembered.insert((subject, work as u8))) {
-                self.spend(now, price(work) * times as u32);
+                self.spend(now, work.price() * times as u32);
             }
         }
         result

@@ -1,0 +1,82 @@
+//! Where the actions of one wake go.
+
+use std::io;
+use std::sync::mpsc::Sender;
+
+use super::app::{App, Context};
+use super::ways::Ways;
+use super::writer::Job;
+use crate::{Action, DiskJob, Machine, Socket, Time, Transmit};
+
+/// The driver's ways out, lent for one wake.
+pub(super) struct Outlet<'a> {
+    pub machine: &'a dyn Machine,
+    pub socket: &'a mut dyn Socket,
+    pub ways: &'a mut Option<Ways>,
+    pub outgoing: &'a mut Vec<Transmit>,
+    pub writes: &'a Sender<Job>,
+    /// What is `outgoing` has been given out since then.
+    pub since: Time,
+}
+
+impl Outlet<'_> {
+    /// Takes all that the peer has to do. Frames leave at once, and all else with the end of the wake.
+    pub fn carry_out(&mut self, app: &mut impl App, cx: &mut Context) -> io::Result<()> {
+        let (now, has_spoken) = (cx.now, cx.peer.has_spoken());
+        if let Some(network) = cx.network.take() {
+            self.socket.set_network(now, &network);
+            self.ways.iter_mut().for_each(|ways| ways.set_network(now, &network));
+        }
+        if let Some((nearby, ways)) = cx.nearby.take().zip(self.ways.as_mut()) {
+            ways.set_nearby(cx.peer, nearby);
+        }
+        while let Some(action) = cx.peer.poll_action(now) {
+            if !app.permits(cx, &action) {
+                continue;
+            }
+            let write = match action {
+                Action::Save(call, write) => DiskJob::Save(call, write),
+                Action::Forget(call) => DiskJob::Forget(call),
+                Action::Archive(call, pages) => DiskJob::Archive(call, pages),
+                Action::Keep(notices) => DiskJob::Keep(notices),
+                Action::TryDisk => DiskJob::TryDisk,
+                Action::SaveNotes(write) => DiskJob::SaveNotes(write),
+                Action::Send(transmit) => {
+                    self.outgoing.push(transmit);
+                    continue;
+                }
+                Action::Groups(groups) => {
+                    self.socket.set_groups(now, &groups);
+                    continue;
+                }
+                action => {
+                    app.handle_action(cx, action);
+                    continue;
+                }
+            };
+            self.to_disk(Job::Store(write))?;
+        }
+        if has_spoken && !self.outgoing.is_empty() {
+            self.send(app, cx);
+        }
+        Ok(())
+    }
+
+    pub fn to_disk(&self, job: Job) -> io::Result<()> {
+        self.writes.send(job).map_err(|_| io::Error::other("the disk thread has ended"))
+    }
+
+    /// Hands the datagrams to the system.
+    pub fn send(&mut self, app: &impl App, cx: &mut Context) {
+        let clock = || app.now(self.machine.now());
+        let began = (!self.outgoing.is_empty()).then(clock);
+        match self.ways {
+            Some(ways) => ways.send(cx.now, self.socket, self.outgoing),
+            None => self.socket.send(cx.now, self.outgoing),
+        }
+        if let Some(began) = began {
+            cx.now = clock();
+            cx.peer.note_handover(std::mem::replace(&mut self.since, cx.now), began..cx.now);
+        }
+    }
+}
