@@ -27,3 +27,31 @@ fn the_events_of_one_command_come_before_the_next_command() {
     go.send(()).unwrap();
     assert!(told.recv().unwrap() > 0);
 }
+
+#[test]
+fn with_stints_the_vote_waits_until_the_frames_have_been_given_out() {
+    use muster_node::{Action, Config, Frame, Identity, Kind, Peer, Random, Time};
+
+    let saves_in_each_round = |has_stints: bool| {
+        let mut peer = Peer::new(Config {
+            identity: Identity::from_seed(&[1; 32]),
+            card: None,
+            name: "Ana".parse().unwrap(),
+            kind: Kind::Person,
+            random: Random::from_seed([2; 32]),
+            addresses: Vec::new(),
+            probe: Default::default(),
+        });
+        let now = Time::default();
+        let call = peer.start_call(now, "ops".parse().unwrap(), false);
+        if has_stints {
+            peer.begin_stint();
+        }
+        peer.speak(now, call, &Frame { sequence: 0, payload: vec![0; 80] }, now).unwrap();
+        [(); 2].map(|()| {
+            let actions = std::iter::from_fn(|| peer.poll_action(now));
+            actions.filter(|it| matches!(it, Action::Save(..))).count()
+        })
+    };
+    assert_eq!([false, true].map(saves_in_each_round), [[1, 0], [0, 1]]);
+}

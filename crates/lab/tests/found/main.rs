@@ -32,6 +32,7 @@ mod gaps;
 mod lab;
 mod marks;
 mod radios;
+mod starved;
 mod stuck;
 mod thin;
 mod told;

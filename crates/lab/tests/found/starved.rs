@@ -1,0 +1,48 @@
+//! Peers that wait for a processor at each wake.
+
+use muster_lab::report::RunReport;
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Options, Sim};
+
+/// Three of ten talk, and each wake is up to so `late`. They keep every promise.
+fn play(late: u16, loss_percent: u8, step: &str) -> RunReport {
+    let text = format!(
+        "duration_s = 10\npeers = 10\ncall = [{{ name = 'ops', members = '0-9' }}]\nstep = [{step}]
+        network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = {loss_percent} }}
+        media = {{ talk = 'turns', talkers = 3, spurt_s = 3, late_ms = 300, must_carry = 3 }}"
+    );
+    let options = Options { late_wakes: late, census: true, ..Options::default() };
+    let report = Sim::new(Scenario::parse(&text, None).unwrap(), options).run().check();
+    assert!(report.violations.is_empty() && report.failures.is_empty(), "{report}");
+    report
+}
+
+fn sent(report: &RunReport, kinds: &[&str]) -> u64 {
+    kinds.iter().filter_map(|it| report.census.get(*it)).map(|it| it.datagrams).sum()
+}
+
+#[test]
+fn late_frames_are_not_taken_for_lost() {
+    // Deadlines that ignore the processor give about 450 of each.
+    let needless = sent(&play(30, 0, ""), &["Report", "Repair", "Lost", "Reaches"]);
+    let searching = sent(&play(100, 0, ""), &["Lost", "Reaches"]);
+    assert!(needless < 200 && searching < 200, "{needless} and {searching} datagrams");
+}
+
+#[test]
+fn lost_frames_are_still_sent_again() {
+    let report = play(30, 10, "");
+    assert!(report.played_percent > Some(94.0), "{report}");
+}
+
+#[test]
+fn a_cap_is_still_found() {
+    let report = play(100, 1, "{ at_s = 3, do = 'network', who = '0-9', uplink_kbit = 300 }");
+    assert!(sent(&report, &["Signed"]) > 1_000, "{:?}", report.census);
+}
+
+#[test]
+fn a_bridge_is_still_found() {
+    let report = play(30, 1, "{ at_s = 3, do = 'split', sides = ['0-3', '4-8'] }");
+    assert!(sent(&report, &["Reaches"]) > 0 && report.views == 0, "{report}");
+}
