@@ -44,10 +44,12 @@ def carriers(scene: Scene) -> None:
     next(base for n, base in enumerate(bases, 1) if f".{n}:" in str(far["carrier"])).kill()
     time.sleep(3)
     judge_gaps(scene, "a carrier dies", team, since, 0)
-    # A leader who was outbid meanwhile takes its ballot back with a view that changes nothing.
+    # A bulletin that falls into the outage is overdue, so the leader may be outbid or replaced.
     views = [it.data for peer in team for it in peer.events if it.what == "view" and it.at > since]
-    is_kept = all(it | {"number": view["number"]} == view for it in views)
+    is_kept = all(it | {key: view[key] for key in ("number", "leader")} == view for it in views)
     scene.claim("NAT", "the list does not change for that", is_kept, views)
+    are_agreed = lambda: all(peer.last("view") == team[0].last("view") for peer in team)
+    scene.soon("NAT", "all have one list and one leader", are_agreed)
 
     caller, callee = team[0], team[2]
     for peer in team:
