@@ -11,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
+import { heedRefusals } from "./aiming.js";
 import { recordOutput, synthesize } from "./speech.js";
 
 /** @import { TestContext } from "node:test" */
@@ -173,6 +174,7 @@ export async function browse(test, address, { microphone = "file", args = [], pr
   const context = await browser.newContext({ viewport: TABLET, hasTouch: true });
   context.setDefaultTimeout(PATIENCE_MS);
   await context.addInitScript(recordOutput);
+  await heedRefusals(context);
   const page = await context.newPage();
   /** @type {Error[]} */
   const errors = [];

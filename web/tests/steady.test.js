@@ -122,3 +122,16 @@ test("neither a long line of speakers nor an alarm moves a tile", async (t) => {
   assert.deepEqual(await places(), before);
   await shoot(page, "alarm-among-channels");
 });
+
+test("a person whose button moves as the finger lands is refused, and taps again", async (t) => {
+  const page = await (await new Peer(t, "Ana").start("call")).page();
+  await aim(button(page, "Safety code"));
+  await button(page, "Safety code").evaluate((it) =>
+    it.addEventListener("pointerdown", () => it.setAttribute("data-means", "new"), { once: true }),
+  );
+  await Promise.all([
+    sees(page, "The page changed as you tapped."),
+    button(page, "Safety code").tap(),
+  ]);
+  await page.getByRole("dialog").waitFor();
+});

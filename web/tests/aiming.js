@@ -1,0 +1,51 @@
+// Playwright waits until a button is ready, and taps it some milliseconds later. If the page moves
+// in between, it rightly refuses that tap, and tells the person to look and tap again.
+
+/** @import { BrowserContext, Locator, Page } from "playwright-core" */
+
+const [TAKEN, REFUSED] = ["The tap was taken", "The tap was refused: its button has just moved"];
+/** A button that moves under so many fingers in a row is the page's fault. */
+const LOOKS = 3;
+
+/** What became of the last tap. @type {WeakMap<Page, string>} */
+const outcomes = new WeakMap();
+let isTaught = false;
+
+/** Makes each locator's `tap` and `click` do as that person would. @param {BrowserContext} context */
+export async function heedRefusals(context) {
+  await context.addInitScript(tellOutcomes, { TAKEN, REFUSED });
+  context.on("console", (message) => {
+    const [page, text] = [message.page(), message.text()];
+    if (page && (text === TAKEN || text === REFUSED)) outcomes.set(page, text);
+  });
+  context.on("page", (page) => isTaught || teach(Object.getPrototypeOf(page.locator("body"))));
+}
+
+/** In the page. A refusal of a button that has held still is not excused. @param {Record<string, string>} words */
+function tellOutcomes({ TAKEN, REFUSED }) {
+  /** @param {MouseEvent} event */
+  const tell = ({ target, defaultPrevented }) => {
+    const hasMoved = target instanceof Element && target.closest("[aria-disabled=true]");
+    console.debug(defaultPrevented && hasMoved ? REFUSED : TAKEN);
+  };
+  // After the page's own judge.
+  addEventListener("DOMContentLoaded", () => addEventListener("click", tell, true));
+}
+
+/** @param {Locator} prototype */
+function teach(prototype) {
+  isTaught = true;
+  for (const verb of /** @type {const} */ (["tap", "click"])) {
+    const once = prototype[verb];
+    /** @this {Locator} @param {object} [options] */
+    prototype[verb] = async function (options) {
+      for (let look = 0; look < LOOKS; look++) {
+        outcomes.delete(this.page());
+        await once.call(this, options);
+        if (outcomes.get(this.page()) !== REFUSED) return;
+        console.log(`${REFUSED}: ${this}`);
+      }
+      throw new Error(`${this} never held still`);
+    };
+  }
+}
