@@ -91,10 +91,13 @@ fn scan(image: &Path) -> String {
     decoder.set_transformations(png::Transformations::EXPAND);
     let mut reader = decoder.read_info().unwrap();
     let mut pixels = vec![0; reader.output_buffer_size().unwrap()];
-    let side = reader.next_frame(&mut pixels).unwrap().width as usize;
-    let mut image =
-        rqrr::PreparedImage::prepare_from_greyscale(side, side, |x, y| pixels[y * side + x]);
-    image.detect_grids()[0].decode().unwrap().1
+    let side = reader.next_frame(&mut pixels).unwrap().width as u16;
+    let picture = image.with_extension("grey");
+    fs::write(&picture, [&side.to_le_bytes(), &pixels[..]].concat()).unwrap();
+    let mut reader = std::process::Command::new(env!("CARGO_BIN_EXE_muster"));
+    let read = reader.arg("read-code").stdin(fs::File::open(picture).unwrap()).output();
+    let [text] = serde_json::from_slice(&read.unwrap().stdout).unwrap();
+    text
 }
 
 #[test]
