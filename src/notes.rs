@@ -15,9 +15,9 @@ pub enum NoteCommand {
         #[command(flatten)]
         named: CallArgs,
     },
-    /// Silence others' alerts, and tell their senders that a person knows
+    /// Silence orders and others' alerts, and tell their senders that a person knows
     Acknowledge {
-        /// Take down an acknowledged alert whose sender has gone, and word of missed talk
+        /// Take down an acknowledged alert whose sender has gone, an order that is over, and word of missed talk
         #[arg(long)]
         clear: bool,
         #[command(flatten)]

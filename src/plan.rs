@@ -32,6 +32,11 @@ impl PeerCommand {
         ) {
             output.leave_last_word();
         }
+        if let Self::Order(order) = &self
+            && let Some(result) = order.print_cap(&order.common.home()?)
+        {
+            return result;
+        }
         let opens_page = matches!(self, Self::Page { open: true, .. });
         let Plan { home, request, via, start } = self.plan()?;
         if opens_page {
@@ -112,6 +117,7 @@ impl PeerCommand {
             }
             Self::Listen(listen) => (listen.request(), None),
             Self::Note(note) => (note.request(), None),
+            Self::Order(order) => (order.request()?, None),
             Self::Leave(named) => order(named.into(), CallRequest::Leave),
             Self::Regroup(named) => order(named.into(), CallRequest::Regroup),
         };

@@ -15,6 +15,7 @@ import { askToRegroup, drawFrozen } from "./frozen.js";
 import { HandsetSound } from "./handset.js";
 import { connect, isReplaced, replaceOtherWindows } from "./line.js";
 import { NO_NOTES, wireNotes } from "./notes.js";
+import { NO_ORDERS, wireOrders } from "./orders.js";
 import { drawPeople } from "./people.js";
 import { makeRoom } from "./room.js";
 import { isHandset, isOutdated, renewedSecret, secret, takeSecret } from "./secret.js";
@@ -92,6 +93,7 @@ const send = (act) => {
 const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
 const notes = wireNotes(send);
+const drawOrders = wireOrders(send, showProblem);
 wireTickets(send);
 const settings = line && wireSettings(send, showProblem);
 
@@ -185,6 +187,7 @@ function end(why) {
     button: { ...why, state: "useless", urgent: false, call: null },
     alarm: null,
     notes: NO_NOTES,
+    orders: NO_ORDERS,
     notices: isPassing ? [] : alerts.map(({ headline }) => `Last shown: ${headline}`),
     ending,
   });
@@ -234,6 +237,7 @@ function draw(scene) {
   drawUrgent(button, own);
   write(find(document, "#alarm"), scene.alarm ?? "");
   notes.draw(scene);
+  drawOrders(scene.orders);
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
   // They may not all fit.

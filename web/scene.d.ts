@@ -5,6 +5,7 @@ export interface Scene {
   button: TalkButton;
   alarm: string | null;
   notes: Notes;
+  orders: Orders;
   desk: Desk | null;
   ring: Ring | null;
   standby: Banner | null;
@@ -25,6 +26,25 @@ export interface TalkButton extends Banner {
   urgent: boolean;
   call: string | null;
 }
+
+export interface Orders {
+  waiting: Card[];
+  may_send: boolean;
+  standing: StandingOrder[];
+}
+
+export interface StandingOrder {
+  id: string;
+  heading: string;
+  text: string;
+  count: string;
+  teams: { id: string; mood: Banner["mood"]; detail: string }[];
+  more: string;
+}
+
+export type OrderRequest =
+  | { send: { text: string; to: string[]; replaces: string[] | null } }
+  | { cancel: { names: string[]; source: null } };
 
 export interface Desk {
   channels: Tile[];
@@ -153,6 +173,7 @@ export type NoteRequest =
   | { text: string }
   | { text_again: string }
   | { read: string }
+  | { acknowledge: string }
   | { replay: number }
   | { say_again: number }
   | { share: { on: boolean } }
@@ -187,6 +208,7 @@ export type Act =
   | { ring: string }
   | { dial: "clear_missed" | { answer: number } | { decline: number } }
   | { note: [call: string | null, NoteRequest] }
+  | { orders: [OrderRequest, voice: string | null] }
   | { order: [call: string, Order] };
 
 /** The peer's side of these is in the program's src/settings. */

@@ -3,7 +3,7 @@
 mod device;
 mod draft;
 mod enrol;
-mod files;
+pub mod files;
 mod handed;
 mod lookup;
 mod namesakes;

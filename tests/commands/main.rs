@@ -19,6 +19,7 @@ mod messages;
 mod microphone;
 mod networks;
 mod notes;
+mod orders;
 mod organisation;
 mod page;
 mod recorder;

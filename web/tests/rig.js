@@ -134,10 +134,10 @@ export function enrol(test, first, second) {
 }
 
 /** The same for any number. @param {TestContext} test @param {string[]} rows */
-export function enrolAll(test, rows) {
+export function enrolAll(test, rows, header = "name,callsign,channels") {
   const office = new Peer(test, "Office");
   const [roster, cards] = [join(office.home, "roster.csv"), join(office.home, "cards")];
-  writeFileSync(roster, `name,callsign,channels\n${rows.join("\n")}\n`);
+  writeFileSync(roster, `${header}\n${rows.join("\n")}\n`);
   office.ask("org", "create", "Relief");
   office.ask("org", "enrol", `--roster=${roster}`, `--out=${cards}`);
   const device = (/** @type {string} */ row) => {

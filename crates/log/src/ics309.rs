@@ -15,6 +15,7 @@ use jiff::{Timestamp, civil};
 use muster_session::failure::{Failure, Reason};
 
 use self::form::Form;
+use self::merge::Entry;
 use self::nets::Nets;
 
 #[derive(Args)]
@@ -88,7 +89,10 @@ impl ReportCommand {
         });
         // First, so that a form of one net still says which of its name that is.
         let nets = Nets::of(entries.iter().map(|it| &it.row));
-        entries.retain(|it| chosen.is_empty() || chosen.iter().any(|net| net == it.row.origin()));
+        entries.retain(|Entry { row, .. }| {
+            chosen.is_empty()
+                || chosen.iter().any(|(net, name)| net == row.origin() || row.is_order_for(name))
+        });
         remarks.extend(merge::doubts(&entries));
         if self.csv {
             remarks.iter().for_each(|remark| eprintln!("muster: {remark}"));

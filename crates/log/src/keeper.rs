@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use muster_host::lock;
 use muster_node::{
-    CallId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Peer, Phase, Time, View,
+    CallId, DeviceId, Event, Incarnation, Name, Note, NoteNews, Order, OrderNews, Peer, Phase,
+    Time, View,
 };
 use muster_session::ports::{LogPort, Recording};
-use muster_session::report::AlertChange;
+use muster_session::report::{AlertChange, OrderCountReport};
 
 use super::facts::{self, Facts};
+use super::orders::{self, ORDERS};
 use super::progress::Progress;
 use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
 use super::{Frames, LogEntry, Moment, Speaker, call_name};
@@ -269,16 +271,33 @@ impl LogPort for LogKeeper {
         }
     }
 
+    fn handle_order(&mut self, peer: &Peer, news: &OrderNews) {
+        let (OrderNews::Came(order) | OrderNews::Acknowledged(order) | OrderNews::Over(order, _)) =
+            news
+        else {
+            return;
+        };
+        let held = peer.orders().get(order.id());
+        // The writer passes over those that it has.
+        for fact in
+            held.into_iter().flat_map(|it| orders::facts(it, (peer.device(), &own_title(peer))))
+        {
+            self.note(Moment::now(), ORDERS, LogNews::Entry(fact));
+        }
+    }
+
+    fn handle_order_count(&mut self, order: &Order, count: &OrderCountReport) {
+        self.note(Moment::now(), ORDERS, LogNews::Entry(orders::count(order, count)));
+    }
+
     fn recover_notes(&mut self, now: Time, peer: &mut Peer) {
         if self.recount_in == 0 {
             let calls = BTreeMap::from_iter(peer.newest_views().map(|it| (it.call().origin(), it)));
             let present =
                 |origin| calls.get(&origin).map(|it| (it.call(), it.charter.name.clone()));
-            if self.send(ToWriter::Held(facts::recovered(
-                peer.board(),
-                Some(peer.device()),
-                present,
-            ))) {
+            let notes = facts::recovered(peer.board(), Some(peer.device()), present);
+            let orders = orders::recovered(peer.orders(), (peer.device(), &own_title(peer)));
+            if self.send(ToWriter::Held(Box::new(notes.chain(orders)))) {
                 self.recount_in = RECOUNT;
             }
         }
@@ -384,6 +403,13 @@ impl LogKeeper {
         self.overflowed |= !sent;
         self.progress.sent += usize::from(sent);
         sent
+    }
+}
+
+fn own_title(peer: &Peer) -> String {
+    match peer.card().map(|card| card.credential()) {
+        Some(it) => format!("{} ({})", it.name, it.callsign),
+        None => format!("guest {}", peer.name()),
     }
 }
 

@@ -46,6 +46,11 @@ pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine>
     kept.fill(PRESSES, presses.map(|row| log.press(row)));
     let alerts = of(Happening::Alert).filter(|row| row.line < doomed);
     kept.fill_with_proofs(ALERTS, alerts.map(|row| log.press(row)));
+    // Of an order's counts, the last stands for all.
+    let mut counted = std::collections::BTreeSet::new();
+    let counts = of(Happening::OrderCount).filter(|row| counted.insert(&row.note.id));
+    let orders = of(Happening::Order).chain(counts).filter(|row| row.line < doomed);
+    kept.fill(ALERTS, orders.map(|row| Excerpt::from([log.copy(row.line, &row.call)])));
     let texts = of(Happening::Text).filter(|row| row.line < doomed);
     kept.fill_with_proofs(TEXTS, texts.map(|row| log.press(row)));
     kept.fill(ABSENTEES, absentees);

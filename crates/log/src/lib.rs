@@ -19,6 +19,7 @@ mod kept;
 mod moment;
 mod noted;
 mod once;
+mod orders;
 mod papers;
 mod print;
 mod progress;
@@ -140,6 +141,20 @@ enum LogEntry {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         proof: Option<String>,
     },
+    /// An order has been shown here, acknowledged here, or cancelled or replaced.
+    Order {
+        state: AlertChange,
+        /// Who has done one of the last, in words.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        by: Option<String>,
+        #[serde(flatten)]
+        line: orders::OrderLine,
+    },
+    /// Who lacked an order of this device's by then. Its text is that, in words.
+    OrderCount {
+        #[serde(flatten)]
+        line: orders::OrderLine,
+    },
     /// The people have said no to letting that device in, or to expelling it.
     VoteFailed { device: String, name: Name, motion: muster_session::report::MotionReport },
     /// Somebody who gave this name has knocked with a cancelled ticket.
@@ -186,6 +201,9 @@ impl LogEntry {
             | Self::Urgent { device, speaker, .. }
             | Self::Alert { device, speaker, .. }
             | Self::Text { device, speaker, .. } => Some((device, speaker.as_ref()?)),
+            Self::Order { line, .. } | Self::OrderCount { line } => {
+                Some((&line.device, &line.speaker))
+            }
             _ => None,
         }
     }
@@ -197,7 +215,7 @@ impl LogEntry {
         | Self::Alert { device, speaker, .. }
         | Self::Text { device, speaker, .. }) = &mut entry
         else {
-            return None;
+            return matches!(entry, Self::Order { .. }).then_some(entry);
         };
         let seat = view.and_then(|it| it.seats.iter().find(|it| it.device.to_string() == *device));
         *speaker = speaker.take().or_else(|| Speaker::of(view?, &seat?.device));
@@ -206,6 +224,7 @@ impl LogEntry {
 
     fn is_recovered(&self) -> bool {
         matches!(self, Self::Text { note, .. } | Self::Alert { note, .. } if note.recovered)
+            || matches!(self, Self::Order { line, .. } if line.note.recovered)
     }
 
     fn proof(&self) -> Option<&String> {
@@ -231,6 +250,7 @@ impl LogEntry {
         match self {
             Self::Alert { note, state, .. } => note.key(Some(*state)),
             Self::Text { note, .. } => note.key(None),
+            Self::Order { line, state, .. } => line.note.key(Some(*state)),
             _ => None,
         }
     }
@@ -255,6 +275,7 @@ impl LogLine {
             | LogEntry::Alert { device: id, .. }
             | LogEntry::Text { device: id, .. }
             | LogEntry::Moved { successor: id } => id,
+            LogEntry::Order { line, .. } | LogEntry::OrderCount { line } => &line.device,
             _ => "",
         };
         self.call.bytes().chain(other.bytes()).all(|digit| digit.is_ascii_hexdigit())

@@ -9,6 +9,7 @@ use muster_session::names::tag;
 use muster_session::report::AlertChange;
 use muster_session::wording::notes::{place, printable};
 
+use super::orders;
 use super::papers::{quoted, title};
 use super::story::{Happening, Row, Somebody, Stories, Story};
 
@@ -75,6 +76,12 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         },
         Happening::Text => {
             format!("{name} wrote: {}", printable(row.text.as_deref().unwrap_or_default()))
+        }
+        Happening::Order | Happening::OrderCount => {
+            let [text, by] = [&row.text, &row.by].map(|it| it.as_deref().unwrap_or_default());
+            let to = orders::addressees(row.to.as_deref().unwrap_or_default());
+            let what = format!("{to}: {}", orders::words(row.state, &row.note, text, by));
+            format!("{name} to {}", printable(&what))
         }
         Happening::CutOff => "This device was cut off from the majority".to_owned(),
         Happening::InTouch => "This device was back in touch".to_owned(),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chain::{Auditor, LinkFacts, Outcome};
 use super::files::{EXACT_VERSION, SIGNED_VERSION};
+use super::orders::OrderLine;
 use super::papers::{LoggedPapers, Marks, title};
 use super::stays::Stays;
 use super::{Frames, LogEntry, LogLine, NOWHERE, Provenance, Speaker, facts};
@@ -53,6 +54,9 @@ pub struct Row {
     pub position: Option<muster_node::Position>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
+    /// The channels of an order. With none it is for everybody.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to: Option<Vec<String>>,
     #[serde(flatten)]
     pub note: Provenance,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -109,6 +113,8 @@ pub enum Happening {
     Urgent,
     Alert,
     Text,
+    Order,
+    OrderCount,
     CutOff,
     InTouch,
     Lost,
@@ -280,6 +286,12 @@ impl Story {
                 text: Some(text.clone()),
                 ..self.about(line, Happening::Text, device.clone())
             },
+            LogEntry::Order { state, by, line: order } => Row {
+                state: Some(*state),
+                by: by.clone(),
+                ..self.order(line, Happening::Order, order)
+            },
+            LogEntry::OrderCount { line: order } => self.order(line, Happening::OrderCount, order),
             LogEntry::VoteFailed { device, name, motion } => {
                 self.introduce(device, name);
                 let event = match motion {
@@ -554,6 +566,7 @@ impl Story {
             by: None,
             position: None,
             text: None,
+            to: None,
             note: Provenance::default(),
             frames: None,
             steady: line.at.steady.filter(|_| line.version >= EXACT_VERSION),
@@ -565,6 +578,12 @@ impl Story {
             line: self.line,
             parent: None,
         }
+    }
+
+    fn order(&self, line: &LogLine, event: Happening, order: &OrderLine) -> Row {
+        let OrderLine { device, callsign, to, text, note, .. } = order.clone();
+        let (callsign, to, text) = (Some(callsign), Some(to), Some(text));
+        Row { mark: Some("verified"), callsign, to, text, note, ..self.about(line, event, device) }
     }
 
     fn about(&self, line: &LogLine, event: Happening, device: String) -> Row {

@@ -1,6 +1,7 @@
 //! The acts that the page, the terminal and a pedal have in common.
 
-use muster_session::session::{CallRequest, Dial, LevelChange, NoteRequest};
+use muster_session::message::Message;
+use muster_session::session::{CallRequest, Dial, LevelChange, NoteRequest, OrderRequest};
 use serde::Deserialize;
 
 /// What a person can do on a screen.
@@ -25,6 +26,8 @@ pub enum Gesture {
     Order(String, CallRequest),
     /// With no call, it means what it would as a command.
     Note(Option<String>, NoteRequest),
+    /// About an order to the whole organisation, with the voice of a new one.
+    Orders(OrderRequest, Option<Message>),
     /// Answer the question that was shown under this number.
     Vote {
         number: u32,
@@ -51,6 +54,7 @@ impl Gesture {
             Self::Open
             | Self::Order(_, CallRequest::Talk | CallRequest::TalkOn)
             | Self::Note(_, NoteRequest::SayAgain(_))
+            | Self::Orders(..)
             | Self::Ring(_)
             | Self::Dial(Dial::Ring(_) | Dial::Answer(_)) => true,
             _ => false,

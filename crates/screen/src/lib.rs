@@ -11,6 +11,7 @@ pub mod call_scene;
 pub mod desk;
 mod gesture;
 pub mod notes;
+pub mod orders;
 mod page;
 pub mod qr;
 mod repeat;
@@ -33,7 +34,7 @@ use muster_session::names;
 use muster_session::ports::SoundPort;
 use muster_session::report::Report;
 use muster_session::session::{
-    CallRequest, ControlRequest, Dial, NoteRequest, Session, Subscriber,
+    CallRequest, ControlRequest, Dial, NewOrder, NoteRequest, OrderRequest, Session, Subscriber,
 };
 use muster_sound::Sound;
 use muster_voice::{Microphone, Talk};
@@ -215,6 +216,11 @@ impl Screens {
                 self.session.call(|session, cx| session.serve(cx, request, sink))??;
                 is_message.then(|| self.repeats.follow(reports));
             }
+            Gesture::Orders(OrderRequest::Send(order), Some(voice)) => {
+                let order = NewOrder { voice: Some(voice.into_voice()?), ..order };
+                return self.ask(ControlRequest::Orders(OrderRequest::Send(order)));
+            }
+            Gesture::Orders(request, _) => return self.ask(ControlRequest::Orders(request)),
             Gesture::Vote { number, yes } => {
                 let order =
                     CallRequest::Vote { yes, about: None, to: None, question: Some(number) };

@@ -14,6 +14,7 @@ use super::button::Button;
 use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
 use super::notes::{Card, Choice, NotesScene};
+use super::orders::{self, OrdersScene};
 
 /// `web/scene.d.ts` gives the same types to the page.
 #[derive(Clone, PartialEq, Serialize)]
@@ -23,6 +24,7 @@ pub struct Scene {
     /// Who else has lately made an urgent press, in any call.
     pub alarm: Option<String>,
     pub notes: NotesScene,
+    pub orders: OrdersScene,
     /// Only with a card.
     pub desk: Option<Desk>,
     pub ring: Option<RingScene>,
@@ -63,11 +65,16 @@ impl Scene {
         faults.extend(OtherVersion::warning(&glance.other_versions));
         faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
         let mut notes = NotesScene::new(glance);
+        let (waiting, others) = orders::cards(glance);
+        let alarms = notes.cards.iter().take_while(|it| it.mood == Mood::Bad).count();
+        notes.cards.splice(alarms..alarms, others);
+        notes.cards.splice(..0, waiting);
         notes.cards.extend(lost(glance));
         Self {
             me: glance.name.clone(),
             alarm: alarm(&calls, glance),
             notes,
+            orders: OrdersScene::new(glance),
             ring: glance.ring.as_ref().map(|ring| RingScene::new(ring, button.urgent)),
             button,
             standby: (calls.is_empty() && !glance.is_ending)
@@ -92,6 +99,7 @@ impl Scene {
             button: Button::without_call(),
             alarm: None,
             notes: NotesScene::default(),
+            orders: OrdersScene::default(),
             desk: None,
             ring: None,
             standby: None,

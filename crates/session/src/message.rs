@@ -2,12 +2,17 @@
 //! each frame counts as said when it is played.
 
 use data_encoding::BASE64;
-use muster_node::CallId;
-use muster_voice::{FRAME, RATE, from_pcm, to_pcm};
+use muster_node::{CallId, OrderError};
+use muster_voice::{Clip, FRAME, RATE, from_pcm, to_pcm};
 use serde::{Deserialize, Serialize};
+
+use crate::failure::Failure;
 
 /// Silent frames after the last word. They flush the encoder, and part one message from the next.
 const TAIL: usize = 10;
+
+/// The longest voice of an order, in seconds.
+const LONGEST_VOICE: f64 = 15.0;
 
 /// Mono PCM at [`RATE`], 16-bit and little-endian.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +34,15 @@ impl Message {
     /// How long it lasts, to the millisecond.
     pub fn seconds(&self) -> f64 {
         (self.0.len() / (2 * RATE as usize / 1_000)) as f64 / 1e3
+    }
+
+    /// Encodes it as the voice of an order. That takes too long for the peer's thread.
+    pub fn into_voice(self) -> Result<Vec<u8>, Failure> {
+        if self.seconds() > LONGEST_VOICE {
+            return Err(OrderError::TooLong.into());
+        }
+        let samples = self.0.as_chunks().0.iter().map(|it| from_pcm(i16::from_le_bytes(*it)));
+        Ok(Clip::pack(&Vec::from_iter(samples)))
     }
 
     /// The samples of a frame, or none after the last.

@@ -3,11 +3,13 @@
 //! Ids are hex. A `call` field holds the call's id.
 
 mod notes;
+mod orders;
 
 use muster_node::{Kind, Motion, Phase};
 use serde::{Deserialize, Serialize};
 
 pub use self::notes::*;
+pub use self::orders::*;
 use crate::check::Check;
 use crate::failure::Failure;
 use crate::hearing::{Hearing, LostCarrier};
@@ -124,6 +126,26 @@ pub enum Report {
     Alert(StandingReport<AlertChange>),
     RollCall(StandingReport<RollCallChange>),
     Text(TextReport),
+    Order {
+        state: OrderChange,
+        #[serde(flatten)]
+        order: OrderReport,
+        /// What has cancelled or replaced it.
+        by: Option<Box<OrderReport>>,
+        /// An earlier life may have reported it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        again: bool,
+    },
+    /// More is known of who has an order of this device's.
+    OrderCount {
+        id: String,
+        #[serde(flatten)]
+        totals: OrderTotals,
+    },
+    /// The reply to `order` with no words: those that stand, and the latest that are over.
+    Orders {
+        orders: Vec<OrderState>,
+    },
     /// More have saved this device's text, alert or roll call.
     Delivered {
         #[serde(flatten)]
@@ -251,6 +273,9 @@ pub enum Report {
         ended_calls: Vec<CallNotes>,
         #[serde(default)]
         unsent: Unsent,
+        /// Those that the person has not put away.
+        #[serde(default)]
+        orders: Vec<OrderState>,
     },
     /// The reply to `page`. Whoever has the address can talk and listen as this device.
     Page {

@@ -2,6 +2,7 @@
 
 mod banner;
 pub mod notes;
+pub mod orders;
 
 use std::collections::BTreeMap;
 
@@ -65,6 +66,25 @@ impl Narrator {
             | Report::Transmissions { .. }
             | Report::Position { .. }
             | Report::Sharing(_) => notes::tell(report)?,
+            Report::Order { state, order, by, .. } => {
+                return Some(orders::tell(*state, order, by.as_deref()));
+            }
+            // As with a text's, and it changes too often.
+            Report::OrderCount { totals, .. } if !self.calls.is_empty() && !totals.complete => {
+                return None;
+            }
+            Report::OrderCount { id, totals } => {
+                return Some(format!("Order #{id:.6}: {}", orders::totals(totals)));
+            }
+            Report::Orders { orders } if orders.is_empty() => {
+                return Some("There is no order.".into());
+            }
+            Report::Orders { orders } => {
+                return Some(
+                    Vec::from_iter(orders.iter().map(|it| orders::state(it, it.stands())))
+                        .join("\n"),
+                );
+            }
             Report::Started { name, device, listen } => {
                 return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
             }
@@ -82,9 +102,11 @@ impl Narrator {
                 ring,
                 missed,
                 ended_calls,
+                orders,
                 ..
             } => {
-                let lost = lost(calls, lost_carriers);
+                let orders = orders.iter().map(|it| format!("\n{}", orders::state(it, false)));
+                let lost = String::from_iter(orders) + &lost(calls, lost_carriers);
                 let calls: String = calls
                     .iter()
                     .map(|call| format!("\n\n{}", state(call)))

@@ -102,6 +102,7 @@ enum ToPlay {
     Tone(Tone),
     Urgent(DeviceId),
     Replay(Option<Arc<muster_voice::Clip>>),
+    Announce(Option<Arc<muster_voice::Clip>>),
 }
 
 /// The way to the ears.
@@ -327,6 +328,7 @@ impl Sound {
                 ToPlay::Tone(tone) => ears.sound(tone),
                 ToPlay::Urgent(speaker) => ears.handle_urgent(speaker),
                 ToPlay::Replay(clip) => ears.replay(clip),
+                ToPlay::Announce(clip) => ears.announce(clip),
             }
         }
         let mix = ears.play_mix();

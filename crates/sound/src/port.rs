@@ -45,6 +45,11 @@ impl SoundPort for Sound {
         let _ = self.inbox.try_send(ToPlay::Tone(tone));
     }
 
+    fn announce(&self, clip: Option<Arc<Clip>>) {
+        self.need.renew();
+        let _ = self.inbox.try_send(ToPlay::Announce(clip));
+    }
+
     fn handle_frame(&self, speaker: DeviceId, frame: Frame, route: Route) {
         if !self.options.only_records() {
             let _ = self.inbox.try_send(ToPlay::Frame(speaker, frame, route));

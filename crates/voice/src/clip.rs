@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use muster_media::Frame;
 
-use crate::codec::{self, Decoder, FrameSource};
+use crate::codec::{self, Decoder, Encoder, FrameSource};
 use crate::{BLOCK, Block, FRAME};
 
 /// A frame whose number is further than this from the last is of another talk.
 pub(crate) const MAX_STEP: u32 = 100;
 /// So many missing frames in a row are made up. The rest of a hole is silent.
 const MAX_CONCEALED: usize = 5;
+/// The bytes of each frame of a clip that is [packed](Clip::pack).
+const PACKED: usize = muster_media::RUNGS[1];
 
 /// The frames of one stretch of talk, by number.
 #[derive(Clone, Default)]
@@ -27,6 +29,25 @@ pub(crate) struct Player {
 }
 
 impl Clip {
+    /// These samples as frames of one small size, end to end. It takes long, so keep it off the peer's thread.
+    pub fn pack(samples: &[f32]) -> Vec<u8> {
+        let mut encoder = Encoder::new();
+        let frame = |part: &[f32]| {
+            let whole: [f32; FRAME] =
+                std::array::from_fn(|at| part.get(at).copied().unwrap_or(0.0));
+            // That is not voice, so it counts as lost.
+            encoder.encode(&whole, PACKED).unwrap_or(vec![0; PACKED])
+        };
+        samples.chunks(FRAME).flat_map(frame).collect()
+    }
+
+    /// The clip of what [`Self::pack`] gave.
+    pub fn unpack(bytes: &[u8]) -> Self {
+        let frames =
+            (0..).zip(bytes.chunks(PACKED)).filter(|(_, payload)| codec::is_voice(payload));
+        Self(frames.map(|(number, payload)| (number, payload.into())).collect())
+    }
+
     /// Whether `frame` can be of the same talk.
     pub fn takes(&self, frame: &Frame) -> bool {
         self.0.last().is_none_or(|(last, _)| last.abs_diff(frame.sequence) <= MAX_STEP)

@@ -37,6 +37,8 @@ impl SoundPort for Headset {
 
     fn play_tone(&self, _: Tone) {}
 
+    fn announce(&self, _: Option<Arc<Clip>>) {}
+
     fn handle_frame(&self, _: DeviceId, _: Frame, _: Route) {}
 
     fn cut(&self, _: Time) {}

@@ -190,6 +190,7 @@ impl<S: Sink> Recorder<S> {
             Action::Send(transmit) => return self.sent(now, transmit),
             Action::Keep(kept) => return self.kept(now, kept),
             Action::Groups(_) | Action::Archive(..) | Action::TryDisk | Action::Ring(_) => return,
+            Action::SaveOrders(_) | Action::Order(_) => return,
             Action::SaveNotes(Write::Append(page) | Write::Replace(page)) => {
                 return self.page.clone_from(page);
             }
@@ -212,6 +213,8 @@ impl<S: Sink> Recorder<S> {
             | Action::Keep(_)
             | Action::TryDisk
             | Action::SaveNotes(_)
+            | Action::SaveOrders(_)
+            | Action::Order(_)
             | Action::Note(..)
             | Action::Ring(_) => {}
             Action::Save(..) => self.note(now, slot, Note::WriteIssued),

@@ -240,6 +240,8 @@ impl SimHost {
                     } else if let DiskJob::SaveNotes(_) = write {
                         actor.handle_notes_saved(now, saved);
                         peer.handle_notes_saved(now, saved);
+                    } else if let DiskJob::SaveOrders(_) = write {
+                        peer.orders_mut().handle_saved(saved);
                     } else if let DiskJob::TryDisk = write {
                         peer.handle_disk_tried(saved);
                     }
@@ -275,6 +277,7 @@ impl SimHost {
             Action::Save(call, write @ Write::Replace(_)) => (2, DiskJob::Save(call, write)),
             Action::SaveNotes(write @ Write::Append(_)) => (1, DiskJob::SaveNotes(write)),
             Action::SaveNotes(write @ Write::Replace(_)) => (2, DiskJob::SaveNotes(write)),
+            Action::SaveOrders(page) => (2, DiskJob::SaveOrders(page)),
             Action::Forget(call) => (1, DiskJob::Forget(call)),
             Action::Archive(call, pages) => (0, DiskJob::Archive(call, pages)),
             Action::TryDisk => return self.start_job(now, self.sync, DiskJob::TryDisk),
@@ -342,6 +345,7 @@ fn carry_out(store: &mut Store<SimDisk>, change: &DiskJob) -> bool {
     match change {
         DiskJob::Save(call, write) => store.save(*call, write).is_ok(),
         DiskJob::SaveNotes(write) => store.save_notes(write).is_ok(),
+        DiskJob::SaveOrders(page) => store.save_orders(page).is_ok(),
         DiskJob::Forget(call) => store.forget(*call).is_ok(),
         DiskJob::Archive(call, pages) => store.archive(*call, pages).is_ok(),
         DiskJob::TryDisk => store.try_disk().is_ok(),

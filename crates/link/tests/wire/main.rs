@@ -12,7 +12,7 @@ use quote::ToTokens;
 use syn::visit_mut::VisitMut;
 use syn::{Attribute, Item, Visibility};
 
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 12] = [
     "base",
     "book",
     "consensus",
@@ -23,10 +23,11 @@ const CRATES: [&str; 11] = [
     "net",
     "node",
     "notes",
+    "orders",
     "org",
 ];
 /// Files and folders whose types never leave the device.
-const LOCAL: [&str; 13] = [
+const LOCAL: [&str; 15] = [
     "tests",
     "tests.rs",
     "membership/src/record",
@@ -38,6 +39,8 @@ const LOCAL: [&str; 13] = [
     "node/src/store",
     "notes/src/board",
     "notes/src/board.rs",
+    "orders/src/shelf",
+    "orders/src/shelf.rs",
     "org/src/authority.rs",
     "org/src/register.rs",
 ];

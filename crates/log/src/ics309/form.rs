@@ -12,6 +12,7 @@ use muster_session::wording::notes::{place, printable};
 use super::ReportCommand;
 use super::merge::Entry;
 use super::nets::Nets;
+use crate::orders;
 use crate::papers::title;
 use crate::print::table;
 use crate::story::Happening;
@@ -55,7 +56,7 @@ impl Form<'_> {
             Ok([
                 self.time(entry.time, "%F %T%:z"),
                 sender(entry),
-                self.nets.label(&entry.row).to_owned(),
+                self.to(entry),
                 message(entry),
                 if is_talk { format!("{:.1}", entry.length.as_secs_f64()) } else { String::new() },
                 entry.recordings().join("\n"),
@@ -90,7 +91,7 @@ impl Form<'_> {
                 page += &format!("<tr><th colspan=4>{day}\n");
                 last_day = day;
             }
-            let cells = [sender(entry), self.nets.label(&entry.row).to_owned(), message(entry)];
+            let cells = [sender(entry), self.to(entry), message(entry)];
             page += &format!("<tr><td>{}", self.time(entry.time, "%T"));
             page.extend(cells.map(|it| format!("<td><bdi>{}</bdi>", encode_text(&printable(&it)))));
             page.extend(entry.recordings().iter().map(|it| link(it)));
@@ -111,6 +112,10 @@ impl Form<'_> {
         page
     }
 
+    fn to(&self, Entry { row, .. }: &Entry) -> String {
+        row.to.as_deref().map_or_else(|| self.nets.label(row).to_owned(), orders::addressees)
+    }
+
     fn time(&self, time: Timestamp, format: &str) -> String {
         time.to_zoned_datetime(self.zone.clone()).strftime(format).to_string()
     }
@@ -127,6 +132,10 @@ fn message(Entry { row, length, .. }: &Entry) -> String {
         (Happening::Spoke, _) => format!("Voice, {:.1} s", length.as_secs_f64()),
         (Happening::Urgent, _) => "URGENT press".into(),
         (Happening::Text, _) => format!("Text: {}", row.text.as_deref().unwrap_or_default()),
+        (Happening::Order | Happening::OrderCount, state) => {
+            let [text, by] = [&row.text, &row.by].map(|it| it.as_deref().unwrap_or_default());
+            orders::words(state, &row.note, text, by)
+        }
         (_, Some(AlertChange::Cancelled)) => "ALERT cancelled".into(),
         (_, Some(AlertChange::Acknowledged)) => {
             format!("ALERT acknowledged by {}", row.by.as_deref().unwrap_or_default())

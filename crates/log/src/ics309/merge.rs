@@ -85,7 +85,16 @@ pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String
         }
         copies::name_cancels(&mut copies);
         returns.doubt_the_late(&mut copies);
-        entries.extend(if event == Happening::Spoke { talk(copies) } else { notes(copies) });
+        entries.extend(match event {
+            Happening::Spoke => talk(copies),
+            // Of an order's counts, the last stands for all.
+            Happening::OrderCount => {
+                BTreeMap::from_iter(copies.into_iter().map(|it| (it.id.clone(), it)))
+                    .into_values()
+                    .collect()
+            }
+            _ => notes(copies),
+        });
     }
     order::keep(&mut entries);
     entries.sort_by_key(|entry| entry.time);
@@ -305,8 +314,10 @@ fn within(entries: &[Entry], time: Timestamp, by: SignedDuration) -> std::ops::R
 /// None for a row that is no communication.
 fn kind_of(row: &Row) -> Option<Kind> {
     use Happening::*;
-    let device =
-        row.device.clone().filter(|_| matches!(row.event, Spoke | Urgent | Alert | Text))?;
+    let device = row
+        .device
+        .clone()
+        .filter(|_| matches!(row.event, Spoke | Urgent | Alert | Text | Order | OrderCount))?;
     Some((row.origin().to_owned(), device, row.event))
 }
 

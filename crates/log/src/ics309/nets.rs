@@ -34,13 +34,14 @@ impl Nets {
     }
 }
 
-/// The origins of the nets that these `queries` name.
-pub fn chosen(queries: &[String], logs: &[Log]) -> Result<Vec<String>, Failure> {
+/// The origins and names of the nets that these `queries` name.
+pub fn chosen(queries: &[String], logs: &[Log]) -> Result<Vec<(String, String)>, Failure> {
     let calls = BTreeMap::from_iter(logs.iter().flat_map(|log| &log.rows).map(|it| (&it.call, it)));
     let named = Vec::from_iter(calls.iter().map(|(call, row)| (row.call_name.as_str(), *call)));
     let mut origins = Vec::new();
     for query in queries {
-        origins.extend(choose(query, &named)?.iter().map(|it| calls[it].origin().to_owned()));
+        let rows = choose(query, &named)?.into_iter().map(|it| calls[&it]);
+        origins.extend(rows.map(|row| (row.origin().to_owned(), row.call_name.clone())));
     }
     Ok(origins)
 }

@@ -50,6 +50,7 @@ pub struct Row {
     pub by: Option<String>,
     pub position: Option<Position>,
     pub text: Option<String>,
+    pub to: Option<Vec<String>>,
     #[serde(flatten)]
     pub note: Provenance,
     pub frames: Option<Frames>,
@@ -57,6 +58,11 @@ pub struct Row {
 }
 
 impl Row {
+    /// Whether it tells of an order that was for the channel of this name.
+    pub fn is_order_for(&self, name: &str) -> bool {
+        self.to.as_ref().is_some_and(|to| to.is_empty() || to.iter().any(|it| it == name))
+    }
+
     /// The end of its call's id. That stays through every move, and devices move at different times.
     pub fn origin(&self) -> &str {
         let start = self.call.len().saturating_sub(2 * size_of::<muster_node::Origin>());

@@ -41,6 +41,7 @@ impl Outlet<'_> {
                 Action::Keep(notices) => DiskJob::Keep(notices),
                 Action::TryDisk => DiskJob::TryDisk,
                 Action::SaveNotes(write) => DiskJob::SaveNotes(write),
+                Action::SaveOrders(page) => DiskJob::SaveOrders(page),
                 Action::Send(transmit) => {
                     self.outgoing.push(transmit);
                     continue;

@@ -85,6 +85,10 @@ impl<D: Disk, A: App> Writer<D, A> {
                     cx.peer.handle_notes_saved(cx.now, result.is_ok());
                 });
             }
+            Job::Store(DiskJob::SaveOrders(page)) => {
+                let is_saved = self.store.save_orders(&page).is_ok();
+                self.driver.post(move |_, cx| cx.peer.orders_mut().handle_saved(is_saved));
+            }
             Job::Store(DiskJob::TryDisk) => {
                 let written = self.store.try_disk().is_ok();
                 self.driver.post(move |_, cx| cx.peer.handle_disk_tried(written));

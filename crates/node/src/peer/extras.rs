@@ -84,8 +84,11 @@ impl Peer {
         any
     }
 
-    pub(super) fn take_extra(&mut self, _now: Time, _from: Contact, _extra: Extra) {
-        self.skipped_extras += 1;
+    pub(super) fn take_extra(&mut self, _now: Time, from: Contact, extra: Extra) {
+        match extra.kind {
+            super::orders::KIND => self.orders.exchange.handle(from, &extra.bytes),
+            _ => self.skipped_extras += 1,
+        }
     }
 }
 

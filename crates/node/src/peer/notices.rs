@@ -10,6 +10,11 @@ impl Peer {
         self.who.card.as_ref()
     }
 
+    /// What others see it called.
+    pub fn name(&self) -> &crate::Name {
+        &self.who.name
+    }
+
     /// The device that it runs on.
     pub fn device(&self) -> DeviceId {
         self.who.identity.device()

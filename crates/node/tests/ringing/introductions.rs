@@ -21,7 +21,7 @@ pub fn enrol(lan: &mut Lan, person: &str, channels: &[&str]) -> usize {
     start(lan, card)
 }
 
-fn start(lan: &mut Lan, card: Card) -> usize {
+pub fn start(lan: &mut Lan, card: Card) -> usize {
     let who = lan.add_stranger(card.clone());
     for channel in card.channels() {
         lan.act(who, |peer, now| peer.join_channel(now, channel, Opening::WithCompany)).unwrap();

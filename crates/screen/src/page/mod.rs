@@ -61,6 +61,7 @@ const FILES: &[(&str, &str, &str)] = &[
     web_file!("/line.js", "line.js", "text/javascript"),
     web_file!("/mixer.js", "mixer.js", "text/javascript"),
     web_file!("/notes.js", "notes.js", "text/javascript"),
+    web_file!("/orders.js", "orders.js", "text/javascript"),
     web_file!("/page.js", "page.js", "text/javascript"),
     web_file!("/people.js", "people.js", "text/javascript"),
     web_file!("/room.js", "room.js", "text/javascript"),
@@ -207,7 +208,7 @@ impl Page {
         let (keys, usual) = (&self.gate.keys, sockets::MAX_MESSAGE);
         let is_paired = &|| keys.still_hold(&proof);
         let result = match (path, &self.tls) {
-            ("/scene", _) => self.watch(open(Some(REFRESH), usual)?, screens, is_paired),
+            ("/scene", _) => self.watch(open(Some(REFRESH), sockets::MAX_ACT)?, screens, is_paired),
             ("/settings", _) => {
                 let socket = open(Some(settings::LOOK_EVERY), settings::MAX_MESSAGE)?;
                 settings::converse(socket, &**screens.settings.get()?, keys.lasting(), is_paired)

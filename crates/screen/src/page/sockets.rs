@@ -21,8 +21,10 @@ use super::doings::Turn;
 use crate::scene::Scene;
 use crate::{Invitation, Screens};
 
-/// Room for 10 ms of sound at the highest rate, or a ticket in the message that it came in.
+/// Room for 10 ms of sound at the highest rate.
 pub const MAX_MESSAGE: usize = 16_384;
+/// Room for an order with its voice.
+pub const MAX_ACT: usize = 700_000;
 /// How often an unchanged scene is repeated, so that a page can tell a quiet call from a dead peer.
 const PULSE: Duration = Duration::from_secs(1);
 

@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use muster_node::{CallId, DeviceId, Event, Incarnation, Note, NoteNews, Peer, Time, View};
+use muster_node::{
+    CallId, DeviceId, Event, Incarnation, Note, NoteNews, Order, OrderNews, Peer, Time, View,
+};
 
 use super::Recording;
+use crate::report::OrderCountReport;
 
 /// Stands for the call of what has happened in none.
 pub const NOWHERE: CallId = CallId([0; 16]);
@@ -51,7 +54,13 @@ pub trait LogPort: Send {
     /// Writes the fact that this `news` tells of. The board is ahead of its news, and may have later ones.
     fn handle_note(&mut self, peer: &Peer, call: CallId, news: &NoteNews);
 
-    /// Writes the texts and alerts that `peer` holds and the log has lost, and has it hold on to those
+    /// The same for an order.
+    fn handle_order(&mut self, peer: &Peer, news: &OrderNews);
+
+    /// Writes who lacks an order of this device's by now.
+    fn handle_order_count(&mut self, order: &Order, count: &OrderCountReport);
+
+    /// Writes the texts, alerts and orders that `peer` holds and the log has lost, and has it hold on to those
     /// that the log has yet to sync. Call it about once a second.
     fn recover_notes(&mut self, now: Time, peer: &mut Peer);
 

@@ -24,6 +24,9 @@ pub trait SoundPort: Send + Sync {
     /// Plays a tone that is also for those who listen through a gateway, or to a recording.
     fn play_tone(&self, tone: Tone);
 
+    /// Plays the voice of an order to the same listeners, whatever is muted, or stops it.
+    fn announce(&self, clip: Option<Arc<Clip>>);
+
     /// Queues a frame. If the output has stalled, it is dropped.
     fn handle_frame(&self, speaker: DeviceId, frame: Frame, route: Route);
 

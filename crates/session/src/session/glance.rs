@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_node::{CallId, CallStatus, Context, DeviceId, Name, Refusal};
+use muster_node::{CallId, CallStatus, Context, DeviceId, Name, Refusal, Right};
 
 use super::Session;
 use super::call::ShownCall;
@@ -11,7 +11,9 @@ use crate::hearing::{LostCarrier, Why};
 use crate::names::{label, tag};
 use crate::network::OtherVersion;
 use crate::org::Cardholder;
-use crate::report::{CallNotes, CallState, ChannelState, Report, SharingReport, Unsent};
+use crate::report::{
+    CallNotes, CallState, ChannelState, OrderState, Report, SharingReport, Unsent,
+};
 use crate::ring_news::{MissedRing, RingNews};
 
 /// What the screens are drawn from.
@@ -24,6 +26,9 @@ pub struct Glance {
     pub other_notes: Vec<CallNotes>,
     /// The ids of the others' notes that are unanswered, in the order in which they came here.
     pub unanswered: Vec<String>,
+    pub orders: Vec<OrderState>,
+    /// Whether the card has the right to send one.
+    pub may_order: bool,
     /// None without a card.
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
@@ -79,6 +84,8 @@ impl Session {
             other_notes: self.notes_besides(cx, &Vec::from_iter(calls.iter().map(|it| it.0))),
             calls,
             unanswered,
+            orders: self.order_states(cx),
+            may_order: cx.peer.card().is_some_and(|card| card.may(Right::Orders)),
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
             is_ending: !self.stays_up
@@ -124,6 +131,7 @@ impl Session {
             missed: self.standby.desk.missed(self.moment(cx)),
             ended_calls: self.notes_besides(cx, &open),
             unsent: Unsent::of(cx.peer.board().unsent()),
+            orders: self.order_states(cx).into_iter().filter(|it| !it.cleared).collect(),
             calls: calls
                 .iter()
                 .map(|status| self.state(cx, &self.calls[&status.call], status))

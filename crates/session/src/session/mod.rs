@@ -19,6 +19,7 @@ mod levels;
 mod messages;
 mod network;
 mod notes;
+mod ordering;
 mod orders;
 mod playing;
 mod positions;
@@ -54,6 +55,7 @@ pub use self::floor::URGENT_LIMIT;
 pub use self::glance::Glance;
 pub use self::levels::{Ear, Level, LevelChange, VOLUMES};
 pub use self::notes::NoteRequest;
+pub use self::ordering::{NewOrder, OrderRequest};
 pub use self::positions::Sharing;
 use self::questions::Questions;
 pub use self::request::{CallRequest, ControlRequest};
@@ -86,6 +88,7 @@ pub struct Session {
     cleared_carriers: Vec<(std::net::SocketAddr, Time)>,
     messages: messages::Messages,
     notes: notes::Notes,
+    ordering: ordering::Ordering,
     transmissions: transmissions::Transmissions,
     /// None until [`Self::begin`].
     next_review: Option<Time>,
@@ -167,6 +170,7 @@ impl Session {
             cleared_carriers: Vec::new(),
             messages: Default::default(),
             notes: Default::default(),
+            ordering: Default::default(),
             transmissions: Default::default(),
             next_review: None,
             next_second: now + SECOND,
@@ -269,6 +273,7 @@ impl App for Session {
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),
             Action::Event(id, event) => self.handle_event(cx, id, event),
             Action::Note(origin, news) => self.handle_note(cx, origin, news),
+            Action::Order(news) => self.handle_order(cx, news),
             Action::Ring(ring) => self.handle_ring(cx, *ring),
             _ => {}
         }

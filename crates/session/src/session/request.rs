@@ -51,6 +51,8 @@ pub enum ControlRequest {
         call: Option<String>,
         request: NoteRequest,
     },
+    /// About orders to the whole organisation.
+    Orders(super::OrderRequest),
     Order {
         call: Option<String>,
         order: CallRequest,
@@ -88,7 +90,10 @@ impl ControlRequest {
     pub fn waits_for_disk(&self) -> bool {
         matches!(
             self,
-            Self::Sync | Self::Listen(..) | Self::Order { order: CallRequest::Leave, .. }
+            Self::Sync
+                | Self::Listen(..)
+                | Self::Orders(_)
+                | Self::Order { order: CallRequest::Leave, .. }
         ) || matches!(self, Self::Note { request, .. } if request.waits_for_disk())
     }
 

@@ -37,7 +37,11 @@ impl Session {
         self.update_sound(&statuses);
         self.review_desk(cx);
         self.review_talk(cx);
-        let dues = [self.review_notes(cx, &statuses), self.review_hearing(cx, &statuses)];
+        let dues = [
+            self.review_notes(cx, &statuses),
+            self.review_orders(cx),
+            self.review_hearing(cx, &statuses),
+        ];
         self.questions.review(cx.now, &statuses);
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;

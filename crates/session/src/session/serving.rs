@@ -80,6 +80,7 @@ impl Session {
             ControlRequest::Note { call, request } => {
                 return self.serve_note(cx, call, request, sink);
             }
+            ControlRequest::Orders(request) => return self.serve_order(cx, request, sink),
             ControlRequest::Mute => {
                 self.end_stopped_talk(cx);
                 return Ok(());

@@ -101,6 +101,8 @@ impl Onlooker {
             | Action::Keep(_)
             | Action::TryDisk
             | Action::SaveNotes(_)
+            | Action::SaveOrders(_)
+            | Action::Order(_)
             | Action::Note(..)
             | Action::Ring(_) => {}
         }

@@ -62,12 +62,22 @@ impl Session {
             NoteRequest::Alert => self.call_for_help(cx, name, &sink)?,
             NoteRequest::CancelAlert => self.withdraw(cx, name, alert, &sink)?,
             NoteRequest::EndRollCall => self.withdraw(cx, name, roll_call, &sink)?,
-            NoteRequest::Acknowledge(id) => self.answer(cx, name, alert, id, &sink)?,
+            NoteRequest::Acknowledge(id) => {
+                // An order is of no one call.
+                let is_meant = id.is_some() || name.is_none();
+                let any = is_meant && self.acknowledge_orders(cx, id.as_deref(), &sink);
+                self.answer(cx, name, alert, id, &sink)
+                    .or_else(|it| if any { Ok(()) } else { Err(it) })?
+            }
             NoteRequest::AnswerRollCall(id) => self.answer(cx, name, roll_call, id, &sink)?,
             NoteRequest::RollCall => self.write(cx, name, roll_call, &sink)?,
             NoteRequest::Text(text) => self.write(cx, name, Body::Text(text), &sink)?,
             NoteRequest::TextAgain(id) => self.text_again(cx, name, id, sink)?,
-            NoteRequest::Clear(id) => self.clear(cx, name, id, &sink)?,
+            NoteRequest::Clear(id) => {
+                let is_meant = id.is_some() || name.is_none();
+                let any = is_meant && self.clear_orders(cx, id.as_deref(), &sink);
+                self.clear(cx, name, id, &sink).or_else(|it| if any { Ok(()) } else { Err(it) })?
+            }
             NoteRequest::ClearLost(meant) => self.clear_lost(cx, name, &meant)?,
             NoteRequest::Read(id) => self.read(cx, name, &id)?,
             NoteRequest::Transmissions => self.list_transmissions(cx, name, sink)?,

@@ -1,0 +1,49 @@
+//! The file of orders. It has the format of a record, with one entry.
+
+use std::io;
+
+use super::format::{self, Unreadable};
+use super::{Disk, Store, StoreError, disk, is_damage};
+use crate::{CallId, Peer};
+
+const ORDERS: &str = "orders";
+const VERSION: u32 = 1;
+const DAMAGED: &str = "orders.damaged";
+const ID: CallId = CallId(*b"muster's orders ");
+
+impl<D: Disk> Store<D> {
+    /// Carries out an [`crate::Action::SaveOrders`].
+    pub fn save_orders(&mut self, page: &[u8]) -> io::Result<()> {
+        self.disk.replace(ORDERS, &format::create(ID, VERSION, page).0)
+    }
+
+    /// Whether [`Self::restore`] has found the orders damaged, and set them aside. Other holders give them back.
+    pub fn has_lost_orders(&self) -> bool {
+        self.has_lost_orders
+    }
+
+    pub(super) fn forget_orders(&mut self) -> io::Result<()> {
+        let names = [ORDERS, DAMAGED, &disk::draft_of(ORDERS)];
+        names.into_iter().try_for_each(|name| disk::remove_if_present(&mut self.disk, name))
+    }
+
+    pub(super) fn restore_orders(&mut self, peer: &mut Peer) -> Result<(), StoreError> {
+        let bytes = match self.disk.read(ORDERS) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(error) if is_damage(&error) => Vec::new(),
+            read => read.map_err(|error| StoreError::reading(ORDERS, error))?,
+        };
+        self.has_lost_orders = match format::parse(ID, VERSION, &bytes) {
+            Ok((_, pages, _)) => !pages.first().is_some_and(|it| peer.orders_mut().restore(it)),
+            Err(Unreadable::Damaged) => true,
+            Err(Unreadable::Version(found)) => {
+                return Err(StoreError::Version { file: ORDERS.to_owned(), found });
+            }
+        };
+        if self.has_lost_orders {
+            // If this fails, it is just found again.
+            let _ = self.disk.rename(ORDERS, DAMAGED);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! Orders, among devices that stand in for each other badly: forged, replayed and revoked.
+
+use muster_node::*;
+
+use crate::introductions::{enrol, revoke, start, together, via};
+use crate::lan::{Lan, card_for};
+
+const POST: usize = 0;
+
+fn dispatcher(office: &Authority, rights: &str) -> Card {
+    let teams = Teams::from([("MED".parse().unwrap(), 3)]);
+    office.warrant(card_for(office, "Post", "P", &[]), rights.parse().unwrap(), &teams)
+}
+
+/// A post that is on no channel, and a team of three of whom only the first asks it.
+fn camp(seed: u8) -> Lan {
+    let mut lan = Lan::of(&[], seed);
+    let card = dispatcher(&lan.authority, "orders");
+    start(&mut lan, card);
+    for (who, other) in [(1, POST), (2, 1), (3, 1)] {
+        enrol(&mut lan, "Ana", &["MED"]);
+        via(&mut lan, who, other);
+    }
+    lan.within(10_000, |lan| together(lan, &[1, 2, 3]));
+    lan
+}
+
+fn words(text: &str) -> Draft {
+    Draft { text: Some(text.into()), ..Draft::default() }
+}
+
+fn held(lan: &Lan, who: usize, id: OrderId) -> Option<&HeldOrder> {
+    lan.devices[who].peer.orders().get(id)
+}
+
+#[test]
+fn the_longest_order_its_voice_and_the_answers_get_through_heavy_loss() {
+    for seed in 0..5 {
+        let mut lan = camp(seed);
+        lan.loss = 15;
+        let voice = Vec::from_iter((0..MAX_VOICE).map(|it| it as u8));
+        let draft = Draft { voice: Some(voice.clone()), ..words(&"Ж".repeat(1_000)) };
+        let id = lan.act(POST, |peer, _| peer.write_order(draft)).unwrap().id();
+        lan.within(15_000, |lan| {
+            (1..4).all(|who| held(lan, who, id).is_some_and(|it| it.is_shown))
+        });
+        let has_voice =
+            |lan: &Lan, who| held(lan, who, id).unwrap().voice.as_deref() == Some(&voice);
+        lan.within(60_000, |lan| (1..4).all(|who| has_voice(lan, who)));
+        let count = |lan: &Lan| {
+            OrderCount::of(
+                held(lan, POST, id).unwrap(),
+                lan.devices[POST].card.teams(),
+                lan.devices[POST].peer.notices(),
+            )
+        };
+        for who in 1..4 {
+            assert!(!count(&lan).is_complete());
+            assert!(lan.act(who, |peer, _| peer.orders_mut().acknowledge(id)));
+            lan.within(15_000, |lan| count(lan).acknowledged == who);
+            assert_eq!(count(&lan).is_complete(), who == 3);
+        }
+        revoke(&mut lan, 3, POST);
+        assert_eq!((count(&lan).acknowledged, count(&lan).teams[0].unseen), (2, 1));
+    }
+}
+
+#[test]
+fn only_an_order_that_the_right_card_has_signed_is_read() {
+    let (ours, theirs) = (Lan::of(&[], 0).authority, Lan::of(&[], 1).authority);
+    let write =
+        |card: &Card| Shelf::new(card.identity().device()).write(card, words("Evacuate"), [0; 8]);
+    let bytes = write(&dispatcher(&ours, "orders")).unwrap().signed();
+    assert!(Order::read(&bytes, ours.id()).is_some());
+    assert!(
+        Order::read(&write(&dispatcher(&theirs, "orders")).unwrap().signed(), ours.id()).is_none()
+    );
+    assert_eq!(write(&dispatcher(&ours, "watch deputy")).err(), Some(OrderError::NoRight));
+    for at in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[at] ^= 1;
+        assert!(Order::read(&changed, ours.id()).is_none(), "byte {at}");
+    }
+}
+
+#[test]
+fn somebody_who_missed_a_cancel_alarms_no_newcomer() {
+    let mut lan = camp(0);
+    let id = lan.act(POST, |peer, _| peer.write_order(words("Evacuate"))).unwrap().id();
+    lan.within(1_000, |lan| held(lan, 3, id).is_some());
+    lan.unplugged.insert(3);
+    // Each later cancel stands for the first.
+    let mut last = id;
+    for _ in 0..20 {
+        lan.act(POST, |peer, _| peer.write_order(Draft { ends: Some(last), ..Draft::default() }))
+            .unwrap();
+        lan.advance(300);
+        last = lan.act(POST, |peer, _| peer.write_order(words("Drill"))).unwrap().id();
+    }
+    let newcomer = enrol(&mut lan, "Di", &["MED"]);
+    via(&mut lan, newcomer, 1);
+    lan.within(10_000, |lan| held(lan, newcomer, last).is_some());
+    lan.advance(500);
+    assert_eq!(lan.devices[newcomer].peer.orders().all().count(), 2);
+    lan.unplugged.clear();
+    lan.within(15_000, |lan| !held(lan, 3, id).unwrap().stands());
+    lan.advance(3_000);
+    assert!(held(&lan, newcomer, id).is_none());
+}
+
+#[test]
+fn a_revoked_device_gets_no_order_and_a_revoked_sender_s_goes_no_further() {
+    let mut lan = camp(0);
+    [POST, 1, 2].into_iter().for_each(|told| revoke(&mut lan, 3, told));
+    let id = lan.act(POST, |peer, _| peer.write_order(words("Evacuate"))).unwrap().id();
+    lan.advance(5_000);
+    assert_eq!([1, 2, 3].map(|who| held(&lan, who, id).is_some()), [true, true, false]);
+
+    let newcomer = enrol(&mut lan, "Di", &["MED"]);
+    [1, 2].into_iter().for_each(|told| revoke(&mut lan, POST, told));
+    via(&mut lan, newcomer, 1);
+    lan.within(10_000, |lan| together(lan, &[1, 2, newcomer]));
+    lan.advance(3_000);
+    assert!(held(&lan, newcomer, id).is_none());
+    assert!(held(&lan, 1, id).is_some_and(|it| it.is_disowned && it.stands()));
+}

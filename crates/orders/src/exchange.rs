@@ -1,0 +1,321 @@
+//! Keeps a few neighbours told of what is on the shelf.
+//!
+//! Nothing here counts on any one message. The exchange works out what each neighbour should know, and
+//! writes until that one has confirmed it. So a restart, a split and a newcomer are all the same to it.
+//! It sends nothing until it holds an order, and once all are told only a rare check of those that it counts on.
+
+mod choosing;
+mod fetching;
+mod pen_pal;
+mod reporting;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use muster_base::{DeviceId, Time, ms, wire};
+use muster_org::OrgId;
+
+use self::fetching::Fetches;
+use self::pen_pal::{PenPal, Role};
+use crate::letter::{Holding, OrderMessage, OrderWord, ROOM, Thing};
+use crate::{HeldOrder, Order, OrderId, Shelf, Survey, Tally, Who};
+
+/// How often it looks at who is around, and how soon again if a stranger writes or a view has changed.
+const SURVEY: [Duration; 2] = [ms(500), ms(50)];
+/// For how long an order is news.
+const FRESH: Duration = ms(2_000);
+/// Letters go to all neighbours in a second, but at this rate at least, and so many at once.
+const LEAST_RATE: u32 = 100;
+const BURST: u32 = 16;
+
+/// One device's part in passing orders on. Its owner passes on what arrives, and after that, any change of the shelf,
+/// and at [`Self::poll_timeout`]: gives it a survey if it wants one, calls [`Self::work`], and sends all that comes of it.
+pub struct Exchange<L> {
+    around: Option<Survey<L>>,
+    surveyed_at: Time,
+    /// Whether anything has happened since then, and whether that calls for haste.
+    is_stale: bool,
+    is_urgent: bool,
+    pals: BTreeMap<L, PenPal>,
+    /// Those who are told of every change. Any other is told when it writes, or when its turn comes.
+    chosen: BTreeSet<L>,
+    /// Who gathers the answers in each call, unless we do.
+    gatherers: BTreeSet<L>,
+    /// The turns that have been taken, and when the next is.
+    rounds: (usize, Time),
+    /// For each order that stands, the neighbour that is nearest its sender.
+    ways: BTreeMap<OrderId, L>,
+    /// Those who may be owed a letter, and when each letter is next repeated.
+    owed: BTreeSet<L>,
+    repeats: BTreeSet<(Time, L)>,
+    /// When the next letter would leave, if they all kept their distance.
+    paced_until: Time,
+    came_at: BTreeMap<OrderId, Time>,
+    fetches: Fetches<L>,
+    /// Numbers letters and epochs.
+    counter: u64,
+    /// The shelf's, when we last worked.
+    revision: u64,
+    inbox: Vec<(L, OrderMessage)>,
+    outbox: VecDeque<(L, OrderMessage)>,
+}
+
+impl<L> Default for Exchange<L> {
+    fn default() -> Self {
+        let (around, surveyed_at, is_stale, is_urgent, pals, chosen, gatherers) =
+            Default::default();
+        let (rounds, ways, owed, repeats, paced_until, came_at, fetches) = Default::default();
+        let (counter, revision, inbox, outbox) = Default::default();
+        Self {
+            around,
+            surveyed_at,
+            is_stale,
+            is_urgent,
+            pals,
+            chosen,
+            gatherers,
+            rounds,
+            ways,
+            owed,
+            repeats,
+            paced_until,
+            came_at,
+            fetches,
+            counter,
+            revision,
+            inbox,
+            outbox,
+        }
+    }
+}
+
+impl<L: Copy + Ord> Exchange<L> {
+    /// Takes what a neighbour has sent.
+    pub fn handle(&mut self, from: L, bytes: &[u8]) {
+        self.is_urgent |= !self.pals.contains_key(&from);
+        self.inbox.extend(wire::decode(bytes).map(|message| (from, message)));
+    }
+
+    /// Says that a view has changed.
+    pub fn handle_change(&mut self) {
+        self.is_urgent = true;
+    }
+
+    /// Whether it has had nothing to do with any order, so that nothing else need be called.
+    pub fn is_idle(&self, shelf: &Shelf) -> bool {
+        self.around.is_none() && self.inbox.is_empty() && shelf.all().next().is_none()
+    }
+
+    /// Whether [`Self::survey`] is due.
+    pub fn wants_survey(&mut self, now: Time) -> bool {
+        self.is_stale |= now > self.surveyed_at;
+        self.around.is_none() || self.survey_due().is_some_and(|due| due <= now)
+    }
+
+    /// Takes who is around.
+    pub fn survey(&mut self, now: Time, shelf: &mut Shelf, survey: Survey<L>) {
+        // Somebody may have answered and left.
+        self.gather(shelf);
+        self.meet(shelf, &survey);
+        self.around = Some(survey);
+        (self.surveyed_at, self.is_stale, self.is_urgent) = (now, false, false);
+        self.choose(now, &shelf.me());
+        self.show(shelf);
+        self.gather(shelf);
+        self.find_ways(shelf, None);
+        self.owed.extend(self.chosen.iter().chain(self.ways.values()));
+    }
+
+    /// Reads what has come, and writes what is due. Voice waits while the network `is_full`.
+    pub fn work(
+        &mut self,
+        now: Time,
+        shelf: &mut Shelf,
+        is_revoked: &dyn Fn(&DeviceId) -> bool,
+        is_full: &dyn Fn() -> bool,
+    ) {
+        shelf.disown(is_revoked);
+        for (from, message) in std::mem::take(&mut self.inbox) {
+            self.read(now, shelf, from, message, is_revoked, is_full);
+        }
+        if std::mem::replace(&mut self.revision, shelf.revision()) != shelf.revision() {
+            self.show(shelf);
+            self.came_at.retain(|id, _| shelf.get(*id).is_some());
+            shelf.live().for_each(|it| _ = self.came_at.entry(it.order.id()).or_insert(now));
+            self.find_ways(shelf, None);
+            self.owed.extend(&self.chosen);
+            self.is_stale = true;
+        }
+        let gathers = self.gatherers.is_empty();
+        self.outbox.extend(self.fetches.ask(now, shelf, &self.pals, gathers, is_full));
+        while let Some((_, link)) = self.repeats.first().copied().filter(|it| it.0 <= now) {
+            self.repeats.pop_first();
+            self.owed.insert(link);
+        }
+        let gap = self.gap();
+        while self.paced_until <= now + gap * BURST
+            && let Some(link) = self.owed.pop_first()
+        {
+            if self.write(now, shelf, link) {
+                self.paced_until = self.paced_until.max(now) + gap;
+            }
+        }
+    }
+
+    /// The next datagram's worth to send.
+    pub fn poll_message(&mut self) -> Option<(L, Vec<u8>)> {
+        self.outbox.pop_front().map(|(to, message)| (to, wire::encode(&message)))
+    }
+
+    /// When it next has work.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let ahead = self.paced_until - (Time::default() + self.gap() * (BURST / 2));
+        let paced = (!self.owed.is_empty()).then(|| Time::default() + ahead);
+        let repeat = self.repeats.first().map(|it| it.0);
+        [paced, repeat, self.survey_due(), self.fetches.poll_timeout()].into_iter().flatten().min()
+    }
+
+    fn survey_due(&self) -> Option<Time> {
+        self.is_stale.then(|| self.surveyed_at + SURVEY[usize::from(self.is_urgent)])
+    }
+
+    fn gap(&self) -> Duration {
+        Duration::from_secs(1) / LEAST_RATE.max(self.pals.len() as u32)
+    }
+
+    fn show(&self, shelf: &mut Shelf) {
+        let Some(Survey { teams, carded, .. }) = &self.around else { return };
+        let channels = || teams.iter().filter_map(|it| it.channel.as_ref()).chain(carded);
+        shelf.show(|order| order.to.is_empty() || channels().any(|it| order.is_for(it)));
+    }
+
+    fn read(
+        &mut self,
+        now: Time,
+        shelf: &mut Shelf,
+        from: L,
+        message: OrderMessage,
+        is_revoked: &dyn Fn(&DeviceId) -> bool,
+        is_full: &dyn Fn() -> bool,
+    ) {
+        let clients = self.around.as_ref().map_or(0, |it| it.clients.len());
+        let Some(pal) = self.pals.get_mut(&from) else { return };
+        let (organisation, ours) = (pal.organisation, pal.epoch);
+        if let OrderMessage::Letter { epoch, .. } | OrderMessage::Got { epoch, .. } = message {
+            if !pal.hear(now, epoch) {
+                let ways = self.ways.iter().filter(|(_, link)| **link == from);
+                ways.for_each(|(id, _)| {
+                    shelf.tally_mut(*id).into_iter().for_each(Tally::hand_afresh)
+                });
+            }
+            self.owed.insert(from);
+        }
+        let mut arrived = Vec::new();
+        match message {
+            OrderMessage::Letter { number, words, .. } if pal.is_in_order(number) => {
+                self.outbox.push_back((from, OrderMessage::Got { epoch: ours, number }));
+                for word in words {
+                    match word {
+                        OrderWord::Order(id, bytes) => arrived.push((Thing::Order(id), bytes)),
+                        OrderWord::Holds(id, holding) => {
+                            self.fetches.note_source(now, shelf, from, id, holding.has_voice);
+                            pal.note_holding(id, holding);
+                        }
+                        OrderWord::Lines(id, lines) if holds_for(shelf, id, organisation) => {
+                            pal.depends = true;
+                            shelf.count(id, |tally| tally.merge(lines));
+                            self.owed.extend(self.ways.get(&id));
+                        }
+                        OrderWord::Lines(..) => {}
+                    }
+                }
+                self.chosen.extend(pal.depends.then_some(from));
+                self.find_ways(shelf, Some(from));
+            }
+            OrderMessage::Letter { .. } => {}
+            OrderMessage::Got { number, .. } => {
+                for word in pal.confirm(now, number) {
+                    if let OrderWord::Lines(id, lines) = word
+                        && self.ways.get(&id) == Some(&from)
+                    {
+                        shelf.tally_mut(id).into_iter().for_each(|it| it.note_handed(&lines));
+                    }
+                }
+            }
+            OrderMessage::Want(thing, index) if holds_for(shelf, thing.id(), organisation) => {
+                let piece = self.fetches.serve(now, shelf, (thing, index), clients, is_full);
+                self.outbox.extend(piece.map(|piece| (from, piece)));
+            }
+            OrderMessage::Want(..) => {}
+            OrderMessage::Piece { thing, index, is_last, bytes } => {
+                let whole = self.fetches.add_piece(now, thing, (index, is_last), &bytes);
+                arrived.extend(whole.map(|bytes| (thing, bytes)));
+            }
+        }
+        for (thing, bytes) in arrived {
+            let is_taken = match thing {
+                Thing::Order(id) if shelf.wants(id) => Order::read(&bytes, organisation)
+                    .filter(|it| it.id() == id && !is_revoked(&it.sender()))
+                    .map(|order| shelf.take(order))
+                    .is_some(),
+                Thing::Order(_) => true,
+                Thing::Voice(id) => shelf.take_voice(id, &bytes),
+            };
+            if !is_taken {
+                self.fetches.distrust(thing, &from);
+            }
+        }
+    }
+
+    /// Sends the letter that `link` is owed, if any.
+    fn write(&mut self, now: Time, shelf: &Shelf, link: L) -> bool {
+        let Some(pal) = self.pals.get(&link).filter(|it| it.may_write(now)) else { return false };
+        let (mut words, mut room) = (Vec::new(), ROOM);
+        let ours = || shelf.live().filter(|it| it.order.warrant.organisation == pal.organisation);
+        for held in ours() {
+            let (id, holding) = (held.order.id(), self.holding(shelf, held, link, pal));
+            let is_news = self.came_at.get(&id).is_some_and(|at| now - *at < FRESH)
+                && pal.may_lack(id)
+                // Its many clients would all send it.
+                && (pal.role != Role::Introducer || held.order.sender() == shelf.me());
+            let order = is_news.then(|| OrderWord::Order(id, held.order.signed()));
+            let holds = (!pal.knows(id, &holding)).then_some(OrderWord::Holds(id, holding));
+            for word in holds.into_iter().chain(order) {
+                if let Some(left) = room.checked_sub(wire::encode(&word).len()) {
+                    words.push(word);
+                    room = left;
+                }
+            }
+        }
+        let mut is_counted_on = self.gatherers.contains(&link) && ours().any(HeldOrder::stands);
+        for held in ours().filter(|it| self.ways.get(&it.order.id()) == Some(&link)) {
+            is_counted_on |= !held.tally.teams.is_empty();
+            let part = held.tally.next_part(&mut room).into_iter();
+            words.extend(part.map(|lines| OrderWord::Lines(held.order.id(), lines)));
+        }
+        let insists = is_counted_on || self.chosen.contains(&link);
+        let Some(pal) = self.pals.get_mut(&link) else { return false };
+        let letter = pal.write(now, &mut self.counter, words, (is_counted_on, insists));
+        let Some((letter, again_at)) = letter else { return false };
+        self.repeats.insert((again_at, link));
+        self.outbox.push_back((link, letter));
+        true
+    }
+
+    fn holding(&self, shelf: &Shelf, held: &HeldOrder, link: L, pal: &PenPal) -> Holding {
+        let mut route = self.route(shelf, held);
+        if route.contains(&Who::of(&pal.device)) {
+            route.clear();
+        }
+        let answer = match pal.role {
+            Role::Seat(team) if self.gatherers.contains(&link) => self.own_answer(held, team),
+            _ => None,
+        };
+        Holding { has_voice: held.voice.is_some(), route, answer }
+    }
+}
+
+/// Whether we pass that order on, and it is of this organisation.
+fn holds_for(shelf: &Shelf, id: OrderId, organisation: OrgId) -> bool {
+    shelf.get(id).is_some_and(|it| it.is_live() && it.order.warrant.organisation == organisation)
+}

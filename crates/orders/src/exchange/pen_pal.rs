@@ -1,0 +1,189 @@
+//! What one neighbour has said, what it has confirmed, and the one letter that is on its way there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_base::{DeviceId, Time, ms};
+use muster_org::OrgId;
+
+use crate::letter::{Holding, OrderMessage, OrderWord};
+use crate::{Neighbour, OrderId};
+
+/// The least and the most that the first try of a letter waits for its answer, and the most that any does.
+const PATIENCE: [Duration; 3] = [ms(200), ms(3_000), ms(20_000)];
+/// One that has not answered so many tries is silent.
+const TRIES: u32 = 3;
+/// One that we count on is asked this often whether it is still there.
+const CHECK_EVERY: Duration = ms(20_000);
+/// The most orders that it is remembered to hold. Those that are over are never taken back.
+const MAX_KNOWN: usize = 256;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    /// In the team at this place of the survey.
+    Seat(usize),
+    Introducer,
+    Client,
+}
+
+pub(super) struct PenPal {
+    pub device: DeviceId,
+    pub organisation: OrgId,
+    pub role: Role,
+    pub epoch: u64,
+    /// Whether it hands its answers to us.
+    pub depends: bool,
+    is_present: bool,
+    /// Its epoch, and the number of its last letter.
+    theirs: Option<(u64, u64)>,
+    /// What it holds, latest last.
+    holds: Vec<(OrderId, Holding)>,
+    /// What it has confirmed of ours. None if a letter may have changed that.
+    told: BTreeMap<OrderId, Option<Holding>>,
+    flight: Option<Flight>,
+    /// The tries since it was last heard.
+    unanswered: u32,
+    heard_at: Time,
+    patience: Duration,
+}
+
+struct Flight {
+    number: u64,
+    words: Vec<OrderWord>,
+    sent_at: Time,
+    again_at: Time,
+}
+
+impl PenPal {
+    pub fn new<L>(neighbour: &Neighbour<L>, role: Role, epoch: u64) -> Self {
+        let Neighbour { device, organisation, is_present, .. } = *neighbour;
+        let (depends, theirs, holds, told, flight, unanswered, heard_at) = Default::default();
+        Self {
+            device,
+            organisation,
+            role,
+            epoch,
+            depends,
+            is_present,
+            theirs,
+            holds,
+            told,
+            flight,
+            unanswered,
+            heard_at,
+            patience: PATIENCE[0],
+        }
+    }
+
+    pub fn set_present(&mut self, is_present: bool) {
+        if is_present && !self.is_present {
+            self.try_afresh();
+        }
+        self.is_present = is_present;
+    }
+
+    /// Whether a letter would probably reach it.
+    pub fn is_there(&self) -> bool {
+        self.is_present && self.unanswered <= TRIES
+    }
+
+    /// Notes a message in this epoch. False if it has forgotten what it was told.
+    pub fn hear(&mut self, now: Time, epoch: u64) -> bool {
+        if self.unanswered > TRIES {
+            self.try_afresh();
+        }
+        (self.heard_at, self.unanswered) = (now, 0);
+        let remembers = self.theirs.get_or_insert((epoch, 0)).0 >= epoch;
+        if !remembers {
+            (self.theirs, self.flight) = (Some((epoch, 0)), None);
+            self.told.clear();
+        }
+        remembers
+    }
+
+    /// Notes a letter's number. False if a later one has overtaken it.
+    pub fn is_in_order(&mut self, number: u64) -> bool {
+        let theirs = self.theirs.as_mut().filter(|(_, last)| number >= *last);
+        theirs.map(|(_, last)| *last = number).is_some()
+    }
+
+    pub fn holding(&self, id: OrderId) -> Option<&Holding> {
+        self.holds.iter().rfind(|it| it.0 == id).map(|it| &it.1)
+    }
+
+    pub fn note_holding(&mut self, id: OrderId, holding: Holding) {
+        self.depends |= holding.answer.is_some();
+        self.holds.retain(|it| it.0 != id);
+        self.holds.drain(..(self.holds.len() + 1).saturating_sub(MAX_KNOWN));
+        self.holds.push((id, holding));
+    }
+
+    pub fn knows(&self, id: OrderId, holding: &Holding) -> bool {
+        self.told.get(&id).is_some_and(|told| told.as_ref() == Some(holding))
+    }
+
+    /// Whether it has neither said that it holds this order, nor been told of it.
+    pub fn may_lack(&self, id: OrderId) -> bool {
+        self.holding(id).is_none() && self.told.get(&id).is_none_or(Option::is_none)
+    }
+
+    pub fn forget_all_but(&mut self, is_live: impl Fn(OrderId) -> bool) {
+        self.told.retain(|id, _| is_live(*id));
+    }
+
+    pub fn may_write(&self, now: Time) -> bool {
+        self.flight.as_ref().is_none_or(|it| it.again_at <= now)
+    }
+
+    /// The letter with these `words`, and when to try again. With none it goes only to see whether one that
+    /// `is_counted_on`, or is silent, is there. Unless we `insist`, a silent one gets a single try.
+    pub fn write(
+        &mut self,
+        now: Time,
+        counter: &mut u64,
+        words: Vec<OrderWord>,
+        (is_counted_on, insists): (bool, bool),
+    ) -> Option<(OrderMessage, Time)> {
+        let last = self.flight.take();
+        let is_checked = self.unanswered > 0 || is_counted_on && now - self.heard_at >= CHECK_EVERY;
+        if words.is_empty() && !is_checked || last.is_some() && !insists && !self.is_there() {
+            return None;
+        }
+        // On a slow link the answer to an earlier try may yet come.
+        let (number, sent_at) = match last.filter(|it| it.words == words) {
+            Some(same) => (same.number, same.sent_at),
+            None => (*counter + 1, now),
+        };
+        *counter = number.max(*counter);
+        for word in &words {
+            if let OrderWord::Holds(id, _) = word {
+                self.told.insert(*id, None);
+            }
+        }
+        let again_at = now + (self.patience * (1 << self.unanswered.min(8))).min(PATIENCE[2]);
+        self.unanswered = self.unanswered.saturating_add(1);
+        self.flight = Some(Flight { number, words: words.clone(), sent_at, again_at });
+        Some((OrderMessage::Letter { epoch: self.epoch, number, words }, again_at))
+    }
+
+    /// Takes the answer to a letter, and gives that letter's words.
+    pub fn confirm(&mut self, now: Time, number: u64) -> Vec<OrderWord> {
+        let Some(flight) = self.flight.take_if(|it| it.number == number) else {
+            // It answers, but later than we wait.
+            self.patience = (self.patience * 2).min(PATIENCE[1]);
+            return Vec::new();
+        };
+        self.patience = ((now - flight.sent_at) * 2).clamp(PATIENCE[0], PATIENCE[1]);
+        for word in &flight.words {
+            if let OrderWord::Holds(id, holding) = word {
+                self.told.insert(*id, Some(holding.clone()));
+            }
+        }
+        flight.words
+    }
+
+    fn try_afresh(&mut self) {
+        self.unanswered = 0;
+        self.flight.iter_mut().for_each(|it| it.again_at = Time::default());
+    }
+}

@@ -1,0 +1,20 @@
+//! Orders to a whole organisation. Nothing here does I/O, reads a clock or draws randomness.
+//!
+//! An [`Order`] proves itself, so any holder can pass it on. A device keeps its orders on a [`Shelf`]. Its
+//! [`Exchange`] tells a few neighbours what is there, and fetches what they have. Answers go the other way:
+//! one member gathers each call's into a [`Tally`], and each holder hands its tally to the neighbour that is nearest the sender.
+
+mod count;
+mod exchange;
+mod letter;
+mod order;
+mod shelf;
+mod survey;
+mod tally;
+
+pub use count::{Count, TeamCount, TeamState};
+pub use exchange::Exchange;
+pub use order::{Draft, MAX_VOICE, MAX_WORDS, Order, OrderError, OrderId};
+pub use shelf::{HeldOrder, OrderNews, Shelf};
+pub use survey::{Member, Neighbour, Survey, Team};
+pub use tally::{Answer, Tally, Who};

@@ -1,0 +1,220 @@
+//! Sending, cancelling, acknowledging and listing orders. A command ends once the disk has what it did.
+
+use std::time::Duration;
+
+use muster_node::{Channel, Context, Draft, HeldOrder, OrderError, OrderId, Right, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{ending, event};
+use crate::failure::{Failure, Reason};
+use crate::report::{OrderChange, Report};
+use crate::session::{Session, Subscriber};
+
+/// How long `order` waits for the first answers.
+const ANSWERS: Duration = Duration::from_millis(1_500);
+
+/// An order is named by the start of its id, or by its [source](NewOrder::source). Any one of a list of
+/// names will do, and an empty list means the only order that stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderRequest {
+    Send(NewOrder),
+    Cancel { names: Vec<String>, source: Option<String> },
+    List,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NewOrder {
+    pub text: String,
+    /// With none it is for everybody, or for the same channels as the order that it replaces.
+    pub to: Vec<Channel>,
+    /// From [`muster_voice::Clip::pack`].
+    pub voice: Option<Vec<u8>>,
+    /// The names of the order that it replaces.
+    pub replaces: Option<Vec<String>>,
+    /// What another system called it.
+    pub source: Option<String>,
+}
+
+pub(super) struct OrderWaiter {
+    sink: Subscriber,
+    /// What it is told once the disk has that.
+    reports: Option<Vec<Report>>,
+    /// The order whose count it is then told, and when.
+    count: Option<(OrderId, Time)>,
+}
+
+impl Session {
+    pub(in crate::session) fn serve_order(
+        &mut self,
+        cx: &mut Context,
+        request: OrderRequest,
+        mut sink: Subscriber,
+    ) -> Result<(), Failure> {
+        let (names, draft) = match request {
+            OrderRequest::List => {
+                sink.send(Report::Orders { orders: self.order_states(cx) });
+                return Ok(());
+            }
+            _ if !cx.peer.card().is_some_and(|it| it.may(Right::Orders)) => {
+                return Err(OrderError::NoRight.into());
+            }
+            OrderRequest::Cancel { names, source } => {
+                (Some(names), Draft { source, ..Draft::default() })
+            }
+            OrderRequest::Send(NewOrder { text, to, voice, replaces, source }) => {
+                to.iter().try_for_each(|channel| check_channel(cx, channel))?;
+                let (text, to) = (Some(text.trim().to_owned()), to.into_iter().collect());
+                (replaces, Draft { text, to, voice, source, ..Draft::default() })
+            }
+        };
+        if draft.source.is_some()
+            && cx.peer.orders().all().any(|it| it.order.source == draft.source)
+        {
+            return Err(Reason::NotPossible.because("that message has been sent already"));
+        }
+        let old = names.map(|names| pick(cx, &names).map(|it| it.order.clone())).transpose()?;
+        let is_inherited = draft.text.is_some() && draft.to.is_empty();
+        let to = old.as_ref().filter(|_| is_inherited).map_or(draft.to, |it| it.to.clone());
+        let ends = old.as_ref().map(|it| it.id());
+        let order = cx.peer.write_order(Draft { to, ends, stamp: self.stamp(), ..draft })?;
+        let given = order.text.is_some().then(|| event(OrderChange::Given, &order, None));
+        let count = given.is_some().then(|| (order.id(), cx.now + ANSWERS));
+        let reports = Some(old.map(|old| ending(&old, &order)).into_iter().chain(given).collect());
+        self.ordering.waiters.push(OrderWaiter { sink, reports, count });
+        Ok(())
+    }
+
+    /// Acknowledges the order with this id, or all that wait. False if none does.
+    pub(in crate::session) fn acknowledge_orders(
+        &mut self,
+        cx: &mut Context,
+        id: Option<&str>,
+        sink: &Subscriber,
+    ) -> bool {
+        let waiting = cx.peer.orders().all().filter(|it| it.is_waiting() && has_id(it, id));
+        let waiting = Vec::from_iter(waiting.map(|it| it.order.clone()));
+        waiting.iter().for_each(|order| _ = cx.peer.orders_mut().acknowledge(order.id()));
+        let reports = waiting.iter().map(|it| event(OrderChange::Acknowledged, it, None)).collect();
+        self.once_orders_saved(!waiting.is_empty(), reports, sink)
+    }
+
+    /// Puts away the order with this id, or all that are over or disowned. False if there is none.
+    pub(in crate::session) fn clear_orders(
+        &mut self,
+        cx: &mut Context,
+        id: Option<&str>,
+        sink: &Subscriber,
+    ) -> bool {
+        let is_due = |it: &&HeldOrder| {
+            !it.is_cleared && has_id(it, id) && (id.is_some() || !it.stands() || it.is_disowned)
+        };
+        let due = Vec::from_iter(cx.peer.orders().all().filter(is_due).map(|it| it.order.id()));
+        let cleared = due.into_iter().filter(|id| cx.peer.orders_mut().clear(*id)).count();
+        self.once_orders_saved(cleared > 0, Vec::new(), sink)
+    }
+
+    fn once_orders_saved(&mut self, is_due: bool, reports: Vec<Report>, sink: &Subscriber) -> bool {
+        let waiter = || OrderWaiter { sink: sink.clone(), reports: Some(reports), count: None };
+        self.ordering.waiters.extend(is_due.then(waiter));
+        is_due
+    }
+
+    pub(super) fn handle_orders_saved(&mut self, cx: &Context, is_saved: bool) {
+        let problem =
+            "the running peer has sent that, but cannot save it yet, and a restart would undo it";
+        // The write may be from before the command.
+        let is_known = !is_saved || cx.peer.orders().is_saved();
+        for waiter in self.ordering.waiters.iter_mut().filter(|_| is_known) {
+            let Some(reports) = waiter.reports.take() else { continue };
+            let failure = || vec![Report::Error(Reason::BadHome.because(problem))];
+            for report in if is_saved { reports } else { failure() } {
+                waiter.sink.send(report);
+            }
+            waiter.count.take_if(|_| !is_saved);
+        }
+        self.next_review = Some(cx.now);
+    }
+
+    /// Lets go of the commands that have had their answers. Gives when the next is due.
+    pub(super) fn release_orders(&mut self, cx: &Context) -> Option<Time> {
+        let is_done =
+            |it: &mut OrderWaiter| it.reports.is_none() && it.count.is_none_or(|it| it.1 <= cx.now);
+        for mut waiter in Vec::from_iter(self.ordering.waiters.extract_if(.., is_done)) {
+            if let Some((id, kept)) =
+                waiter.count.and_then(|it| self.ordering.counts.get_key_value(&it.0))
+            {
+                let totals = kept.report.totals.clone();
+                waiter.sink.send(Report::OrderCount { id: id.to_string(), totals });
+            }
+        }
+        let saved = self.ordering.waiters.iter().filter(|it| it.reports.is_none());
+        saved.filter_map(|it| Some(it.count?.1)).min()
+    }
+}
+
+fn has_id(held: &HeldOrder, id: Option<&str>) -> bool {
+    id.is_none_or(|id| held.order.id().to_string() == id)
+}
+
+/// A slip of the pen would leave a team without the order.
+fn check_channel(cx: &Context, channel: &Channel) -> Result<(), Failure> {
+    let card = cx.peer.card().filter(|it| !it.channels().contains(channel));
+    let is_heard = || cx.peer.orders().all().any(|it| it.tally.has_heard_from(channel));
+    match card.and_then(|it| it.teams()) {
+        Some(teams) if !teams.contains_key(channel) && !is_heard() => Err(Reason::NotPossible.because(
+            format!("this card knows no channel {channel}: check the name, or send the order to everybody"),
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// One that is over here may still stand elsewhere, if its cancel's sender is revoked. So it can be named.
+fn pick<'a>(cx: &'a Context, names: &[String]) -> Result<&'a HeldOrder, Failure> {
+    let is_named = |held: &&HeldOrder| {
+        let id = held.order.id().to_string();
+        let fits = |name: &String| {
+            let digits = name.trim_start_matches('#').to_lowercase();
+            digits.len() >= 4 && id.starts_with(&digits) || held.order.source.as_ref() == Some(name)
+        };
+        held.order.text.is_some() && (names.is_empty() && held.stands() || names.iter().any(fits))
+    };
+    let mut found = Vec::from_iter(cx.peer.orders().all().filter(is_named));
+    if found.iter().any(|it| it.stands()) {
+        found.retain(|it| it.stands());
+    }
+    match found[..] {
+        [only] => Ok(only),
+        [] if names.is_empty() => Err(Reason::NotPossible.because("no order stands")),
+        [] => Err(OrderError::NoSuchOrder.into()),
+        _ => {
+            let line = |it: &&HeldOrder| {
+                format!(
+                    "\n  {:.6} {:.60?}",
+                    it.order.id(),
+                    it.order.text.as_deref().unwrap_or_default()
+                )
+            };
+            let all = String::from_iter(found.iter().map(line));
+            Err(Reason::NotPossible
+                .because(format!("that could be any of these, so give its id:{all}")))
+        }
+    }
+}
+
+impl From<OrderError> for Failure {
+    fn from(error: OrderError) -> Self {
+        Reason::NotPossible.because(error)
+    }
+}
+
+impl Drop for OrderWaiter {
+    /// A command that is let go in silence takes that for success.
+    fn drop(&mut self) {
+        if self.reports.is_some() {
+            let problem = "the peer has stopped before its disk took that";
+            self.sink.send(Report::Error(Reason::BadHome.because(problem)));
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Orders, from the command to the count, the record and the air.
+
+use std::fs;
+use std::net::UdpSocket;
+
+use muster_node::{Home, Person, Teams};
+use serde_json::{Value, json};
+
+use crate::sound::{TUNE, notes, peer, save_tune};
+use crate::support::{Device, PATIENCE, Process, authority, eventually};
+
+/// Ann, who may give orders, on CMD; Bo, on that and MED; and Cy, on MED alone. Nobody is on SAR.
+fn incident() -> ([Device; 3], [Process; 3], String) {
+    let ann = Device::new("Ann");
+    let (name, callsign) = ("Ann".parse().unwrap(), "A1".parse().unwrap());
+    let card =
+        authority().card(&Person { name, callsign, channels: vec!["CMD".parse().unwrap()] }, 0);
+    let teams =
+        [("CMD", 2), ("MED", 2), ("SAR NORTH", 1)].map(|(it, cards)| (it.parse().unwrap(), cards));
+    let card = authority().warrant(card, "orders".parse().unwrap(), &Teams::from(teams));
+    Home::enrol(&ann.home, &card).unwrap();
+    let (bo, cy) = (Device::enrolled("Bo", "B1", "CMD MED"), Device::enrolled("Cy", "C1", "MED"));
+    let (middle, address) = bo.up(&[]);
+    let [mut first, mut last] = [&ann, &cy].map(|it| it.up(&["--via", &address]).0);
+    for process in [&mut first, &mut last] {
+        process.until("view", |view| view["members"][1].is_string());
+    }
+    ([ann, bo, cy], [first, middle, last], address)
+}
+
+fn order(process: &mut Process, state: &str) -> Value {
+    process.until("order", |it| it["state"] == state)
+}
+
+/// Waits until the latest order's count passes the `test`, and gives that.
+fn count(sender: &Device, test: impl Fn(&Value) -> bool) -> Value {
+    let latest = || sender.ask(&["order"])["orders"].as_array().unwrap().last().cloned();
+    eventually(|| latest().map(|it| it["count"].clone()).filter(&test))
+}
+
+#[test]
+fn an_order_stands_through_restarts_reaches_a_guest_and_is_in_the_record() {
+    let ([ann, bo, cy], [sender, _middle, mut far], address) = incident();
+    assert!(bo.run(&["order", "Go home"]).fails(3, "not_possible").contains("right `orders`"));
+    assert!(ann.run(&["order", "Go", "--to", "MDE"]).fails(3, "not_possible").contains("MDE"));
+    ann.run(&["order", " "]).fails(3, "not_possible");
+    ann.run(&["order", "--cancel"]).fails(3, "not_possible");
+
+    assert_eq!(ann.ask(&["order", "Evacuate", "now"])["complete"], false);
+    let given = order(&mut far, "given");
+    assert_eq!([&given["text"], &given["callsign"]], ["Evacuate now", "A1"]);
+    drop(far);
+    let mut far = cy.up(&["--via", &address]).0;
+    assert_eq!(order(&mut far, "given")["id"], given["id"]);
+    assert_eq!(cy.ask(&["acknowledge"])["state"], "acknowledged");
+    let guest = Device::new("Gus");
+    let ticket = bo.invite(&["MED"]);
+    let mut late = guest.start(&["join", &ticket]);
+    assert_eq!(order(&mut late, "given")["id"], given["id"]);
+
+    drop(sender);
+    let _sender = ann.up(&["--via", &address]);
+    bo.ask(&["acknowledge"]);
+    let counted = count(&ann, |it| {
+        it["acknowledged"] == 3 && it["teams"][1]["not_acknowledged"][0].is_object()
+    });
+    assert_eq!([&counted["listed"], &counted["teams_silent"]], [4, 1]);
+    let states =
+        counted["teams"].as_array().unwrap().iter().map(|it| [&it["channel"], &it["state"]]);
+    let states = json!(Vec::from_iter(states));
+    assert_eq!(states, json!([["SAR NORTH", "silent"], ["MED", "waiting"], ["CMD", "complete"]]));
+
+    assert_eq!(ann.ask(&["order", "--cancel"])["state"], "cancelled");
+    order(&mut far, "cancelled");
+    order(&mut late, "cancelled");
+    let homes = [&ann, &cy].map(|it| it.home.to_str().unwrap());
+    let parts = [
+        ": Evacuate now",
+        "acknowledged by Cy (C1)",
+        "cancelled by Ann (A1)",
+        "Not acknowledged: Gus. SAR NORTH: not heard from.",
+    ];
+    let form = eventually(|| {
+        let form = ann.words(&["ics309", "--csv", "--call", "MED", homes[0], homes[1]]);
+        parts.iter().all(|it| form.contains(it)).then_some(form)
+    });
+    assert_eq!(form.matches(",Ann (A1),Everybody,").count(), parts.len(), "{form}");
+    assert!(guest.words(&["log"]).contains("Evacuate now"));
+}
+
+#[test]
+fn an_order_for_one_channel_is_shown_only_there_and_can_be_complete() {
+    let ([ann, bo, cy], [_sender, mut middle, mut far], _) = incident();
+    ann.ask(&["order", "Staff meeting", "--to", "cmd"]);
+    order(&mut middle, "given");
+    bo.ask(&["acknowledge"]);
+    count(&ann, |it| it["complete"] == true && it["acknowledged"] == 2);
+    ann.ask(&["order", "--replace", "Bring the kit", "--to", "MED"]);
+    assert_eq!(order(&mut far, "given")["text"], "Bring the kit");
+    assert_eq!(order(&mut middle, "replaced")["by"]["text"], "Bring the kit");
+    assert_eq!(cy.ask(&["status"])["orders"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_gateway_airs_an_order_s_voice_and_is_not_waited_for() {
+    let ([ann, bo, _cy], _peers, _) = incident();
+    let (radio, air) = (Device::new("Radio"), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (ticket, to) = (bo.invite(&["MED"]), air.local_addr().unwrap().to_string());
+    let args = ["gateway", &ticket, "--rtp", &to, "--rtp-listen", "127.0.0.1:0", "--codec", "pcmu"];
+    let mut gateway = Process::spawn(peer(&radio, &args));
+    gateway.next("view");
+    let file = ann.home.with_file_name("voice.wav");
+    save_tune(&file);
+    ann.ask(&["order", "Listen", "--to", "MED", "--voice", file.to_str().unwrap()]);
+
+    let expand = |code: &u8| {
+        let size = (((i16::from(!code & 15) << 3) + 132) << (!code >> 4 & 7)) - 132;
+        if code & 128 == 0 { -size } else { size }
+    };
+    let (mut aired, mut packet) = (Vec::new(), [0; 1_500]);
+    air.set_read_timeout(Some(PATIENCE)).unwrap();
+    while !notes(&aired, 8_000).windows(TUNE.len()).any(|it| it == TUNE) {
+        let length = air.recv(&mut packet).expect("the tune is aired");
+        aired.extend(packet[12..length].iter().map(expand));
+    }
+    assert_eq!(count(&ann, |it| it["teams_heard"] == 1)["listed"], 2);
+}
+
+fn message(identifier: &str, kind: &str, rest: &str) -> String {
+    format!(
+        "<c:alert xmlns:c='urn:oasis:names:tc:emergency:cap:1.2'><c:identifier>{identifier}</c:identifier>\
+         <c:sender>county@example.org</c:sender><c:sent>2027-01-08T06:00:00-05:00</c:sent><c:status>Actual</c:status>\
+         <c:msgType>{kind}</c:msgType><c:scope>Private</c:scope><c:addresses>MED \"SAR North\"</c:addresses>{rest}</c:alert>"
+    )
+}
+
+/// Sends an Alert, an Update and a Cancel, and gives what a holder prints of each.
+fn through_cap(ann: &Device, cy: &Device, far: &mut Process) -> [String; 3] {
+    let about = |it| {
+        format!("<c:references>county@example.org,{it},2027-01-08T06:00:00-05:00</c:references>")
+    };
+    let info = |words| {
+        format!("<c:info><c:event>Flood</c:event><c:instruction>{words}</c:instruction></c:info>")
+    };
+    let messages = [
+        (message("1", "Alert", &info("Leave &amp; go")), "given"),
+        (message("2", "Update", &(about(1) + &info("Stay"))), "given"),
+        (message("3", "Cancel", &about(2)), "cancelled"),
+    ];
+    let file = ann.home.with_file_name("cap.xml");
+    messages.map(|(text, state)| {
+        fs::write(&file, text).unwrap();
+        ann.ask(&["order", "--from-cap", file.to_str().unwrap()]);
+        ann.run(&["order", "--from-cap", file.to_str().unwrap()]).fails(3, "not_possible");
+        assert_eq!(order(far, state)["to"], json!(["MED", "SAR NORTH"]));
+        cy.words(&["order", "--cap"])
+    })
+}
+
+#[test]
+fn cap_messages_give_replace_and_cancel_orders_and_are_written_of_them() {
+    let ([ann, _bo, cy], [_sender, _middle, mut far], _) = incident();
+    let [alert, update, cancel] = through_cap(&ann, &cy, &mut far);
+    let field = |text: &str, name: &str| {
+        text.split_once(&format!("<{name}>")).unwrap().1.split_once('<').unwrap().0.to_owned()
+    };
+    let name = |it| ["sender", "identifier", "sent"].map(|name| field(it, name)).join(",");
+    assert_eq!(
+        [&alert, &update, &cancel].map(|it| field(it, "msgType")),
+        ["Alert", "Update", "Cancel"]
+    );
+    assert_eq!([&update, &cancel].map(|it| field(it, "references")), [name(&alert), name(&update)]);
+
+    let file = ann.home.with_file_name("own.xml");
+    fs::write(&file, &alert).unwrap();
+    ann.ask(&["order", "--from-cap", file.to_str().unwrap()]);
+    assert_eq!(order(&mut far, "given")["text"], "Leave & go");
+    for bad in
+        [alert.replace("Actual", "Test"), alert.replace("cap:1.2", "cap:1.1"), "<alert".into()]
+    {
+        fs::write(&file, bad).unwrap();
+        ann.run(&["order", "--from-cap", file.to_str().unwrap()]).fails(3, "not_possible");
+    }
+}
