@@ -17,6 +17,7 @@ mod chain;
 mod changes;
 mod disk;
 mod ending;
+mod entrance;
 mod findings;
 mod hearing;
 mod holds;

@@ -2,6 +2,7 @@
 
 mod air;
 mod figure;
+mod stages;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use air::{KindLoad, RadioUse, Sent};
 pub use figure::Figure;
 pub(crate) use figure::Histogram;
+pub use stages::{NewSeat, Stages};
 
 use crate::record::{Expect, PeerIndex};
 
@@ -85,6 +87,9 @@ pub struct RunReport {
     pub on_air_by_kind: BTreeMap<String, Figure>,
     /// How far into `on_air_ms` each stage was reached.
     pub on_air_stages: Stages,
+    /// Each wait behind those stages.
+    #[serde(default)]
+    pub new_seats: Vec<NewSeat>,
     /// Every sample of `on_air_ms`, so that runs can be pooled.
     pub on_air_samples_ms: Vec<f64>,
     /// Waits that a leave or the end of the run cut short, and so are not in `on_air_ms`.
@@ -182,19 +187,6 @@ pub struct Timed {
     pub frozen_ms: Figure,
     /// Each run of 100 ms or more that somebody in reach on the same channel did not play.
     pub mute_ms: Figure,
-}
-
-/// The way onto the air. Each figure counts from when the peer asked or came back.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Stages {
-    /// The view that seats it was first proposed.
-    pub proposed: Figure,
-    /// A quorum's votes for that view were counted.
-    pub chosen: Figure,
-    /// The peer had the view on its disk.
-    pub saved: Figure,
-    /// It was on the air. Only waits that needed a new seat are counted here.
-    pub on_air: Figure,
 }
 
 /// One slow sample.

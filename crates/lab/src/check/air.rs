@@ -6,6 +6,7 @@ use std::ops::Range;
 use muster_node::CallId;
 
 use super::chain::Commit;
+use super::entrance::Entrance;
 use super::findings::{Findings, Measure, Timing};
 use super::seating::Seating;
 use super::spans::Spans;
@@ -299,7 +300,11 @@ impl Case<'_> {
     }
 
     /// The views that the peer reported saved from `time` on.
-    fn saved_from(&self, who: CastIndex, time: Micros) -> impl Iterator<Item = (Micros, &Commit)> {
+    pub(super) fn saved_from(
+        &self,
+        who: CastIndex,
+        time: Micros,
+    ) -> impl Iterator<Item = (Micros, &Commit)> {
         self.cast[who].notes_from(time).iter().filter_map(|noted| match noted.note {
             Note::Saved(id) => Some((noted.at, self.chain.get(noted.call, id.number)?)),
             _ => None,
@@ -446,17 +451,11 @@ fn sample(
         return;
     }
     let mut detail = kind.name().to_string();
-    let saves = case.saved_from(who, at).take_while(|(saved, _)| *saved <= end.at);
-    let seats = saves.filter_map(|(saved, view)| {
-        let seating = case.chain.get(view.call, view.seats.get(&who)?.since)?;
-        (seating.at >= at).then_some((saved, seating))
-    });
-    if let Some((saved, view)) = seats.min_by_key(|(saved, view)| (-view.at, *saved)) {
-        let stages = [view.proposed, view.at, saved, end.at].map(|t| counted(case, who, at..t));
-        let [proposed, chosen, saved, _] = stages.map(|micros| micros / MS);
-        let number = view.id.number;
+    if let Some(entrance) = Entrance::of(case, who, at..end.at) {
+        let [proposed, chosen, saved, _] = entrance.stages.map(|micros| micros / MS);
+        let number = entrance.view;
         detail += &format!("; view {number} proposed {proposed}, chosen {chosen}, saved {saved}");
-        findings.stages.push(stages);
+        findings.entrances.push((kind.name(), entrance));
     }
     if let Some(pair) = end.last {
         detail += &format!("; waited last for {}", hearing(case, pair));

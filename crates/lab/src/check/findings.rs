@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Micros;
+use super::entrance::Entrance;
 use super::holes::Holes;
 use crate::record::PeerIndex;
 use crate::report::{Checked, Promise};
@@ -17,8 +18,8 @@ pub struct Findings {
     pub samples: Vec<Timing>,
     /// How many played frames had each delay, in the record's units.
     pub delays: Vec<u64>,
-    /// Times to the four stages of a new seat.
-    pub stages: Vec<[Micros; 4]>,
+    /// The waits for a new seat, each with its kind.
+    pub entrances: Vec<(&'static str, Entrance)>,
     pub by_kind: BTreeMap<&'static str, Vec<Micros>>,
     pub frames_due: u64,
     pub frames_played: u64,

@@ -11,7 +11,7 @@ use super::witness::Life;
 use crate::record::CallPlan;
 use crate::record::entry::{DELAY_UNIT_US, RecordEntry};
 use crate::report::{
-    Figure, Histogram, KindLoad, RunReport, Slow, Spread, Stages, Timed, Violation,
+    Figure, Histogram, KindLoad, NewSeat, RunReport, Slow, Spread, Stages, Timed, Violation,
 };
 
 const SLOWEST: usize = 10;
@@ -86,10 +86,7 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
         let of_kind = calls.iter().filter_map(|(_, found)| found.by_kind.get(kind.as_str()));
         *times = figure(of_kind.flatten().copied());
     }
-    let stages = calls.iter().flat_map(|(_, found)| &found.stages);
-    let [proposed, chosen, saved, on_air] =
-        [0, 1, 2, 3].map(|stage| figure(stages.clone().map(|times| times[stage])));
-    report.on_air_stages = Stages { proposed, chosen, saved, on_air };
+    add_seats(report, script, calls);
     let steps = script.log.steps.iter().filter(|step| step.at >= script.log.started);
     report.lab_lag_ms = figure(steps.map(|step| (step.at - step.due).as_micros() as Micros));
     for (name, fields) in [
@@ -119,6 +116,25 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
         });
         report.slowest.insert(name.into(), slowest.collect());
     }
+}
+
+fn add_seats(report: &mut RunReport, script: &Script, calls: &Calls) {
+    let all = calls.iter().flat_map(|(plan, it)| it.entrances.iter().map(move |it| (plan, it)));
+    let [proposed, chosen, saved, on_air] =
+        [0, 1, 2, 3].map(|stage| figure(all.clone().map(|(_, (_, it))| it.stages[stage])));
+    report.on_air_stages = Stages { proposed, chosen, saved, on_air };
+    let ms = |micros: Micros| micros as f64 / 1000.0;
+    let seats = all.map(|(plan, (kind, it))| NewSeat {
+        call: plan.name.clone(),
+        peer: it.peer,
+        leader: it.leader,
+        kind: kind.to_string(),
+        at_s: script.seconds(it.at),
+        queued_ms: ms(it.queued),
+        stages_ms: it.stages.map(ms),
+        disk_ms: ms(it.disk),
+    });
+    report.new_seats = seats.collect();
 }
 
 fn timed(calls: &Calls) -> Timed {

@@ -102,6 +102,9 @@ fn a_join_lasts_until_the_last_member_has_heard_and_been_heard() {
         [stages.proposed, stages.chosen, stages.saved],
         [50.0, 90.0, 120.0].map(|ms| exactly(1, ms))
     );
+    let [seat] = &report.new_seats[..] else { panic!("{:?}", report.new_seats) };
+    assert_eq!((seat.peer, seat.leader, seat.kind.as_str()), (3, 0, "join"));
+    assert_eq!((seat.queued_ms, &seat.stages_ms[..3]), (0.0, &[50.0, 90.0, 120.0][..]));
     assert_eq!((report.timed.rekey_ms, report.views), (exactly(1, 50.0), 1));
     assert_about(join(Some((3, 1, 0..3000))).timed.join_ms, 1, 1030.0);
     let report = join(Some((1, 3, 0..3000)));
