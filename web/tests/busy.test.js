@@ -9,7 +9,7 @@ import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { button, hold, Peer, sees, shoot } from "./rig.js";
-import { hearsTone } from "./tones.js";
+import { forget, hearsTone } from "./tones.js";
 
 /** @import { TestContext } from "node:test" */
 
@@ -23,6 +23,7 @@ async function isHeldBackAndGetsThrough(t) {
   for (const name of ["Ben", "Cy", "Di"]) await ana.admit(name, "--audio=synthetic");
   const page = await (await ana.admit("Eve")).page();
   await sees(page, "Hold to talk");
+  await forget(page);
   tc(`qdisc add dev lo root handle 1: htb
       class add dev lo parent 1: classid 1:1 htb rate 400kbit
       qdisc add dev lo parent 1:1 bfifo limit 15000

@@ -12,7 +12,7 @@ import { fileURLToPath } from "node:url";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
 import { heedRefusals } from "./aiming.js";
-import { recordOutput, synthesize } from "./speech.js";
+import { recordGiven, recordOutput, synthesize } from "./speech.js";
 
 /** @import { TestContext } from "node:test" */
 /** @import { Locator, Page } from "playwright-core" */
@@ -176,6 +176,7 @@ export async function browse(test, address, { microphone = "file", args = [], pr
   await context.addInitScript(recordOutput);
   await heedRefusals(context);
   const page = await context.newPage();
+  recordGiven(page);
   /** @type {Error[]} */
   const errors = [];
   page.on("pageerror", (error) => errors.push(error));

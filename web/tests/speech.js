@@ -52,24 +52,63 @@ export function recordOutput() {
   /** @type {number[]} */
   const played = [];
   const connect = AudioNode.prototype.connect;
+  /** Its queue loses nothing while the page is busy, as a script's node would. @param {unknown} track */
+  function record(track) {
+    const Reader = Reflect.get(window, "MediaStreamTrackProcessor");
+    let owed = 0;
+    /** @param {AudioData} block */
+    const write = (block) => {
+      const samples = new Float32Array(block.numberOfFrames);
+      block.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
+      for (const sample of samples) {
+        for (owed += 16000 / block.sampleRate; owed >= 1; owed--) played.push(sample);
+      }
+      block.close();
+    };
+    new Reader({ track, maxBufferSize: 10_000 }).readable.pipeTo(new WritableStream({ write }));
+  }
   /** @this {AudioNode} @param {AudioNode} to @param {number[]} ports */
   function tapped(to, ...ports) {
     if (to instanceof AudioDestinationNode) {
-      const tap = this.context.createScriptProcessor(4096, 1, 1);
-      let owed = 0;
-      tap.onaudioprocess = ({ inputBuffer }) => {
-        for (const sample of inputBuffer.getChannelData(0)) {
-          for (owed += 16000 / inputBuffer.sampleRate; owed >= 1; owed--) played.push(sample);
-        }
-      };
+      const context = /** @type {AudioContext} */ (this.context);
+      const tap = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
       Reflect.apply(connect, this, [tap]);
-      Reflect.apply(connect, tap, [to]);
+      record(tap.stream.getAudioTracks()[0]);
     }
     return Reflect.apply(connect, this, [to, ...ports]);
   }
   Object.assign(AudioNode.prototype, { connect: tapped });
   Object.assign(window, { played });
 }
+
+/** @type {WeakMap<Page, number[]>} */
+const given = new WeakMap();
+
+/**
+ * Keeps all that the peer gives `page` to play, at 16 kHz. The page asks for each 10 ms, so this has
+ * none of the holes that a busy machine leaves at the loudspeaker.
+ * @param {Page} page
+ */
+export function recordGiven(page) {
+  /** @type {number[]} */
+  const samples = [];
+  given.set(page, samples);
+  page.on("websocket", (socket) => {
+    if (!socket.url().endsWith("/sound")) return;
+    socket.on("framereceived", ({ payload }) => {
+      // A stamp of eight bytes, and then left and right.
+      if (typeof payload === "string" || payload.length <= 8) return;
+      const length = (payload.length - 8) / 4;
+      for (let at = 0; at < 160; at++) {
+        const from = 8 + 4 * Math.floor((at * length) / 160);
+        samples.push((payload.readInt16LE(from) + payload.readInt16LE(from + 2)) / 65536);
+      }
+    });
+  });
+}
+
+/** What it has been given since the last time. @param {Page} page */
+export const takeGiven = (page) => given.get(page)?.splice(0) ?? [];
 
 /** The next two seconds that `page` plays, at 16 kHz. @param {Page} page @returns {Promise<number[]>} */
 export function listen(page) {

@@ -1,6 +1,7 @@
 // Telling which tones a page has played, by their notes.
 
 import { eventually } from "./rig.js";
+import { takeGiven } from "./speech.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -24,16 +25,28 @@ const STEP = 80;
 /** A note is this many windows in a row, or more. */
 const SHORTEST = 4;
 
-/** Forgets what `page` has played so far. @param {Page} page */
-export const forget = (page) => page.evaluate(() => Reflect.get(window, "played").splice(0).length);
+/** @param {Page} page @returns {Promise<number[]>} */
+const takePlayed = (page) => page.evaluate(() => Reflect.get(window, "played").splice(0));
 
-/** Waits until `page` has played `tone`, and forgets all up to then. @param {Page} page @param {keyof typeof TONES} tone */
+/** Waits until `page` has the sound, and forgets what it has played so far. @param {Page} page */
+export async function forget(page) {
+  await eventually("the page has the sound", () => takeGiven(page).length);
+  await takePlayed(page);
+  takeGiven(page);
+}
+
+/**
+ * Waits until `page` has played `tone`, and forgets all up to then. A busy machine can cut notes at
+ * the loudspeaker, so a tone that sounds only once is read on its way there.
+ * @param {Page} page @param {keyof typeof TONES} tone
+ */
 export async function hearsTone(page, tone) {
+  const take = tone === "ring" || tone === "ring back" ? takePlayed : takeGiven;
   /** @type {number[]} */
   const heard = [];
   let played = /** @type {number[]} */ ([]);
   await eventually(`the tone for ${tone}`, async () => {
-    played = played.concat(await page.evaluate(() => Reflect.get(window, "played").splice(0)));
+    played = played.concat(await take(page));
     for (let at = heard.length * STEP; at + WINDOW <= played.length; at += STEP) {
       heard.push(pitch(played.slice(at, at + WINDOW)));
     }

@@ -8,6 +8,7 @@ test("tones tell of being cut off, back, unheard, asked, and of an urgent press"
   const ana = await new Peer(t, "Ana").start("call", "--ask");
   const page = await ana.page();
   await sees(page, "Alone in the call");
+  await forget(page);
   await hold(page);
   await hearsTone(page, "unheard");
   await page.mouse.up();
@@ -25,6 +26,7 @@ test("tones tell of being cut off, back, unheard, asked, and of an urgent press"
 
   const bens = await ben.page();
   await sees(bens, "Hold to talk");
+  await forget(bens);
   await pressUrgent(bens);
   await Promise.all([hearsTone(page, "urgent"), hearsTone(bens, "urgent")]);
 });
