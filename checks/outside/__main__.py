@@ -18,6 +18,7 @@ import inputs
 import keyed
 import large
 import mixer
+import orders
 import paperwork
 import positions
 import presses
@@ -126,6 +127,7 @@ ON_REQUEST: list[Story] = [
     turmoil.ticket_turmoil,
     turmoil.channel_turmoil,
     turmoil.turmoil_of_24,
+    orders.orders_in_turmoil,
 ]
 GROUPS = {"small": SHARING + ALONE, "browsers": BROWSERS, "large": LARGE}
 NAMES = GROUPS | {

@@ -28,8 +28,8 @@ class Office:
             self.scene.claim("organisation", "`init` takes a card", reply.status == 0, reply.error)
         return peers
 
-    def print_cards(self, rows: list[str]) -> Reply:
-        self.roster.write_text("\n".join(["name,callsign,channels", *rows]))
+    def print_cards(self, rows: list[str], header: str = "name,callsign,channels") -> Reply:
+        self.roster.write_text("\n".join([header, *rows]))
         return self.desk.command(
             "org", "enrol", "--roster", str(self.roster), "--out", str(self.cards)
         )

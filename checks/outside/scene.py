@@ -137,10 +137,10 @@ class Scene:
             peer.kill()
 
 
-def wait(test: Callable[[], bool], limit: float) -> bool:
+def wait(test: Callable[[], bool], limit: float, every: float = 0.01) -> bool:
     deadline = time.monotonic() + limit
     while not test():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.01)
+        time.sleep(every)
     return True
