@@ -1252,3 +1252,21 @@ The last takes a step whose `via` names a peer beyond the cut, and errs on the s
 - The calls of homes 5 to 8 go on as successors, as those of homes 1 to 4 do. Four tests in `saved_homes.rs` waited to be told `cut_off`, and regrouped by hand. They now demand that the same members come together with no act, and then all that they did before.
 - Two marks of expected failure are gone, and their assertions stay: `nor_once_the_signers_of_the_closing_have_lost_their_disks` and `a_scout_that_restarts_has_not_hung_up`. The pin of the wire also reads `crates/book`.
 - The tests of [who gets a text from a dead spot](#who-gets-a-text-from-a-dead-spot) are back. The checker's one loose rule is replaced by [the strict form](who-had-a-seat.md#the-checker).
+
+## A third judge
+
+A model that wrote none of these. The verdicts are by reading, unless a row says more. Its own changes were judged by another.
+
+| Change | Verdict |
+| --- | --- |
+| `4e4c2192`, hang-ups and homes 5 to 8 | **Stricter.** Two marks go, and their assertions stay. Old homes must meet with no act |
+| `d6afe1e7`, the count that lags | **No wider.** The mark is on a new test |
+| `417f5e40`, a hand-made packet | **As strict.** Only the layout changes |
+| `f8b2d304`, a closing beside the barred | **As strict.** Only the way into its scene changes |
+| `0c7cce9f`, `1fb45b61`, `604f7388`, holes and late wakes | **As strict.** Holes are a figure, and a bound only where a scenario sets one. Late wakes are off unless asked for, and draw from dice of their own |
+| `eb254163`, a guest whom nobody in reach has met | **Looser, with need.** The lab gives nobody that guest's address. Forgeries show both sides of the rule. The guest is still left out, which is a known issue |
+| `96534788`, noes about the barred | **A kinder lab.** Such noes lift the bar, as the manual says, and the checker knows no lifting. The search no longer draws that case |
+| `6e916cba`, a late text | **Looser, with need,** and only while the count names a reader who has hung up. It had no forgery when judged |
+| The judge's own: `741ff029`, a carrier's death | **Looser on the leader,** which no document promises. Seats and gaps are held as before, and one leader is now demanded afterwards |
+| The judge's own: `6fb576fb`, refused taps | **Looser in one case.** A page that moved a button under every first tap would pass, and print that. A refusal of a still button fails as before |
+| The judge's own: `63586567`, the largest card | **As strict,** but it now reads with the product's reader. Encoder and reader are different libraries |
