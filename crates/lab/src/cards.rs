@@ -16,6 +16,12 @@ pub fn channel(call: CallIndex) -> Channel {
     format!("CH-{call}").parse().expect("short and plain")
 }
 
+/// The call of one of those channels.
+pub fn call_of(channel: &Channel) -> CallIndex {
+    let number = channel.name().as_str().strip_prefix("CH-").and_then(|it| it.parse().ok());
+    number.expect("the run has no other channels")
+}
+
 /// The card of `peer`. Its key is the same whatever the channels.
 pub fn card(seed: u64, peer: PeerIndex, channels: Vec<Channel>) -> Card {
     let callsign = format!("K{peer}").parse().expect("short and plain");

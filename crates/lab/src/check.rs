@@ -28,6 +28,7 @@ mod left_behind;
 mod left_out;
 mod mute;
 mod notes;
+mod orders;
 mod removed;
 mod revoked;
 mod script;
@@ -49,6 +50,7 @@ use rayon::prelude::*;
 use self::air::Air;
 use self::chain::Commits;
 use self::findings::Findings;
+use self::orders::OrderBook;
 use self::script::Script;
 use self::witness::{Cast, Life};
 use self::world::World;
@@ -77,7 +79,9 @@ fn judge(log: &Log, records: &[LifeRecord], listens: bool) -> RunReport {
     let script = Script::new(log);
     let lives = Life::by_peer(&script, records);
     let calls = (0..log.calls.len()).into_par_iter();
-    let findings = calls.map(|call| check_call(&script, &lives, call, listens)).collect();
+    let orders = OrderBook::read(&script, &lives);
+    let findings =
+        calls.map(|call| check_call(&script, (&lives, &orders), call, listens)).collect();
     tally::report(&script, &lives, findings)
 }
 
@@ -87,9 +91,15 @@ struct Case<'a> {
     cast: &'a Cast<'a>,
     chain: &'a Commits,
     world: &'a World,
+    orders: &'a OrderBook,
 }
 
-fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex, listens: bool) -> Findings {
+fn check_call(
+    script: &Script,
+    (lives, orders): (&[Vec<Life>], &OrderBook),
+    call: CallIndex,
+    listens: bool,
+) -> Findings {
     let mut findings = Findings::default();
     let mut cast = Cast::read(script, lives, call);
     let chain = &Commits::new(script, &cast, &mut findings);
@@ -97,7 +107,7 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex, listens: bo
     let excused = holds::excused(script, &cast, world, &mut findings);
     cast.excuse(excused);
     let cast = &cast;
-    let case = &Case { script, cast, chain, world };
+    let case = &Case { script, cast, chain, world, orders };
     let air = &Air::new(case, &mut findings);
     certificate::check(case, &mut findings);
     admission::check(case, &mut findings);

@@ -133,6 +133,7 @@ impl Director {
             devices: cast.peers.iter().map(|peer| peer.device).collect(),
             calls: scenario.calls.iter().map(plan).collect(),
             expect: scenario.expect.clone(),
+            teams: scenario.teams(),
             ..Log::default()
         };
         let mut director = Self {

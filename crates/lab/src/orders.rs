@@ -10,7 +10,7 @@ use muster_node::{
 use serde::{Deserialize, Serialize};
 
 use crate::record::{CallIndex, PeerIndex};
-use crate::scenario::{Errand, Moment};
+use crate::scenario::{Errand, Moment, OrderErrand};
 use crate::{cards, dice};
 
 const NAME_PREFIX: &str = "peer-";
@@ -36,6 +36,10 @@ pub struct Briefing {
     pub parts: Vec<CallBrief>,
     /// The channels on its card. With none, it has no card.
     pub channels: Vec<CallIndex>,
+    /// If its card may give orders: each call's number of card holders, where it is a channel.
+    pub teams: Option<Vec<u32>>,
+    /// Whether it is a carrier.
+    pub carries: bool,
     /// What its host calls its network.
     pub site: Option<muster_node::Site>,
 }
@@ -69,6 +73,8 @@ pub enum Order {
     Attend(CallBrief),
     /// An order about one call.
     Call(CallIndex, Chore),
+    /// Do this about an order to the organisation.
+    Command(OrderErrand),
     /// The step that [`News::Moment`] announced has been applied.
     Thaw,
 }
@@ -88,6 +94,8 @@ pub enum Chore {
     Open,
     /// Remember where these devices are.
     Meet(Vec<(DeviceId, SocketAddr)>),
+    /// Ask for introductions there, as after `muster via`.
+    Via(SocketAddr),
     /// Hang up.
     Leave,
     /// Start or stop talking.
@@ -186,13 +194,24 @@ impl Briefing {
         let life = (self.peer as u64) << 32 | u64::from(self.life);
         Config {
             identity: identity(self.seed, self.peer, &self.channels),
-            card: card(self.seed, self.peer, &self.channels),
+            card: card(self.seed, self.peer, &self.channels).map(|it| self.with_rights(it)),
             name: name(self.peer),
             kind: muster_node::Kind::Person,
             random: Random::replayable(dice::bytes(self.seed, "life", life)),
             addresses: vec![address],
             probe: Probe { trace: true, sabotage: self.sabotage, seats: None },
         }
+    }
+
+    fn with_rights(&self, card: Card) -> Card {
+        let Some(teams) = &self.teams else { return card };
+        let teams = teams.iter().enumerate().filter(|(_, cards)| **cards > 0);
+        let teams = teams.map(|(call, cards)| (cards::channel(call), *cards)).collect();
+        cards::authority(self.seed).warrant(
+            card,
+            [muster_node::Right::Orders].into_iter().collect(),
+            &teams,
+        )
     }
 
     /// Where its home is.

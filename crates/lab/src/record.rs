@@ -9,6 +9,7 @@ mod file;
 mod frames;
 mod log;
 pub(crate) mod memo;
+pub(crate) mod orders;
 mod recorder;
 
 pub use file::RecordFile;

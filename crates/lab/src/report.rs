@@ -100,6 +100,15 @@ pub struct RunReport {
     pub late_alert_ms: Figure,
     /// From a text's sending until each member who was in touch shows it.
     pub text_ms: Figure,
+    /// From an order's writing until each person who had a seat shows it.
+    #[serde(default)]
+    pub order_ms: Figure,
+    /// The same for each who comes later, from their seat.
+    #[serde(default)]
+    pub late_order_ms: Figure,
+    /// From each acknowledgement of an order until its sender counts it.
+    #[serde(default)]
+    pub order_count_ms: Figure,
     /// Alerts and texts that their own peer refused.
     pub notes_refused: u64,
     /// The largest samples of each timed figure.
@@ -240,6 +249,9 @@ pub struct Checked {
     pub changes: u64,
     /// Alerts and texts that were followed to every member.
     pub notes: u64,
+    /// Orders that were followed to every member, once for each channel.
+    #[serde(default)]
+    pub orders: u64,
     /// States of a screen that were compared with what was played.
     #[serde(default)]
     pub screens: u64,
@@ -337,6 +349,7 @@ impl AddAssign<&Checked> for Checked {
         self.decrypted_by_outsiders += other.decrypted_by_outsiders;
         self.changes += other.changes;
         self.notes += other.notes;
+        self.orders += other.orders;
         self.screens += other.screens;
     }
 }

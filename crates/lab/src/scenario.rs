@@ -33,6 +33,10 @@ pub struct Scenario {
     pub peers: usize,
     /// Whether the people have real sound, for which listeners give receipts, and watch their screens.
     pub screens: bool,
+    /// Whose cards may give orders.
+    pub dispatchers: Peers,
+    /// The card holder who carries for all the others.
+    pub carrier: Option<PeerIndex>,
     /// Every link, until a step changes it.
     pub network: Impairments,
     /// The channels that peers share.
@@ -197,6 +201,8 @@ pub enum StepAction {
     Clock(f64),
     /// Its person does this.
     Errand(Errand),
+    /// Each does this about an order.
+    Command(OrderErrand),
 }
 
 /// What a person does about alerts and texts.
@@ -219,6 +225,24 @@ pub enum Errand {
     },
     /// Sends the last of them again, to those who were away.
     Resend,
+}
+
+/// What a person does about orders.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OrderErrand {
+    /// Gives an order.
+    Give {
+        /// The call that it is for, unless it is for everybody.
+        only: Option<CallIndex>,
+        /// Whether it has the longest voice.
+        has_voice: bool,
+        /// Whether it takes the place of the latest that stands.
+        replaces: bool,
+    },
+    /// Cancels that one.
+    Cancel,
+    /// Acknowledges all that wait.
+    Acknowledge,
 }
 
 /// Whom a step hits.

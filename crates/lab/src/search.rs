@@ -8,6 +8,7 @@ mod guests;
 mod invent;
 mod lasting;
 mod notes;
+mod orders;
 mod setting;
 mod sites;
 mod watchdog;

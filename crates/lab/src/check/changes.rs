@@ -290,7 +290,7 @@ impl ChangeTimer<'_> {
 
     /// `away` lasts until the peer asks to join again.
     fn leave(&self, who: CastIndex, away: Range<Micros>, findings: &mut Findings) {
-        let Case { script, cast, chain, world } = self.case;
+        let Case { script, cast, chain, world, .. } = self.case;
         findings.checked.changes += 1;
         let pending = |epoch: &Period| {
             let state = &epoch.peers[who];
@@ -336,7 +336,7 @@ impl ChangeTimer<'_> {
 
     /// The run must end with all staying members in one view.
     fn check_end(&self, who: CastIndex, findings: &mut Findings) {
-        let Case { script, cast, chain, world } = self.case;
+        let Case { script, cast, chain, world, .. } = self.case;
         let end = script.finished;
         let since = end - LONGEST_REKEY - SETTLING_ROUND_TRIPS * world.round_trip(end..end);
         let served = world.when(since..end + 1, |epoch| epoch.peers[who].is_owed_progress());

@@ -10,7 +10,7 @@ use crate::record::entry::Note;
 use crate::report::Promise;
 
 pub fn check(case: &Case, findings: &mut Findings) {
-    let Case { script, cast, chain, world } = case;
+    let Case { script, cast, chain, world, .. } = case;
     let end = world.at(script.finished);
     let belongs = |&who: &CastIndex| {
         let state = &end.peers[who];

@@ -65,6 +65,9 @@ pub enum Measure {
     Alert,
     LateAlert,
     Text,
+    Order,
+    LateOrder,
+    OrderCount,
 }
 
 impl Findings {

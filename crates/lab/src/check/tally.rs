@@ -80,6 +80,9 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
     [report.alert_ms, report.late_alert_ms, report.text_ms] =
         [Measure::Alert, Measure::LateAlert, Measure::Text]
             .map(|field| figure(samples(calls, &[field]).map(|(_, sample)| sample.micros)));
+    [report.order_ms, report.late_order_ms, report.order_count_ms] =
+        [Measure::Order, Measure::LateOrder, Measure::OrderCount]
+            .map(|field| figure(samples(calls, &[field]).map(|(_, sample)| sample.micros)));
     let on_air = samples(calls, &[Measure::Join, Measure::Merge]);
     report.on_air_samples_ms = on_air.map(|(_, sample)| sample.micros as f64 / 1000.0).collect();
     for (kind, times) in &mut report.on_air_by_kind {
@@ -103,6 +106,8 @@ fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
         ("alert_ms", &[Measure::Alert]),
         ("late_alert_ms", &[Measure::LateAlert]),
         ("text_ms", &[Measure::Text]),
+        ("order_ms", &[Measure::Order]),
+        ("order_count_ms", &[Measure::OrderCount]),
     ] {
         let mut slowest: Vec<_> =
             samples(calls, fields).filter(|(_, sample)| sample.micros > 0).collect();

@@ -34,6 +34,10 @@ impl Director {
         let others = others.map(|&other| &self.cast.peers[other]);
         let known = others.filter_map(|other| Some((other.device, other.address?))).collect();
         self.order(call, peer, Chore::Meet(known));
+        let carrier = self.scenario.carrier.filter(|it| *it != peer);
+        if let Some(address) = carrier.and_then(|it| self.cast.peers[it].address) {
+            self.order(call, peer, Chore::Via(address));
+        }
     }
 
     /// A `regroup` step has everybody in reach follow, also those who press no button.

@@ -72,6 +72,12 @@ impl Director {
                 self.note(Deed::Other);
                 self.order(call(), peer, Chore::Errand(*errand));
             }
+            Command(errand) => {
+                self.note(Deed::Other);
+                if self.cast.peers[peer].is_up() {
+                    self.command(Directive::Order(peer, crate::orders::Order::Command(*errand)));
+                }
+            }
             Split { .. } | Heal | Radio(..) => unreachable!("the step hits no one peer"),
         }
     }
@@ -249,6 +255,9 @@ impl Director {
             screens: self.scenario.screens,
             disk: person.disk,
             channels: person.channels.clone(),
+            teams: (self.scenario.dispatchers.contains(peer))
+                .then(|| self.log.teams.iter().map(|it| it.len() as u32).collect()),
+            carries: self.scenario.carrier == Some(peer),
             site: (self.scenario.radio_of(peer))
                 .map(|on| &self.scenario.radios[on])
                 .filter(|radio| radio.has_router)

@@ -59,6 +59,8 @@ pub(crate) enum RecordEntry<'a> {
     Rung { call: CallIndex, from: u32, bytes: usize },
     /// The person has looked at their screen. With nothing, it was as at the last look.
     Look(CallIndex, Option<Shown>),
+    /// Something about an order.
+    Order(muster_node::OrderId, super::orders::OrderMemo),
 }
 
 /// What a screen says of who hears its person in one call.

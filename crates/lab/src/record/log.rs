@@ -16,6 +16,9 @@ pub struct Log {
     pub devices: Vec<DeviceId>,
     /// The calls.
     pub calls: Vec<CallPlan>,
+    /// If anybody may give orders: who has a card for each call, where that is a channel.
+    #[serde(default)]
+    pub teams: Vec<Vec<PeerIndex>>,
     /// The steps in the order applied, those that formed the calls included.
     pub steps: Vec<Applied>,
     /// When each copy of a disk was taken, for a restart with an old one.

@@ -184,6 +184,16 @@ impl<S: Sink> Recorder<S> {
         }
     }
 
+    /// Records something about an order.
+    pub(crate) fn order(
+        &mut self,
+        now: Time,
+        id: muster_node::OrderId,
+        memo: super::orders::OrderMemo,
+    ) {
+        self.out.put_at(now, &RecordEntry::Order(id, memo));
+    }
+
     /// Records an action. Those of a call that is not bound are left out.
     pub fn action(&mut self, now: Time, action: &Action) {
         let call = match action {

@@ -108,6 +108,12 @@ impl RunReport {
             ("text_ms", &self.text_ms),
         ];
         let notes = notes.into_iter().filter(|_| self.checked.notes > 0);
+        let orders = [
+            ("order_ms", &self.order_ms),
+            ("late_order_ms", &self.late_order_ms),
+            ("order_count_ms", &self.order_count_ms),
+        ];
+        let notes = notes.chain(orders.into_iter().filter(|_| self.checked.orders > 0));
         for (name, figure) in self.timed.figures().into_iter().chain(others).chain(notes) {
             let [p50, p99, max] = [figure.p50, figure.p99, figure.max].map(|ms| number(ms, 1));
             writeln!(f, "{name:<16} {:>10} {p50:>9} {p99:>9} {max:>9}", figure.count)?;

@@ -47,8 +47,28 @@ impl Scenario {
         cards
     }
 
+    /// If anybody may give orders: who has a card for each call, where that is a channel.
+    pub fn teams(&self) -> Vec<Vec<PeerIndex>> {
+        if self.dispatchers.iter().next().is_none() {
+            return Vec::new();
+        }
+        let mut teams = vec![Vec::new(); self.calls.len()];
+        for (peer, card) in self.cards().into_iter().enumerate() {
+            card.into_iter()
+                .filter(|it| self.calls[*it].channel)
+                .for_each(|it| teams[it].push(peer));
+        }
+        teams
+    }
+
     pub(super) fn check_cards(self, root: TomlTable) -> Result<Self> {
-        match self.cards().iter().position(|card| card.len() > MAX_CHANNELS) {
+        let cards = self.cards();
+        if let Some(peer) =
+            self.dispatchers.iter().chain(self.carrier).find(|it| cards[*it].is_empty())
+        {
+            return Err(root.error(format_args!("peer {peer} needs a card, and is on no channel")));
+        }
+        match cards.iter().position(|card| card.len() > MAX_CHANNELS) {
             None => Ok(self),
             Some(peer) => Err(root.error(format_args!(
                 "peer {peer} is on more than {MAX_CHANNELS} channels, which is all that a card holds"

@@ -34,7 +34,7 @@ const ABSENCES: [(&str, Absence); 5] = [
 pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
     let document = fields::document(text)?;
     let root = TomlTable::root(text, &document).only(&[
-        &["seed", "duration_s", "peers", "screens"],
+        &["seed", "duration_s", "peers", "screens", "dispatchers", "carrier"],
         &["network", "radio", "media", "call", "calls", "step", "churn", "expect"],
     ])?;
     let seed = seed.or(root.read("seed", |field| field.whole(0..=u64::MAX))?).unwrap_or(1);
@@ -49,6 +49,8 @@ pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
         duration,
         peers,
         screens: root.read("screens", TomlField::flag)?.unwrap_or(false),
+        dispatchers: root.read("dispatchers", |it| it.peers(peers))?.unwrap_or_default(),
+        carrier: root.read("carrier", |it| it.peer(peers))?,
         network: Impairments::default().patched(&network.unwrap_or_default()),
         steps: steps::steps(root, peers, duration, &calls, &radios)?,
         churn: churns.iter().map(|&table| churn(table, duration, &calls)).collect::<Result<_>>()?,

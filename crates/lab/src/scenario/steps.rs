@@ -6,15 +6,15 @@ use super::fields::{Result, TomlField, TomlTable};
 use super::parse::{NETWORK_KEYS, patch};
 use super::radios::{RATE_KEYS, retune};
 use super::{
-    CallIndex, CallSpec, DiskState, Errand, Moment, Peers, Radio, StepAction, StepTarget,
-    TimedStep, calls,
+    CallIndex, CallSpec, DiskState, Errand, Moment, OrderErrand, Peers, Radio, StepAction,
+    StepTarget, TimedStep, calls,
 };
 
 /// Reads a deed, in a scenario of so many peers.
 type ReadDeed = fn(TomlTable, usize) -> Result<StepAction>;
 
 /// Each `do`, with the keys that only it takes.
-const DEEDS: [(&str, (&[&str], ReadDeed)); 26] = [
+const DEEDS: [(&str, (&[&str], ReadDeed)); 29] = [
     ("join", (&["via", "invite"], join)),
     ("leave", (&[], |_, _| Ok(StepAction::Leave))),
     ("expel", (&["vote_no"], expel)),
@@ -39,6 +39,9 @@ const DEEDS: [(&str, (&[&str], ReadDeed)); 26] = [
     ("cancel", (&[], |_, _| Ok(StepAction::Errand(Errand::Cancel)))),
     ("acknowledge", (&[], |_, _| Ok(StepAction::Errand(Errand::Acknowledge)))),
     ("text", (&["count", "characters"], text)),
+    ("order", (&["voice", "replaces"], order)),
+    ("acknowledge_order", (&[], |_, _| Ok(StepAction::Command(OrderErrand::Acknowledge)))),
+    ("cancel_order", (&[], |_, _| Ok(StepAction::Command(OrderErrand::Cancel)))),
     ("roll_call", (&[], |_, _| Ok(StepAction::Errand(Errand::RollCall)))),
     ("resend", (&[], |_, _| Ok(StepAction::Errand(Errand::Resend)))),
 ];
@@ -127,6 +130,9 @@ pub(super) fn step(
         None if calls.len() == 1 => Some(0),
         _ => Some(one_call(table.need("call")?, calls)?),
     };
+    if let StepAction::Command(OrderErrand::Give { only, .. }) = &mut deed {
+        *only = call;
+    }
     let over = table.read("over_s", TomlField::seconds)?.unwrap_or_default();
     let until = table.read("until_s", TomlField::seconds)?;
     Ok(TimedStep { line: table.line(), at: at.seconds()?, deed, call, who, over, when, until })
@@ -221,6 +227,15 @@ fn text(table: TomlTable, _: usize) -> Result<StepAction> {
     let count = table.read("count", |field| field.whole(1..=10_000))?.unwrap_or(1) as usize;
     let characters = table.read("characters", |it| it.whole(1..=10_000))?.unwrap_or(40) as usize;
     Ok(StepAction::Errand(Errand::Text { count, characters }))
+}
+
+fn order(table: TomlTable, _: usize) -> Result<StepAction> {
+    let flag = |key| table.read(key, TomlField::flag);
+    Ok(StepAction::Command(OrderErrand::Give {
+        only: None,
+        has_voice: flag("voice")?.unwrap_or(false),
+        replaces: flag("replaces")?.unwrap_or(false),
+    }))
 }
 
 fn clock(table: TomlTable, _: usize) -> Result<StepAction> {

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
 use super::setting::{Setting, multicast_trouble, write_setting};
-use super::{former, guests, lasting, notes, sites};
+use super::{former, guests, lasting, notes, orders, sites};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
 
@@ -43,6 +43,8 @@ const ROLL_SEEDS: Range<u64> = 30_000_000_000_000..FIRST_GUEST_SEED;
 const CROWDS: (u64, f64, Range<usize>) = (1_000_000_000_000, 0.004, CROWD + 1..CROWD + 33);
 /// Seeds from this on, and no others, mix guests with card holders and revoke cards.
 const FIRST_GUEST_SEED: u64 = 100_000_000_000_000;
+/// These have guests too, and are all on a channel, to which orders are sent.
+const ORDER_SEEDS: Range<u64> = 7_000_000_000_000_000..8_000_000_000_000_000;
 
 /// A call of more members shares out its work. Faults soon take one just above that back and forth.
 pub(super) const CROWD: usize = 128;
@@ -119,10 +121,16 @@ pub fn invent(seed: u64) -> String {
         draft.now = draft.end + draft.range(1_000..6_000);
         draft.pick(lasting::EPISODES)(&mut draft);
     }
+    let faults_end = draft.end;
     draft.dice = dice::new(seed, "notes", 0);
     if ROLL_SEEDS.contains(&seed) || seed >= FIRST_NOTES_SEED && draft.chance(0.5) {
         let until = draft.end;
         notes::scatter(&mut draft, until, ROLL_SEEDS.contains(&seed));
+    }
+    if ORDER_SEEDS.contains(&seed) {
+        draft.dice = dice::new(seed, "orders", 0);
+        let dispatchers = orders::scatter(&mut draft, faults_end);
+        draft.text.insert_str(0, &format!("dispatchers = '{dispatchers}'\n"));
     }
     let Sketch { peers, end, text, .. } = draft;
     format!("seed = {seed}\nduration_s = {}\npeers = {}\n{text}", seconds(end + 100), peers + 1)
@@ -150,7 +158,7 @@ impl Sketch {
                 "delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"
             ),
             setting: Setting::default(),
-            channel: dice::new(seed, "channel", 0).random_bool(0.35),
+            channel: dice::new(seed, "channel", 0).random_bool(0.35) || ORDER_SEEDS.contains(&seed),
             guests: None,
             copies: seed >= FIRST_COPYING_SEED && dice::new(seed, "copies", 0).random_bool(0.3),
             end: 0,

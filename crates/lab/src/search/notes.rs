@@ -5,7 +5,7 @@ use super::invent::Sketch;
 
 const ERRANDS: &[Fault] = &[alert, alert, cancel, acknowledge, texts, texts, texts, resend];
 /// What is owed must arrive within the limit of `progress`, so the run outlasts that.
-const LINGER: u32 = 12_000;
+pub(super) const LINGER: u32 = 12_000;
 
 /// Spreads errands over the whole of a finished scenario.
 pub(super) fn scatter(draft: &mut Sketch, until: u32, has_rolls: bool) {

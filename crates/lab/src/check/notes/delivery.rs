@@ -1,6 +1,8 @@
 //! What is owed arrives, within the limit of `progress`: texts and their receipts, alerts, their
 //! acknowledgements and their cancelling. Also times the arrivals.
 
+mod orders;
+
 use std::ops::Range;
 
 use muster_node::{CallId, NoteId};
@@ -27,7 +29,9 @@ struct Round<'a> {
 
 pub fn check(post: &Post, findings: &mut Findings) {
     let mut memos = post.case.cast.iter().flat_map(|witness| &witness.memos);
-    if post.written.is_empty() && !memos.any(|it| matches!(it.memo, Memo::Called(_))) {
+    let has_orders = !post.case.script.log.teams.is_empty();
+    if post.written.is_empty() && !has_orders && !memos.any(|it| matches!(it.memo, Memo::Called(_)))
+    {
         return;
     }
     let peers = 0..post.case.cast.len();
@@ -53,6 +57,7 @@ pub fn check(post: &Post, findings: &mut Findings) {
         }
     }
     peers.for_each(|caller| round.demand_names(caller, findings));
+    orders::check(&round, findings);
 }
 
 impl Round<'_> {
