@@ -12,6 +12,9 @@ pub enum NoteCommand {
         /// End this device's alert
         #[arg(long)]
         cancel: bool,
+        /// What is wrong, in a few words
+        #[arg(long, value_name = "WORDS", conflicts_with = "cancel")]
+        text: Option<String>,
         #[command(flatten)]
         named: CallArgs,
     },
@@ -94,8 +97,10 @@ impl NoteCommand {
 
     pub fn request(self) -> ControlRequest {
         let (target, request) = match self {
-            Self::Alert { cancel: false, named } => (named.into(), NoteRequest::Alert),
-            Self::Alert { cancel: true, named } => (named.into(), NoteRequest::CancelAlert),
+            Self::Alert { cancel: false, named, text } => {
+                (named.into(), text.map_or(NoteRequest::Alert, NoteRequest::AlertSaying))
+            }
+            Self::Alert { cancel: true, named, .. } => (named.into(), NoteRequest::CancelAlert),
             Self::Acknowledge { clear: false, named } => {
                 (named.into(), NoteRequest::Acknowledge(None))
             }

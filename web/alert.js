@@ -21,6 +21,8 @@ let isLost = true;
 let isShown = false;
 /** How many acts have gone by this line, how many the peer has taken, and which was the last alert. */
 let [sent, taken, awaited] = [0, 0, 0];
+/** The last of them that had words. @type {{alert_saying: string} | undefined} */
+let worded;
 let timer = 0;
 /** Whose the device was at the last scene. @type {{device: string, name: string} | null} */
 let holder = JSON.parse(storage.getItem(OWNER) ?? "null");
@@ -35,7 +37,11 @@ export function wireAlert(parent, send, call) {
     confirm({
       question: call ? `Raise an alert on ${call.name}?` : "Raise an alert?",
       detail: "It sounds for everybody until they acknowledge it. Your microphone stays as it is.",
-      grave: { verb: "Raise the alert", act: () => send({ note: [call?.id ?? null, "alert"] }) },
+      prompt: "What is wrong, if there is time",
+      grave: {
+        verb: "Raise the alert",
+        act: (text) => send({ note: [call?.id ?? null, text ? { alert_saying: text } : "alert"] }),
+      },
       applies: ({ ending }) => !ending,
     });
 }
@@ -46,7 +52,9 @@ export function followAlert(act, hasGone) {
   if (typeof act === "string") return;
   const [call, request] = "note" in act ? act.note : "order" in act ? act.order : [null];
   if (request === "cancel_alert") settle(true);
-  if (request !== "alert" && request !== "urgent") return;
+  const isWorded = typeof request === "object" && "alert_saying" in request;
+  if (request !== "alert" && request !== "urgent" && !isWorded) return;
+  if (isWorded) worded = request;
   storage.setItem(KEY, JSON.stringify([...unraised.add(call)]));
   storage.setItem(OWNER, JSON.stringify(holder));
   [isShown, awaited] = [false, sent];
@@ -71,7 +79,7 @@ export function pursueAlerts({ me, calls, notes, ending }, send) {
   }
   holder = { device: notes.device, name: me };
   for (const call of isLost ? [...unraised] : []) {
-    send({ note: [calls.some(({ id }) => id === call) ? call : null, "alert"] });
+    send({ note: [calls.some(({ id }) => id === call) ? call : null, worded ?? "alert"] });
   }
   isLost = false;
   // Until then, an alert in the scene is an earlier one.
@@ -95,5 +103,6 @@ function settle(isDone) {
   warning.hidden = true;
   if (!isDone) return;
   unraised.clear();
+  worded = undefined;
   for (const key of [KEY, OWNER]) storage.removeItem(key);
 }

@@ -3,7 +3,7 @@
 import { drawList, find, findAs, findButton, write } from "./draw.js";
 
 /** @import { Call, Invitation, Scene } from "./scene.js" */
-/** @typedef {{verb: string, act: () => void}} Choice */
+/** @typedef {{verb: string, act: (typed: string) => void}} Choice */
 
 /** @typedef {(scene: Scene) => unknown} Applies Whether a dialog still makes sense. */
 
@@ -12,6 +12,8 @@ const [confirmation, invitation, safety] = [
   findAs(document, "#invitation", HTMLDialogElement),
   findAs(document, "#safety", HTMLDialogElement),
 ];
+const typed = findAs(confirmation, "input", HTMLInputElement);
+typed.onkeyup = ({ key }) => key === "Enter" && findButton(confirmation, ".danger").click();
 /** The call whose codes are up, as it was then. @type {Call | undefined} */
 let compared;
 
@@ -43,10 +45,11 @@ export function show(dialog, condition) {
 }
 
 /**
- * `grave` is what cannot be undone.
- * @param {{question: string, detail: string, grave: Choice | undefined, other?: Choice | undefined, applies: Applies}} asking
+ * `grave` is what cannot be undone. With a `prompt`, the person may type some words for it.
+ * @param {{question: string, detail: string, grave: Choice | undefined, other?: Choice | undefined, prompt?: string, applies: Applies}} asking
  */
-export function confirm({ question, detail, grave, other, applies }) {
+export function confirm({ question, detail, grave, other, prompt = "", applies }) {
+  Object.assign(typed, { value: "", hidden: !prompt, placeholder: prompt, ariaLabel: prompt });
   write(find(confirmation, "h2"), question);
   write(find(confirmation, "p"), detail);
   offer(findButton(confirmation, ".danger"), grave);
@@ -59,7 +62,7 @@ function offer(button, choice) {
   button.hidden = !choice;
   button.dataset.means = choice?.verb ?? "";
   write(button, choice?.verb ?? "");
-  button.onclick = choice?.act ?? null;
+  button.onclick = () => choice?.act(typed.value.trim());
 }
 
 /** Draws a QR code. @param {HTMLCanvasElement} canvas @param {boolean[][]} modules */

@@ -173,6 +173,7 @@ export type NoteRequest =
   | { text: string }
   | { text_again: string }
   | { read: string }
+  | { alert_saying: string }
   | { acknowledge: string }
   | { replay: number }
   | { say_again: number }

@@ -126,6 +126,20 @@ fn a_gateway_airs_an_order_s_voice_and_is_not_waited_for() {
     assert_eq!(count(&ann, |it| it["teams_heard"] == 1)["listed"], 2);
 }
 
+#[test]
+fn an_alert_s_words_are_signed_and_outlast_a_raising_with_none() {
+    let [ann, bo] = ["Ann", "Bo"].map(Device::new);
+    let (_first, ticket) = ann.call(&[]);
+    let mut second = bo.join(&ticket);
+    ann.ask(&["alert"]);
+    let worded = ann.ask(&["alert", "--text", "Chest pain, 2nd floor"]);
+    assert_eq!(second.until("alert", |it| it["id"] == worded["id"])["text"], worded["text"]);
+    assert_eq!(ann.ask(&["alert"])["text"], "Chest pain, 2nd floor");
+    assert!(bo.words(&["status"]).contains("Chest pain, 2nd floor"));
+    eventually(|| bo.words(&["log", "--verify"]).contains("ALERT: Chest pain").then_some(()));
+    assert!(bo.words(&["ics309", "--csv"]).contains("ALERT raised: Chest pain, 2nd floor"));
+}
+
 fn message(identifier: &str, kind: &str, rest: &str) -> String {
     format!(
         "<c:alert xmlns:c='urn:oasis:names:tc:emergency:cap:1.2'><c:identifier>{identifier}</c:identifier>\

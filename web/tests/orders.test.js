@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { button, confirm, enrolAll, eventually, isUsable, sees, shoot } from "./rig.js";
+import { button, confirm, enrolAll, eventually, isUsable, Peer, sees, shoot } from "./rig.js";
 import { forget, hearsTone } from "./tones.js";
 
 const ROSTER = ["Ana,A-1,CMD,orders", "Ben,B-2,CMD;MED,", "Cy,C-3,MED,", "Di,D-4,SAR,"];
@@ -59,4 +59,18 @@ test("an order fills the page until it is acknowledged, and its sender sees each
   await sees(reader, "Cancelled by Ana (A-1)");
   await button(reader, "OK").tap();
   await reader.getByText("south bridge").filter({ visible: true }).waitFor({ state: "hidden" });
+});
+
+test("an alert bears the words that were typed for it", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const [ben, page] = [await ana.admit("Ben"), await ana.page()];
+  await button(page, /^Alert$/).tap();
+  await page.getByLabel("What is wrong").fill("Roof is down");
+  await isUsable(page);
+  await confirm(page, "Raise the alert");
+  await sees(page, "Roof is down");
+  await eventually(
+    "Ben has it",
+    () => ben.ask("status").calls[0].alerts[0]?.text === "Roof is down",
+  );
 });

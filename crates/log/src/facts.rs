@@ -66,7 +66,16 @@ impl Facts {
         };
         let unsigned = |state, note| {
             let (device, speaker) = (device.clone(), speaker.clone());
-            LogEntry::Alert { device, state, note, by: None, position, speaker, proof: None }
+            LogEntry::Alert {
+                device,
+                state,
+                note,
+                by: None,
+                position,
+                text: None,
+                speaker,
+                proof: None,
+            }
         };
         for (by, by_name) in self.answers.iter().cloned() {
             let note = Provenance { by_device: Some(by.to_string()), by_name, ..note.clone() };
@@ -147,6 +156,7 @@ fn signed(note: &Note, cancel: Option<&Cancel>, call_name: &Name) -> Option<LogE
             note: about,
             by: None,
             position: alert.position,
+            text: alert.text.clone().filter(|_| cancel.is_none()),
             speaker,
             proof: proof(),
         }),

@@ -174,8 +174,8 @@ impl<'a> Index<'a> {
         let mut excerpt = self.subject(row);
         let (note, by, position) = (row.note.clone(), row.by.clone(), row.position);
         let entry = match (row.state, row.text.clone()) {
-            (Some(state), _) => {
-                LogEntry::Alert { device, state, note, by, position, speaker, proof: None }
+            (Some(state), text) => {
+                LogEntry::Alert { device, state, note, by, position, text, speaker, proof: None }
             }
             (_, Some(text)) => LogEntry::Text { device, text, note, speaker, proof: None },
             _ => LogEntry::Urgent {

@@ -124,6 +124,9 @@ enum LogEntry {
         by: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         position: Option<muster_node::Position>,
+        /// Only where it is raised.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        text: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         speaker: Option<Speaker>,
         /// What its author has signed, in base64. Nobody signs an acknowledgement.

@@ -71,7 +71,8 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
             Some(AlertChange::Cancelled) => format!("{name} cancelled the alert"),
             _ => {
                 let at = row.position.map(|it| format!(" at {}", place(it))).unwrap_or_default();
-                format!("{name} raised an ALERT{at}")
+                let text = row.text.as_ref().map(|it| format!(": {}", printable(it)));
+                format!("{name} raised an ALERT{at}{}", text.unwrap_or_default())
             }
         },
         Happening::Text => {

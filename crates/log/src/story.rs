@@ -272,7 +272,8 @@ impl Story {
                     ..self.about(line, Happening::Urgent, device.clone())
                 }
             }
-            LogEntry::Alert { device, state, note, by, position, .. } => Row {
+            LogEntry::Alert { device, state, note, by, position, text, .. } => Row {
+                text: text.clone(),
                 note: Provenance { by_name: None, ..note.clone() },
                 view: None,
                 state: Some(*state),

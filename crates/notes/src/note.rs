@@ -74,12 +74,23 @@ pub enum Body {
 }
 
 /// What goes with an alert.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "(Option<Position>, Raising)", into = "(Option<Position>, Raising)")]
 pub struct Alert {
     /// Where its author is, if that is turned on.
     pub position: Option<Position>,
     /// Whether an urgent press has raised it.
     pub is_pressed: bool,
+    /// What is wrong, in up to [`MAX_TEXT`] characters.
+    pub text: Option<String>,
+}
+
+/// The first two are encoded as a `bool` is, so an alert that an earlier release has signed still verifies.
+#[derive(Serialize, Deserialize)]
+enum Raising {
+    Plain,
+    Pressed,
+    Worded { is_pressed: bool, text: String },
 }
 
 /// A place on WGS 84.
@@ -214,10 +225,8 @@ impl Content {
     }
 
     fn is_sound(&self) -> bool {
-        let body = match &self.body {
-            Body::Text(text) => text.chars().count() <= MAX_TEXT,
-            other => other.position().is_none_or(|position| position.is_sound()),
-        };
+        let body = self.body.text().is_none_or(|text| text.chars().count() <= MAX_TEXT)
+            && self.body.position().is_none_or(|position| position.is_sound());
         body && self.ends.len() <= MAX_ENDED
             && self.readers.len().max(self.readers().count()) <= MAX_READERS
     }
@@ -238,14 +247,32 @@ impl Body {
 
     /// An alert.
     pub const fn alert(position: Option<Position>, is_pressed: bool) -> Self {
-        Self::Alert(Alert { position, is_pressed })
+        Self::Alert(Alert { position, is_pressed, text: None })
+    }
+
+    /// The same alert with as much of this text as fits. No call for help is refused for its words.
+    pub fn saying(mut self, text: Option<&str>) -> Self {
+        if let Self::Alert(alert) = &mut self {
+            let text = text.map(str::trim).filter(|it| !it.is_empty());
+            alert.text = text.map(|it| it.chars().take(MAX_TEXT).collect());
+        }
+        self
+    }
+
+    /// The words of a text or an alert.
+    pub fn text(&self) -> Option<&str> {
+        match self {
+            Self::Text(text) => Some(text),
+            Self::Alert(alert) => alert.text.as_deref(),
+            _ => None,
+        }
     }
 
     /// The position that it bears.
     pub fn position(&self) -> Option<Position> {
-        match *self {
+        match self {
             Self::Alert(alert) => alert.position,
-            Self::Position(position) => Some(position),
+            Self::Position(position) => Some(*position),
             _ => None,
         }
     }
@@ -262,6 +289,23 @@ impl Body {
 
     pub(crate) fn length(&self) -> usize {
         if let Self::Text(text) = self { text.len() } else { 0 }
+    }
+}
+
+impl From<(Option<Position>, Raising)> for Alert {
+    fn from((position, raising): (Option<Position>, Raising)) -> Self {
+        match raising {
+            Raising::Plain => Self { position, is_pressed: false, text: None },
+            Raising::Pressed => Self { position, is_pressed: true, text: None },
+            Raising::Worded { is_pressed, text } => Self { position, is_pressed, text: Some(text) },
+        }
+    }
+}
+
+impl From<Alert> for (Option<Position>, Raising) {
+    fn from(Alert { position, is_pressed, text }: Alert) -> Self {
+        let wordless = if is_pressed { Raising::Pressed } else { Raising::Plain };
+        (position, text.map_or(wordless, |text| Raising::Worded { is_pressed, text }))
     }
 }
 

@@ -140,9 +140,13 @@ fn message(Entry { row, length, .. }: &Entry) -> String {
         (_, Some(AlertChange::Acknowledged)) => {
             format!("ALERT acknowledged by {}", row.by.as_deref().unwrap_or_default())
         }
-        _ => row
-            .position
-            .map_or("ALERT raised".into(), |it| format!("ALERT raised at {}", place(it))),
+        _ => {
+            let at = row.position.map(|it| format!(" at {}", place(it))).unwrap_or_default();
+            format!(
+                "ALERT raised{at}{}",
+                row.text.as_ref().map(|it| format!(": {it}")).unwrap_or_default()
+            )
+        }
     }
 }
 

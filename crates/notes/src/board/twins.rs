@@ -26,7 +26,8 @@ impl Board {
         }
         let (mut ends, body) = (
             self.to_end(writer.origin, &Body::ALERT),
-            Body::alert(first.body.position().filter(|_| is_shared), false),
+            Body::alert(first.body.position().filter(|_| is_shared), false)
+                .saying(first.body.text()),
         );
         let replaced = first.ends.iter().filter_map(|id| self.get(*id));
         let is_separate = |old: &Note| {

@@ -108,7 +108,9 @@ impl Board {
             Body::Alert(_) => {
                 let last = self.standing(writer.origin, &body).last();
                 let is_fresh = |it: &&Held| {
-                    it.note.is_by(&writer.incarnation) && (now - it.came_at).as_millis() < 1_000
+                    it.note.is_by(&writer.incarnation)
+                        && (now - it.came_at).as_millis() < 1_000
+                        && it.note.body.text() == body.text()
                 };
                 if let Some(last) = last.filter(is_fresh) {
                     let note = last.note.clone();

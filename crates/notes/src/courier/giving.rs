@@ -484,7 +484,9 @@ pub(super) fn lane_of(note: &Note) -> usize {
 }
 
 fn weight(note: &Note) -> usize {
-    NOTE_BYTES + note.body.length() + note.withheld().count() * size_of::<DeviceId>()
+    NOTE_BYTES
+        + note.body.text().map_or(0, str::len)
+        + note.withheld().count() * size_of::<DeviceId>()
 }
 
 pub(super) fn in_touch<'a>(members: &Members<'a>) -> impl Iterator<Item = &'a Seat> {

@@ -26,6 +26,9 @@ pub struct StandingReport<S> {
     pub time: Timestamp,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<Position>,
+    /// An alert's words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
     pub call: String,
     /// An earlier life may have reported this change of an alert.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -196,6 +199,8 @@ pub struct StandingState {
     pub time: Timestamp,
     pub mine: bool,
     pub position: Option<Position>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
     /// Whether it is on this device's disk.
     #[serde(default)]
     pub saved: bool,

@@ -29,7 +29,7 @@ impl Session {
         // No frame may have come since the last press, to end it.
         cx.peer.set_urgent(id, false);
         // It fails only if the call has just ended.
-        if let Some((_, alert)) = self.raise_alert(cx, id, true).iter().flatten().next() {
+        if let Some((_, alert)) = self.raise_alert(cx, id, (true, None)).iter().flatten().next() {
             self.log_own_press(cx, id, alert);
         }
     }

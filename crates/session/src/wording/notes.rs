@@ -21,7 +21,8 @@ pub fn tell(report: &Report) -> Option<(&str, String)> {
             let (who, by) = (&alert.who.subject, alert.by.as_ref().map_or("", |by| &by.subject));
             let words = match alert.state {
                 AlertChange::Raised => format!(
-                    "ALERT from {who}.{} Others answer it with `muster acknowledge`.",
+                    "ALERT from {who}.{}{} Others answer it with `muster acknowledge`.",
+                    alert.text.as_ref().map(|it| format!(" {}", quoted(it))).unwrap_or_default(),
                     whereabouts(alert.position)
                 ),
                 AlertChange::Acknowledged => format!("{by} has acknowledged the alert from {who}."),
@@ -129,7 +130,13 @@ pub fn alert(alert: &StandingState) -> String {
         false => format!(" Not yet acknowledged by {}.", subjects(&silent)),
     };
     let at = alert.position.map(|it| format!(" At {}.", aged(it))).unwrap_or_default();
-    format!("{answers}{silent}{gone}{at}")
+    let text = alert.text.as_ref().map(|it| quoted(it) + " ").unwrap_or_default();
+    format!("{text}{answers}{silent}{gone}{at}")
+}
+
+/// An alert's own words, set apart from ours.
+pub fn quoted(text: &str) -> String {
+    format!("\u{201c}{}\u{201d}", printable(text))
 }
 
 pub fn roll_call(roll: &StandingState) -> String {

@@ -14,17 +14,19 @@ use crate::session::Session;
 const STRANDED: Duration = Duration::from_secs(5);
 
 impl Session {
-    /// Raises it in `first`, and in every other call too unless a person can get it there.
+    /// Raises it in `first`, and in every other call too unless a person can get it there. With no `text`
+    /// it keeps the words of the one that stands.
     pub(in crate::session) fn raise_alert(
         &mut self,
         cx: &mut Context,
         first: impl Into<Option<CallId>>,
-        is_pressed: bool,
+        (is_pressed, text): (bool, Option<&str>),
     ) -> Result<Vec<(CallId, Arc<Note>)>, NoteError> {
         self.notes.is_alert_current = true;
         let (now, alert) = (cx.now, Body::alert(self.standby.positions.own(cx.now), is_pressed));
         let first = first.into();
         let earlier = Vec::from_iter(self.own_alerts(cx).iter().map(|it| it.note.clone()));
+        let alert = alert.saying(text.or_else(|| earlier.last()?.body.text()));
         let raise = |call| {
             Some((call, cx.peer.write_note(now, call, (alert.clone(), self.stamp()), None).ok()?))
         };
@@ -54,7 +56,9 @@ impl Session {
         call: Option<CallId>,
         mut refusal: Failure,
     ) -> Failure {
-        if let Some((call, alert)) = self.raise_alert(cx, call, true).iter().flatten().next() {
+        if let Some((call, alert)) =
+            self.raise_alert(cx, call, (true, None)).iter().flatten().next()
+        {
             self.log_own_press(cx, *call, alert);
             refusal.message +=
                 ". Nobody hears it, but its alert is raised, and goes out as soon as it can";

@@ -164,10 +164,20 @@ impl Session {
         };
         Some(match &note.body {
             Body::Alert(alert) => {
-                let position = alert.position;
+                let (position, text) = (alert.position, alert.text.clone());
                 let state =
                     [AlertChange::Raised, AlertChange::Acknowledged, AlertChange::Cancelled][at];
-                Report::Alert(StandingReport { who, state, by, id, time, position, call, again })
+                Report::Alert(StandingReport {
+                    who,
+                    state,
+                    by,
+                    id,
+                    time,
+                    position,
+                    text,
+                    call,
+                    again,
+                })
             }
             Body::RollCall => {
                 let state =
@@ -179,6 +189,7 @@ impl Session {
                     id,
                     time,
                     position: None,
+                    text: None,
                     call,
                     again,
                 })

@@ -17,6 +17,7 @@ use crate::session::{Session, Subscriber};
 #[serde(rename_all = "snake_case")]
 pub enum NoteRequest {
     Alert,
+    AlertSaying(String),
     CancelAlert,
     Acknowledge(Option<String>),
     /// Puts away word of missed talk or of a text that some lack, or an answered alert or roll call whose sender has gone.
@@ -59,7 +60,8 @@ impl Session {
         let (alert, roll_call) = (Body::ALERT, Body::RollCall);
         let name = name.map(|name| self.present_id(name));
         match request {
-            NoteRequest::Alert => self.call_for_help(cx, name, &sink)?,
+            NoteRequest::Alert => self.call_for_help(cx, name, None, &sink)?,
+            NoteRequest::AlertSaying(text) => self.call_for_help(cx, name, Some(&text), &sink)?,
             NoteRequest::CancelAlert => self.withdraw(cx, name, alert, &sink)?,
             NoteRequest::EndRollCall => self.withdraw(cx, name, roll_call, &sink)?,
             NoteRequest::Acknowledge(id) => {
@@ -111,12 +113,13 @@ impl Session {
         &mut self,
         cx: &mut Context,
         name: Option<String>,
+        text: Option<&str>,
         sink: &Subscriber,
     ) -> Result<(), Failure> {
         let named = name.map(|name| self.pick(cx, Some(name), None).map(|it| it.call)).transpose();
         let chosen = self.sound.as_ref().and_then(|sound| sound.talk().selected());
         let first = named.as_ref().ok().and_then(|named| named.or(chosen));
-        for (call, note) in self.raise_alert(cx, first, false)? {
+        for (call, note) in self.raise_alert(cx, first, (false, text))? {
             if call == NOWHERE {
                 let problem = "this peer is in no call, so nobody has its alert yet. It goes to the first that it joins";
                 return Err(Reason::NotPossible.because(problem));

@@ -153,6 +153,7 @@ impl Session {
             time: time_of(note),
             mine,
             position,
+            text: note.body.text().map(Into::into),
             saved: held.is_saved(),
             answered: held.is_answered(),
             sender_gone: self.has_gone(note),
