@@ -1,7 +1,8 @@
 //! The orders that one device holds, and what its person has done about them.
 //!
 //! A cancel is passed on as an order is, so that a newcomer is not alarmed by somebody who has missed it.
-//! Each names the cancels before it, and all that those name. So one is enough to pass on.
+//! Each names its sender's cancels before it, and all that those name. So one for each sender is enough to pass on,
+//! and a revocation takes no other's with it.
 
 mod saving;
 
@@ -16,8 +17,8 @@ use self::saving::Saving;
 use crate::order::{MAX_ENDED, MAX_STANDING, OrderContent, hash_of_voice};
 use crate::{Draft, MAX_VOICE, Order, OrderError, OrderId, Tally};
 
-/// The most that are passed on. Senders who cannot hear each other may pass [`MAX_STANDING`] between them.
-const MAX_LIVE: usize = 64;
+/// The most that are passed on, with the cancels. Senders who cannot hear each other may pass [`MAX_STANDING`] between them.
+const MAX_LIVE: usize = 256;
 /// How many that are not passed on are kept whole, and how many ids are remembered as over.
 const MAX_PAST: usize = 32;
 const MAX_OVER: usize = 4_096;
@@ -126,7 +127,8 @@ impl Shelf {
         } else if voice.as_ref().is_some_and(|it| it.len() > MAX_VOICE) {
             return Err(OrderError::TooLong);
         }
-        let cancels = live.filter(|it| text.is_none() && ends.is_some() && !it.stands());
+        let is_cancel = text.is_none() && ends.is_some();
+        let cancels = live.filter(|it| is_cancel && !it.stands() && it.order.sender() == self.me);
         let papers = Vec::from_iter(ended.transpose()?.into_iter().chain(cancels));
         let inherited = papers.iter().flat_map(|it| it.order.ends.iter().copied());
         let ends = papers.iter().map(|it| it.order.id()).chain(inherited).take(MAX_ENDED).collect();

@@ -16,7 +16,7 @@ const TRIES: u32 = 3;
 /// One that we count on is asked this often whether it is still there.
 const CHECK_EVERY: Duration = ms(20_000);
 /// The most orders that it is remembered to hold. Those that are over are never taken back.
-const MAX_KNOWN: usize = 256;
+const MAX_KNOWN: usize = 512;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Role {
