@@ -17,7 +17,7 @@ fn shipped(name: &str) -> std::path::PathBuf {
 
 #[test]
 fn every_shipped_scenario_is_valid() {
-    let files: Vec<_> = ["", "crowd", "field", "radio", "hard"]
+    let files: Vec<_> = ["", "crowd", "field", "radio", "hard", "orders"]
         .into_iter()
         .flat_map(|folder| shipped(folder).read_dir().unwrap())
         .map(|file| file.unwrap().path())

@@ -106,6 +106,25 @@ fn a_slice_of_the_search_with_alerts_and_texts_loses_none() {
     assert!(notes > 300 && late > 50, "only {notes} notes, and {late} alerts to latecomers");
 }
 
+/// Voice and seats on such seeds are the other slices' matter.
+#[test]
+fn a_slice_of_the_search_with_orders_loses_none_and_counts_truly() {
+    let seeds =
+        (7_000_000_000_000_000..7_000_000_000_000_060).filter(|&seed| invent(seed).peers <= 8);
+    let (mut orders, mut late, mut counted) = (0, 0, 0);
+    for seed in seeds {
+        let report = play(seed);
+        assert!(
+            !report.violations.iter().any(|it| it.detail.contains(" order ")),
+            "seed {seed}: {report}"
+        );
+        orders += report.checked.orders;
+        (late, counted) =
+            (late + report.late_order_ms.count, counted + report.order_count_ms.count);
+    }
+    assert!(orders > 80 && late > 30 && counted > 100, "only {orders}, {late} and {counted}");
+}
+
 fn invent(seed: u64) -> Scenario {
     Scenario::parse(&search::invent(seed), None).unwrap()
 }
