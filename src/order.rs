@@ -20,7 +20,7 @@ pub struct OrderCommand {
     #[arg(group = "what")]
     words: Vec<String>,
     /// Only to the people of this channel; give it again for more [default: everybody, or those of the order that it replaces]
-    #[arg(long, value_name = "CHANNEL", requires = "words")]
+    #[arg(long, value_name = "CHANNEL", requires = "what", conflicts_with_all = ["cancel", "cap"])]
     to: Vec<Channel>,
     /// A WAV file of 15 s at most, to play with it
     #[arg(long, value_name = "FILE", requires = "words")]
@@ -47,10 +47,11 @@ impl OrderCommand {
             Self { cancel: Some(id), .. } => {
                 OrderRequest::Cancel { names: Vec::from_iter(id), source: None }
             }
-            Self { from_cap: Some(file), .. } => {
+            Self { from_cap: Some(file), to, .. } => {
                 let refuse =
                     |why| Reason::NotPossible.because(format!("{file:?} is not sent: {why}"));
-                cap::read(&crate::org::files::read(&file, Reason::NotPossible)?).map_err(refuse)?
+                cap::read(&crate::org::files::read(&file, Reason::NotPossible)?, to)
+                    .map_err(refuse)?
             }
             Self { words, .. } if words.is_empty() => OrderRequest::List,
             Self { words, to, voice, replace, .. } => {

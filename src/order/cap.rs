@@ -7,11 +7,14 @@ use muster_session::session::{NewOrder, OrderRequest};
 use roxmltree::{Document, Node};
 
 const NAMESPACE: &str = "urn:oasis:names:tc:emergency:cap:1.2";
+/// The restriction of an order that names no channels.
+const EVERYBODY: &str = "The people of the sender's organisation";
 /// The longest headline that CAP advises.
 const HEADLINE: usize = 160;
 
 /// What a message asks for. Of its `info` blocks, which may be in several languages, the first counts.
-pub fn read(text: &str) -> Result<OrderRequest, String> {
+/// Any channels that were typed, `to`, take the place of its own.
+pub fn read(text: &str, to: Vec<Channel>) -> Result<OrderRequest, String> {
     let document = Document::parse(text).map_err(|error| format!("it is not XML: {error}"))?;
     let alert = document.root_element();
     if !alert.has_tag_name((NAMESPACE, "alert")) {
@@ -42,8 +45,11 @@ pub fn read(text: &str) -> Result<OrderRequest, String> {
         other => return Err(format!("its type is {other:.20?}, and not Alert, Update or Cancel")),
     };
     let to = match &*needed("scope")? {
+        _ if !to.is_empty() => to,
         "Private" => channels(&needed("addresses")?)?,
-        _ => Vec::new(),
+        "Public" => Vec::new(),
+        _ if needed("restriction")? == EVERYBODY => Vec::new(),
+        _ => return Err("it is not for everybody, so name its channels with --to".into()),
     };
     let info = alert.children().find(|it| it.has_tag_name((NAMESPACE, "info")));
     let parts = ["headline", "description", "instruction"].map(|name| field(info?, name));
@@ -71,7 +77,7 @@ pub fn write(held: &OrderState, all: &[OrderState]) -> String {
     };
     let quoted = Vec::from_iter(order.to.iter().map(|it| format!("\"{it}\""))).join(" ");
     let (scope, audience) = match order.to.len() {
-        0 => ("Restricted", ("restriction", "The people of the sender's organisation".to_owned())),
+        0 => ("Restricted", ("restriction", EVERYBODY.to_owned())),
         _ => ("Private", ("addresses", quoted)),
     };
     let text = order.text.clone().unwrap_or_default();

@@ -99,6 +99,15 @@ fn an_order_for_one_channel_is_shown_only_there_and_can_be_complete() {
     assert_eq!(order(&mut far, "given")["text"], "Bring the kit");
     assert_eq!(order(&mut middle, "replaced")["by"]["text"], "Bring the kit");
     assert_eq!(cy.ask(&["status"])["orders"].as_array().unwrap().len(), 1);
+
+    let replaced = ann.ask(&["order"])["orders"][0]["id"].as_str().unwrap().to_owned();
+    assert!(
+        ann.run(&["order", "--cancel", &replaced]).fails(3, "not_possible").contains("the kit")
+    );
+    ann.ask(&["order", "And water"]);
+    order(&mut far, "given");
+    assert_eq!(cy.ask(&["acknowledge"])["text"], "Bring the kit");
+    assert_eq!(cy.ask(&["acknowledge"])["text"], "And water");
 }
 
 #[test]
@@ -189,9 +198,14 @@ fn cap_messages_give_replace_and_cancel_orders_and_are_written_of_them() {
     fs::write(&file, &alert).unwrap();
     ann.ask(&["order", "--from-cap", file.to_str().unwrap()]);
     assert_eq!(order(&mut far, "given")["text"], "Leave & go");
-    for bad in
-        [alert.replace("Actual", "Test"), alert.replace("cap:1.2", "cap:1.1"), "<alert".into()]
-    {
+    let restricted =
+        alert.replace("Private</scope>", "Restricted</scope><restriction>Police</restriction>");
+    for bad in [
+        restricted,
+        alert.replace("Actual", "Test"),
+        alert.replace("cap:1.2", "cap:1.1"),
+        "<alert".into(),
+    ] {
         fs::write(&file, bad).unwrap();
         ann.run(&["order", "--from-cap", file.to_str().unwrap()]).fails(3, "not_possible");
     }

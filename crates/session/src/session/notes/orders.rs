@@ -67,7 +67,7 @@ impl Session {
             NoteRequest::Acknowledge(id) => {
                 // An order is of no one call.
                 let is_meant = id.is_some() || name.is_none();
-                let any = is_meant && self.acknowledge_orders(cx, id.as_deref(), &sink);
+                let any = is_meant && self.acknowledge_order(cx, id.as_deref(), &sink);
                 self.answer(cx, name, alert, id, &sink)
                     .or_else(|it| if any { Ok(()) } else { Err(it) })?
             }
@@ -232,9 +232,9 @@ impl Session {
             |it: &Held| stands(it, &like) && it.note.author != self.device && !it.is_answered();
         let open = self.find(cx, name, id.as_deref(), is_open)?;
         if open.is_empty() {
-            return Err(
-                Reason::NotPossible.because(format!("no {} waits for an answer", word(&like)))
-            );
+            let or_order = if like == Body::RollCall { "" } else { " or order" };
+            let problem = format!("no {}{or_order} waits for an answer", word(&like));
+            return Err(Reason::NotPossible.because(problem));
         }
         for (call, note) in open {
             cx.peer.answer_note(cx.now, note.id());

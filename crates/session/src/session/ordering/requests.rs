@@ -86,18 +86,20 @@ impl Session {
         Ok(())
     }
 
-    /// Acknowledges the order with this id, or all that wait. False if none does.
-    pub(in crate::session) fn acknowledge_orders(
+    /// Acknowledges the order with this id, or the one that has waited longest: the person may not
+    /// have seen the rest. False if none waits.
+    pub(in crate::session) fn acknowledge_order(
         &mut self,
         cx: &mut Context,
         id: Option<&str>,
         sink: &Subscriber,
     ) -> bool {
-        let waiting = cx.peer.orders().all().filter(|it| it.is_waiting() && has_id(it, id));
-        let waiting = Vec::from_iter(waiting.map(|it| it.order.clone()));
-        waiting.iter().for_each(|order| _ = cx.peer.orders_mut().acknowledge(order.id()));
-        let reports = waiting.iter().map(|it| event(OrderChange::Acknowledged, it, None)).collect();
-        self.once_orders_saved(!waiting.is_empty(), reports, sink)
+        let shelf = cx.peer.orders_mut();
+        let first =
+            shelf.all().find(|it| it.is_waiting() && has_id(it, id)).map(|it| it.order.clone());
+        let Some(order) = first else { return false };
+        shelf.acknowledge(order.id());
+        self.once_orders_saved(true, vec![event(OrderChange::Acknowledged, &order, None)], sink)
     }
 
     /// Puts away the order with this id, or all that are over or disowned. False if there is none.
@@ -170,37 +172,36 @@ fn check_channel(cx: &Context, channel: &Channel) -> Result<(), Failure> {
     }
 }
 
-/// One that is over here may still stand elsewhere, if its cancel's sender is revoked. So it can be named.
+/// One that is over here may still stand elsewhere, if whoever ended it is revoked. Only then can it be named.
 fn pick<'a>(cx: &'a Context, names: &[String]) -> Result<&'a HeldOrder, Failure> {
+    let shelf = cx.peer.orders();
+    let is_open = |held: &&HeldOrder| {
+        let is_void = held.ended_by.iter().any(|it| cx.peer.notices().revokes(&it.sender()));
+        held.stands() || held.order.text.is_some() && is_void && !names.is_empty()
+    };
     let is_named = |held: &&HeldOrder| {
         let id = held.order.id().to_string();
         let fits = |name: &String| {
             let digits = name.trim_start_matches('#').to_lowercase();
             digits.len() >= 4 && id.starts_with(&digits) || held.order.source.as_ref() == Some(name)
         };
-        held.order.text.is_some() && (names.is_empty() && held.stands() || names.iter().any(fits))
+        names.is_empty() || names.iter().any(fits)
     };
-    let mut found = Vec::from_iter(cx.peer.orders().all().filter(is_named));
-    if found.iter().any(|it| it.stands()) {
-        found.retain(|it| it.stands());
-    }
-    match found[..] {
-        [only] => Ok(only),
-        [] if names.is_empty() => Err(Reason::NotPossible.because("no order stands")),
-        [] => Err(OrderError::NoSuchOrder.into()),
-        _ => {
-            let line = |it: &&HeldOrder| {
-                format!(
-                    "\n  {:.6} {:.60?}",
-                    it.order.id(),
-                    it.order.text.as_deref().unwrap_or_default()
-                )
-            };
-            let all = String::from_iter(found.iter().map(line));
-            Err(Reason::NotPossible
-                .because(format!("that could be any of these, so give its id:{all}")))
+    let problem = match Vec::from_iter(shelf.all().filter(is_open).filter(is_named))[..] {
+        [only] => return Ok(only),
+        [] if shelf.all().filter(|_| !names.is_empty()).any(|it| is_named(&it)) => {
+            "that order has been cancelled or replaced already"
         }
-    }
+        [] if names.is_empty() => "no order stands",
+        [] => "this device holds no such order",
+        _ => "that could be several, so give its id",
+    };
+    let line = |it: &HeldOrder| {
+        format!("\n  {:.6} {:.60?}", it.order.id(), it.order.text.as_deref().unwrap_or_default())
+    };
+    let standing = String::from_iter(shelf.all().filter(|it| it.stands()).map(line));
+    let more = if standing.is_empty() { "" } else { ". These stand:" };
+    Err(Reason::NotPossible.because(format!("{problem}{more}{standing}")))
 }
 
 impl From<OrderError> for Failure {
