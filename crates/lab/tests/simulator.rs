@@ -175,6 +175,12 @@ fn two_people_meets_its_bounds() {
     assert_eq!(report.exit_status(), 0, "{report}");
 }
 
+#[test]
+fn an_order_passes_by_the_shut_out_and_comes_back_to_a_sender_that_lost_its_disk() {
+    let report = play(include_str!("../../../scenarios/orders/troubles.toml"), 1, None).check();
+    assert_eq!(report.exit_status(), 0, "{report}");
+}
+
 /// Plays a scenario that the search once invented.
 fn assert_holds(text: &str) {
     let report = Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run().check();
