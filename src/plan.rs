@@ -58,6 +58,10 @@ impl PeerCommand {
             |target: Target, order| (ControlRequest::Order { call: target.call, order }, None);
         let (request, start) = match self {
             Self::Up(start) => (ControlRequest::Up, Some(start)),
+            Self::WalkIn { yes, mut start } => {
+                start.walks_in = Some(yes).filter(|_| !crate::settings::is_restarted());
+                (ControlRequest::Up, Some(start))
+            }
             Self::Call { ask, new, title, start } => {
                 (ControlRequest::Call { title, ask, new }, Some(start))
             }

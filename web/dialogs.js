@@ -57,6 +57,18 @@ export function confirm({ question, detail, grave, other, prompt = "", applies }
   show(confirmation, applies);
 }
 
+/** Shows `next` in the place of whatever is up. @param {HTMLDialogElement} [next] */
+export function turnTo(next) {
+  for (const open of document.querySelectorAll("dialog")) open.close();
+  if (next) show(next, (scene) => !scene.ending);
+}
+
+/** The same for a question. @param {string} question @param {string} detail @param {Choice} grave @param {Choice} [other] */
+export function ask(question, detail, grave, other) {
+  turnTo();
+  confirm({ question, detail, grave, other, applies: (it) => !it.ending });
+}
+
 /** @param {HTMLButtonElement} button @param {Choice | undefined} choice */
 function offer(button, choice) {
   button.hidden = !choice;

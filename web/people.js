@@ -45,8 +45,9 @@ function plain(text) {
 
 /** @param {HTMLButtonElement} button @param {Person} person @param {Call} call @param {Send} send */
 function drawPerson(button, person, call, send) {
-  const { id, name, cited, callsign, holder, marks, me, speaking, away } = person;
-  write(find(button, ".holder"), holder ? `keys with ${holder}` : "");
+  const { id, name, cited, callsign, holder, vouched_by, marks, me, speaking, away } = person;
+  const notes = [holder && `keys with ${holder}`, vouched_by && `vouched for by ${vouched_by}`];
+  write(find(button, ".holder"), notes.filter(Boolean).join(", "));
   write(find(button, ".name"), name);
   drawList(find(button, ".marks"), "mark", marks, String, (element, mark) => {
     element.dataset.mark = mark;

@@ -11,6 +11,8 @@ export const SEVERAL =
 
 /** The longest side of a picture that is sent. A card's code needs about 500 points. */
 const SIDE = 1600;
+/** No card or sheet is longer, and no more fits a message to the peer. A deputy's card has the roster. */
+const MAX_FILE = 2_400_000;
 const REST_MS = 150;
 /** How often a code must be read alone, once it has been seen beside another. */
 const STEADY = 5;
@@ -36,6 +38,15 @@ export function greyPicture(source, fullWidth, fullHeight) {
     picture[2 + at / 4] = points[at + 3] ? (points[at + 1] ?? 0) : 255;
   }
   return picture.buffer;
+}
+
+/** Notepad saves in UTF-16 too. One that is too long gives no text, and not a part. @param {File} file */
+export async function textOf(file) {
+  const bytes = new Uint8Array(
+    await file.slice(0, file.size > MAX_FILE ? 0 : MAX_FILE).arrayBuffer(),
+  );
+  const encoding = { 255: "utf-16le", 254: "utf-16be" }[bytes[0] ?? 0] ?? "utf-8";
+  return new TextDecoder(encoding).decode(bytes);
 }
 
 /** Shows the camera until it has read a code. Null if the person goes back. @param {Read} read */

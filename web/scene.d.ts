@@ -99,6 +99,7 @@ export interface Person {
   spelling: string;
   callsign: string | null;
   holder: string | null;
+  vouched_by: string | null;
   marks: string[];
   me: boolean;
   speaking: boolean;
@@ -215,6 +216,9 @@ export type Act =
 /** The peer's side of these is in the program's src/settings. */
 export interface Settings {
   shift: "begin" | "end" | null;
+  deputy: boolean;
+  /** Whether a deputy can be asked for a card, and the one that is offered. */
+  walk_in: { offer: { id: string; words: string } | null } | null;
   handsets: { id: string; name: string; paired: boolean }[] | null;
   buttons: (Record<Role, { words: string; chosen: boolean }> & { trouble: string | null }) | null;
 }
@@ -229,7 +233,25 @@ export interface Pairing {
   page: { address: string; modules: boolean[][] };
 }
 
+export interface PlanWords {
+  done: string;
+  overview: string;
+}
+
+export type DeputyAct =
+  | "show"
+  | { sheet: [text: string, only: boolean] }
+  | {
+      sign:
+        | { place: { who: string; on: string[]; off: string[] }[] }
+        | { revoke: string }
+        | { close: string[] }
+        | { enrol: { code: string; name: string; callsign: string | null; on: string[] } };
+    };
+
 export type SettingsWord =
+  | { plan: PlanWords }
+  | { code: { text: string; modules: boolean[][] } }
   | { state: Settings; lasting: string | null }
   | { scanned: Scanned }
   | { problem: string }
@@ -240,6 +262,10 @@ export type SettingsWord =
 
 export type SettingsAct =
   | { card: string }
+  | { deputy: DeputyAct }
+  | "show_code"
+  | "hide_code"
+  | { take_offer: string }
   | { anyway: [SettingsAct, string] }
   | "may_end_shift"
   | "end_shift"

@@ -1,16 +1,16 @@
 // The device itself: whose it is, the handsets that it carries, and its buttons.
 
 import { focusTalk } from "./button.js";
-import { confirm, drawCode, show } from "./dialogs.js";
+import { ask, confirm, drawCode, turnTo } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 import { connect } from "./line.js";
-import { greyPicture, SEVERAL, scan } from "./scan.js";
+import { showPlan, showPlanProblem, wirePlan } from "./plan.js";
+import { greyPicture, SEVERAL, scan, textOf } from "./scan.js";
 import { keepLasting, secret } from "./secret.js";
+import { drawWalkIn, showCode } from "./walk-in.js";
 
 /** @import { Pairing, Scanned, Send, Settings, SettingsAct, SettingsWord } from "./scene.js" */
 
-/** No card's file is longer, even with a whole message around it. */
-const MAX_CARD = 200_000;
 /** How long the peer may take to start again as somebody else. */
 const RESTART_MS = 10_000;
 /** How long a pairing code can be used: see the page's keys.rs. */
@@ -30,18 +30,6 @@ const dialog = findAs(document, "#settings", HTMLDialogElement);
 const card = findAs(document, "#card", HTMLDialogElement);
 const pairing = findAs(document, "#pairing", HTMLDialogElement);
 
-/** Shows `next` in the place of whatever is up. @param {HTMLDialogElement} [next] */
-function turnTo(next) {
-  for (const open of document.querySelectorAll("dialog")) open.close();
-  if (next) show(next, (scene) => !scene.ending);
-}
-
-/** @param {string} question @param {string} detail @param {string} verb @param {() => void} act */
-function ask(question, detail, verb, act) {
-  turnTo();
-  confirm({ question, detail, grave: { verb, act }, applies: (it) => !it.ending });
-}
-
 /**
  * `isRestarting` tells whether the peer has gone only to start again. Call `reopen` whenever it has
  * been lost: this socket is mostly silent, and would not show that by itself.
@@ -51,7 +39,7 @@ export function wireSettings(sendGesture, showProblem) {
   /** @param {string} text */
   const tellProblem = (text) => {
     awaitAnswer(false);
-    showProblem(text);
+    if (!showPlanProblem(text)) showProblem(text);
   };
   let restartedAt = -Infinity;
   /** Takes what the last picture said. @type {(found: Scanned) => void} */
@@ -89,6 +77,8 @@ export function wireSettings(sendGesture, showProblem) {
       draw(word.state, send);
     } else if ("scanned" in word) scanned(word.scanned);
     else if ("problem" in word) tellProblem(word.problem);
+    else if ("plan" in word) showPlan(word.plan);
+    else if ("code" in word) showCode(word.code);
     else if ("pairing" in word) offer(word.pairing);
     else if ("loss" in word) askAgain(word.loss);
     else if ("may_end_shift" in word) askToEndShift();
@@ -109,7 +99,7 @@ export function wireSettings(sendGesture, showProblem) {
   function askToEndShift() {
     if (!dialog.open) return;
     const detail = "It hangs up, and forgets your card and calls. The log stays, with the texts.";
-    ask("End your shift?", detail, "End shift", () => send("end_shift"));
+    ask("End your shift?", detail, { verb: "End shift", act: () => send("end_shift") });
   }
 
   /** @param {string} loss */
@@ -133,6 +123,7 @@ export function wireSettings(sendGesture, showProblem) {
     send({ card: text });
   }
 
+  wirePlan((deputy) => send({ deputy }), read);
   for (const one of [dialog, card, pairing]) findButton(one, ".close").onclick = () => one.close();
   findButton(document, "#device").onclick = () => turnTo(dialog);
   const [pasted, file] = [
@@ -171,13 +162,6 @@ export function wireSettings(sendGesture, showProblem) {
   return { isRestarting: () => performance.now() < restartedAt + RESTART_MS, reopen: line.reopen };
 }
 
-/** Notepad saves in UTF-16 too. @param {File} file */
-async function textOf(file) {
-  const bytes = new Uint8Array(await file.slice(0, MAX_CARD).arrayBuffer());
-  const encoding = { 255: "utf-16le", 254: "utf-16be" }[bytes[0] ?? 0] ?? "utf-8";
-  return new TextDecoder(encoding).decode(bytes);
-}
-
 /** @param {boolean} isAwaited */
 function awaitAnswer(isAwaited) {
   find(dialog, ".shift").style.visibility = isAwaited ? "hidden" : "";
@@ -185,7 +169,9 @@ function awaitAnswer(isAwaited) {
 dialog.addEventListener("close", () => awaitAnswer(false));
 
 /** @param {Settings} settings @param {(act: SettingsAct) => void} send */
-function draw({ shift, handsets, buttons }, send) {
+function draw({ shift, deputy, walk_in, handsets, buttons }, send) {
+  drawWalkIn(walk_in, send);
+  find(document, "#deputy").hidden = !deputy;
   find(document, "#device").hidden = shift !== "end" && !handsets && !buttons;
   find(document, "#begin").hidden = shift !== "begin";
   find(dialog, ".shift").hidden = shift !== "end";
@@ -210,7 +196,10 @@ function draw({ shift, handsets, buttons }, send) {
     pair.onclick = () => send({ pair: id });
     remove.onclick = () => {
       const detail = "It hangs up, and its identity, card and log are deleted.";
-      ask(`Remove the handset of ${name}?`, detail, "Remove", () => send({ remove_handset: id }));
+      ask(`Remove the handset of ${name}?`, detail, {
+        verb: "Remove",
+        act: () => send({ remove_handset: id }),
+      });
     };
   });
 

@@ -117,7 +117,10 @@ pub fn is_revoked(path: &Path) -> bool {
 }
 
 fn holds_notice_of(path: &Path, card: &Card) -> Result<bool, Failure> {
-    Ok(Home::peek_notices(path)?.iter().any(|it| it.device == card.credential().device))
+    let device = card.credential().device;
+    let is_erased = |it: Card| it.credential().device == device && it.is_erased();
+    Ok(Home::peek_notices(path)?.iter().any(|it| it.device == device)
+        || Home::peek_card(path).is_ok_and(|it| it.is_some_and(is_erased)))
 }
 
 /// Makes a home nobody's.
@@ -264,7 +267,7 @@ fn save(path: &Path, notices: &[Notice]) -> Result<(), Failure> {
     }
 }
 
-fn held(path: &Path, card: &Card) -> Result<Notices, Failure> {
+pub(super) fn held(path: &Path, card: &Card) -> Result<Notices, Failure> {
     let saved = Home::peek_notices(path)?.into_iter();
     Ok(saved.filter(|it| it.organisation == card.organisation()).collect())
 }

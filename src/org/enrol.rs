@@ -7,7 +7,7 @@ use std::path::Path;
 
 use muster_node::{
     Card, Channel, Credential, Entry, Folder, MAX_MEMBERS, Name, PaperError, Person, Register,
-    Teams,
+    Right, Rights, Teams,
 };
 use muster_session::failure::{Failure, Reason};
 use muster_session::org::news::{
@@ -16,7 +16,7 @@ use muster_session::org::news::{
 
 use super::handed::{Drawn, Handed};
 use super::office::Office;
-use super::parallel::{beside, try_in_parallel};
+use super::parallel::{beside, in_parallel, try_in_parallel};
 use super::roster::Roster;
 use super::{files, namesakes, roster, sheet};
 
@@ -73,9 +73,16 @@ pub fn enrol(
     };
     let place = out.canonicalize().map_err(|error| files::unwritable(out, error))?;
     let teams = if rights.is_empty() { Teams::new() } else { teams(&office.register, &people) };
-    let look = |register: &Register, person: &Person| {
+    let look = |register: &Register, listed: &[(Entry, bool)], person: &Person| {
         let rights = rights.get(&person.callsign).copied().unwrap_or_default();
         let card = register.authority().warrant(register.card(person), rights, &teams);
+        let card = match rights.has(Right::Deputy) {
+            true => {
+                let listed = listed.iter().map(|(entry, is_deputy)| (entry, *is_deputy));
+                register.authority().commission(card, listed, register.channels())
+            }
+            false => card,
+        };
         let held =
             fs::read_to_string(out.join(sheet::file_name(&card, "card"))).unwrap_or_default();
         let is_same = held == sheet::card_file(&card);
@@ -112,11 +119,15 @@ pub fn enrol(
             },
         ))
     };
-    let mut found = try_in_parallel(&people, |person| look(&office.register, person))?;
+    let look_at_all = |register: &Register| {
+        let listed = for_deputies(register, &people, &rights);
+        try_in_parallel(&people, |person| look(register, &listed, person))
+    };
+    let mut found = look_at_all(&office.register)?;
     // The folder may hold a replacement that another copy of the key has made.
     let unrecorded = found.iter().filter_map(|(_, it)| it.unrecorded.as_ref());
     if unrecorded.filter(|it| office.register.recall_replaced(it)).count() > 0 {
-        found = try_in_parallel(&people, |person| look(&office.register, person))?;
+        found = look_at_all(&office.register)?;
     }
     let (cards, standings): (Vec<_>, Vec<_>) = found.into_iter().unzip();
     let those = |are: fn(&Standing) -> bool| {
@@ -209,6 +220,28 @@ fn teams(register: &Register, people: &[Person]) -> Teams {
         *teams.entry(channel.clone()).or_default() += 1;
     }
     teams
+}
+
+/// Whom deputies can name, if there are any, and whether each is one too. Earlier cards count, as for [`teams`].
+fn for_deputies(
+    register: &Register,
+    people: &[Person],
+    rights: &BTreeMap<Name, Rights>,
+) -> Vec<(Entry, bool)> {
+    if !rights.values().any(|it| it.has(Right::Deputy)) {
+        return Vec::new();
+    }
+    let earlier = register.issued().filter(|it| !register.notices().revokes(&it.device));
+    let earlier = earlier.map(|it| (it.clone(), Rights::default()));
+    let now = in_parallel(people, |person| {
+        let given = rights.get(&person.callsign).copied().unwrap_or_default();
+        (Entry::clone(register.card(person).credential()), given)
+    });
+    let all = earlier.chain(now).map(|(entry, given)| {
+        let is_deputy = given.union(register.rights(&entry.device)).has(Right::Deputy);
+        (entry.device, (entry, is_deputy))
+    });
+    BTreeMap::from_iter(all).into_values().collect()
 }
 
 fn by_callsign(register: &Register) -> HashMap<String, Vec<Entry>> {

@@ -1,5 +1,6 @@
 //! The commands about an organisation: making cards and notices, and taking them in.
 
+pub mod deputy;
 mod device;
 mod draft;
 mod enrol;
@@ -11,6 +12,7 @@ mod office;
 mod parallel;
 mod roster;
 mod sheet;
+mod take;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -104,6 +106,22 @@ pub enum OrgCommand {
         #[command(flatten)]
         common: HomeArgs,
     },
+    /// Write a roster with the channels that deputies gave people in the field
+    Take {
+        /// What `muster plan --out` has written on a deputy's device. Several may be put in one file
+        plan: PathBuf,
+        /// The roster as it is. It is not changed
+        #[arg(long, value_name = "FILE")]
+        roster: PathBuf,
+        /// The new roster
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// An earlier period than the plan's current one
+        #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u16).range(1..))]
+        period: Option<u16>,
+        #[command(flatten)]
+        common: HomeArgs,
+    },
     /// Copy the organisation's key, and its lists of cards and notices, to a file
     Backup {
         file: PathBuf,
@@ -127,20 +145,21 @@ impl EnrolmentCommand {
             | OrgCommand::Channels { common, .. }
             | OrgCommand::Enrol { common, .. }
             | OrgCommand::Revoke { common, .. }
+            | OrgCommand::Take { common, .. }
             | OrgCommand::Backup { common, .. }
             | OrgCommand::Restore { common, .. },
         )) = &self;
         let home = common.home();
-        Printer::new(common.json, false).finish(|output| {
-            self.carry_out(home?, |report| Ok(output.print(&Report::Enrolment(report))?))
-        })
+        Printer::new(common.json, false)
+            .finish(|output| self.carry_out(home?, |report| Ok(output.print(&report)?)))
     }
 
     fn carry_out(
         self,
         home: PathBuf,
-        print: impl FnOnce(OrgReport) -> Result<(), Failure>,
+        mut tell: impl FnMut(Report) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
+        let mut print = |report: OrgReport| tell(Report::Enrolment(report));
         let told = |report| Office::tell_own_device(&home).map(|()| report);
         let report = match self {
             Self::Init { card, replace, discard_notes, .. } => {
@@ -169,6 +188,10 @@ impl EnrolmentCommand {
             }
             Self::Org(OrgCommand::Revoke { who, out, .. }) => {
                 Office::open(&home)?.revoke(&who.join(" "), out.as_deref())
+            }
+            Self::Org(OrgCommand::Take { plan, roster, out, period, .. }) => {
+                let taken = take::take(&Office::open(&home)?, (&plan, period), &roster, &out)?;
+                return tell(Report::Plan(taken));
             }
             Self::Org(OrgCommand::Backup { file, .. }) => {
                 let report = Office::open(&home)?.back_up(&file)?;

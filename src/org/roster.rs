@@ -3,6 +3,7 @@
 mod channels;
 mod columns;
 mod plan;
+mod sheet;
 mod spaces;
 mod status;
 mod strays;
@@ -18,6 +19,7 @@ use muster_session::org::news::LeftOut;
 use self::channels::Known;
 use self::columns::Columns;
 pub use self::plan::{declared, plan};
+pub use self::sheet::{sheet, with_channels};
 use self::status::Status;
 pub use self::strays::strays;
 use self::swaps::Order;

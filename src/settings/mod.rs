@@ -1,10 +1,12 @@
 //! What a person can change of the device itself from its page, so that nobody needs a terminal.
 
 mod buttons;
+mod deputy;
 mod handsets;
 mod loss;
 mod scan;
 mod shift;
+mod walk_in;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -33,6 +35,8 @@ pub struct DeviceSettings {
     /// Whether the peer stays up with no call. Only such a one starts again as somebody else.
     stays_up: bool,
     has_card: bool,
+    is_deputy: bool,
+    is_walk_in: bool,
     /// What to do once the peer has stopped.
     change: Mutex<Option<ShiftChange>>,
     handsets: Option<Handsets>,
@@ -56,6 +60,12 @@ enum Act {
     PickButton(Role),
     StopPicking,
     ForgetButton(Role),
+    Deputy(deputy::DeputyAct),
+    /// Wait for a deputy, under a new code.
+    ShowCode,
+    HideCode,
+    /// Become the device with this id, for which a deputy offers a card.
+    TakeOffer(String),
     /// Do that, if it loses just what the person has been told in these words.
     Anyway(Box<Act>, String),
 }
@@ -74,6 +84,8 @@ impl DeviceSettings {
             session,
             stays_up,
             has_card: home.card().is_some(),
+            is_deputy: home.card().is_some_and(muster_node::Card::is_deputy),
+            is_walk_in: home.card().is_some_and(|it| it.credential().vouched_by().is_some()),
             change: Mutex::default(),
             handsets,
             buttons: screens.and_then(|screens| Buttons::start(home.path(), screens)),
@@ -105,7 +117,9 @@ impl DeviceSettings {
             _ if !self.stays_up => {
                 "this device was started for one call: start it with `muster up`"
             }
-            ShiftChange::Begin(_) if self.has_card => "this device has a card: end the shift first",
+            ShiftChange::Begin(_) if !self.may_walk_in() => {
+                "this device has a card: end the shift first"
+            }
             ShiftChange::End if !self.has_card => "this device has no card",
             _ if self.handsets.as_ref().is_some_and(|it| !it.is_empty()) => {
                 "the handsets' members know this laptop by its present name: remove them first"
@@ -120,6 +134,8 @@ impl Settings for DeviceSettings {
     fn state(&self) -> Value {
         json!({
             "shift": self.stays_up.then_some(if self.has_card { "end" } else { "begin" }),
+            "deputy": self.is_deputy,
+            "walk_in": self.walk_in_state(),
             "handsets": self.handsets.as_ref().map(Handsets::state),
             "buttons": self.buttons.as_ref().map(|it| it.state()),
         })
@@ -155,6 +171,13 @@ impl Settings for DeviceSettings {
                 Some(words) => return Ok(json!({"loss": words})),
                 None => handsets()?.remove(&id)?,
             },
+            Act::Deputy(act) => return act.carry_out(&self.home),
+            Act::ShowCode => {
+                let (text, modules) = self.new_code()?;
+                return Ok(json!({"code": {"text": text, "modules": modules}}));
+            }
+            Act::HideCode => self.session.call(|_, cx| cx.peer.await_no_deputy())?,
+            Act::TakeOffer(id) => return self.take_offer(&id, &told),
             Act::PickButton(role) => buttons()?.pick(role),
             Act::StopPicking => buttons()?.stop_picking(),
             Act::ForgetButton(role) => buttons()?.forget(role)?,

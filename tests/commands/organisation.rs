@@ -1,5 +1,6 @@
 //! Enrolment and a lost tablet, from the roster to the call.
 
+mod deputies;
 mod mishaps;
 mod paperwork;
 mod plans;

@@ -60,6 +60,12 @@ impl From<&DeviceId> for DevicePrint {
     }
 }
 
+impl AsRef<[u8]> for DevicePrint {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl From<&DeviceId> for TicketPrint {
     fn from(public: &DeviceId) -> Self {
         Self(*public.0.first_chunk().expect("a key is longer"))
@@ -72,6 +78,12 @@ impl Link {
         Self { ticket, host, skips: None }
     }
 
+    /// The deputy and the period, if it is no invitation but an assignment. Four zeros stand for a ticket then.
+    pub fn assignment(&self) -> Option<(DevicePrint, u16)> {
+        let TicketPrint([0, 0, 0, 0, high, low]) = self.ticket else { return None };
+        Some((self.host?, u16::from_be_bytes([high, low])))
+    }
+
     /// Whether every host that it leaves out is known to be none of the first so many `bars` of the branch.
     pub(crate) fn hides_none_of(&self, bars: Option<usize>) -> bool {
         self.skips.is_none_or(|had| bars.is_some_and(|bars| bars <= had.into()))
@@ -79,6 +91,14 @@ impl Link {
 }
 
 impl Line {
+    /// That of somebody who comes by the office's pass, or by one that is `given_by` a deputy for a period.
+    pub fn of_pass(given_by: Option<(DeviceId, u16)>) -> Self {
+        Self(Vec::from_iter(given_by.map(|(deputy, period)| {
+            let [high, low] = period.to_be_bytes();
+            Link::new(TicketPrint([0, 0, 0, 0, high, low]), Some((&deputy).into()))
+        })))
+    }
+
     /// That of `device`, which shows `ticket` as it comes from a relative, where it had this line.
     pub fn moved(&self, device: DevicePrint, ticket: TicketPrint) -> Self {
         // That relative has numbered its bars in its own way.
@@ -106,6 +126,12 @@ impl Lines {
     /// The line that `device` came by.
     pub fn of(&self, device: DevicePrint) -> &[Link] {
         self.all_of(device).first().map_or(&[], |(_, line)| line.links())
+    }
+
+    /// The [`Link::assignment`] that it came by, here or to the relative that it is from.
+    pub fn assignment_of(&self, device: DevicePrint) -> Option<(DevicePrint, u16)> {
+        let is_a_move = |it: &&Link| it.host == Some(device) && it.assignment().is_none();
+        self.of(device).iter().find(|it| !is_a_move(it))?.assignment()
     }
 
     /// That, as a value.

@@ -129,7 +129,9 @@ impl Verdicts<'_> {
         {
             return true;
         }
-        let Some((link, further)) = line.split_first() else {
+        // Whether an assignment still counts is for the plan to say.
+        let invitation = line.split_first().filter(|(link, _)| link.assignment().is_none());
+        let Some((link, further)) = invitation else {
             return self.reader.by_card && !self.reader.covered.contains(&device);
         };
         !self.trust.has_cancelled(link.ticket)

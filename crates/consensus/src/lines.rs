@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use muster_base::DeviceId;
 use muster_book::{DevicePrint, Line, Lines, Link};
+use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
 use crate::{Absentee, Content, Mandate, Request, View};
@@ -94,6 +95,11 @@ impl Content {
     pub(crate) fn close_tickets(&mut self, is_cancel: bool) {
         let open = std::mem::take(&mut self.tickets);
         Arc::make_mut(&mut self.lines).close(open.iter().map(Into::into), is_cancel, self.number.0);
+    }
+
+    /// Notes that the seat of `device` rests on `pass`, so that each member can tell when a deputy's has ended.
+    pub fn enter_by(&mut self, device: &DeviceId, pass: &Pass) {
+        self.enter(device, Line::of_pass(pass.given_by()));
     }
 
     pub(crate) fn enter(&mut self, device: &DeviceId, line: Line) {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
 use crate::limits::{MAX_LEFT, MAX_TICKETS, MAX_UNSUMMED, most_dropped};
 use crate::{
-    Absentee, Cause, Content, Grounds, HangUp, Lesson, Line, Listing, Motion, Seat, Silence, View,
+    Absentee, Cause, Content, Grounds, HangUp, Lesson, Listing, Motion, Seat, Silence, View,
 };
 
 /// How many views [`Step::apply_once`] can find again.
@@ -199,7 +199,7 @@ impl Change {
                 if (is_newcomer && view.charter.ask) != asked {
                     return None;
                 } else if view.takes_card(request) {
-                    next.enter(&claim.device, Line::default());
+                    next.enter_by(&claim.device, request.pass.as_ref()?);
                 } else if is_newcomer {
                     next.enter(
                         &claim.device,

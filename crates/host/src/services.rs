@@ -46,6 +46,11 @@ impl HostPort for Services {
         cx.keep(file(setting), move || save(&home, setting, &text));
     }
 
+    fn erase_secrets(&self, cx: &mut Context) {
+        let home = self.home.clone();
+        cx.keep("card", move || Home::erase_secrets(&home));
+    }
+
     /// Each name has a thread of its own, so a slow resolver holds up neither the peer nor another name.
     fn watch_name(&self, name: Via) -> Box<dyn Send> {
         let (session, (watch, stopped)) = (self.session.clone(), mpsc::channel());

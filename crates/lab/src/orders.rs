@@ -199,7 +199,7 @@ impl Briefing {
             kind: muster_node::Kind::Person,
             random: Random::replayable(dice::bytes(self.seed, "life", life)),
             addresses: vec![address],
-            probe: Probe { trace: true, sabotage: self.sabotage, seats: None },
+            probe: Probe { trace: true, sabotage: self.sabotage, ..Probe::default() },
         }
     }
 

@@ -1,6 +1,7 @@
 //! The fault search: invents a scenario from each seed, simulates it, and checks every promise.
 
 pub(crate) mod cli;
+pub mod deputies;
 mod faults;
 mod findings;
 mod former;

@@ -219,6 +219,11 @@ impl LogPort for LogKeeper {
         (stretch.time.time, &mut stretch.take)
     }
 
+    fn handle_deed(&mut self, change: muster_session::org::plan::Change) {
+        let entry = LogEntry::Deed { change: change.into() };
+        self.note(Moment::now(), super::NOWHERE, LogNews::Entry(entry));
+    }
+
     fn handle_recording(&mut self) {
         self.tell_of_talk();
         self.send(ToWriter::Hurry);

@@ -18,6 +18,7 @@ const EXPULSIONS: usize = 8 << 20;
 const PRESSES: usize = 4 << 20;
 const ALERTS: usize = 4 << 20;
 const TEXTS: usize = 16 << 20;
+const DEEDS: usize = 4 << 20;
 /// The cards of those who have left a call that goes on. They can still be expelled from it.
 const ABSENTEES: usize = 1 << 20;
 
@@ -53,6 +54,8 @@ pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine>
     kept.fill(ALERTS, orders.map(|row| Excerpt::from([log.copy(row.line, &row.call)])));
     let texts = of(Happening::Text).filter(|row| row.line < doomed);
     kept.fill_with_proofs(TEXTS, texts.map(|row| log.press(row)));
+    let deeds = of(Happening::Plan).filter(|row| row.line < doomed);
+    kept.fill(DEEDS, deeds.map(|row| Excerpt::from([log.copy(row.line, &row.call)])));
     kept.fill(ABSENTEES, absentees);
     // What was lost may have been any of those. The last loss stands for all before it.
     let (loss, nowhere) = (of(Happening::Lost).find(|row| row.line < doomed), NOWHERE.to_string());

@@ -164,6 +164,8 @@ enum LogEntry {
     TurnedAway { name: Name },
     /// A member has vouched for a device whose way in was doubted.
     LetIn { device: String, name: Option<Name>, by: String },
+    /// A deputy has changed the plan. The line's time is when this device got the deed.
+    Deed { change: Box<muster_session::org::plan::Change> },
     /// This device reaches no majority.
     CutOff,
     /// It does again.

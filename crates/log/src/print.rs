@@ -84,6 +84,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
             let what = format!("{to}: {}", orders::words(row.state, &row.note, text, by));
             format!("{name} to {}", printable(&what))
         }
+        Happening::Plan => printable(row.text.as_deref().unwrap_or_default()).to_string(),
         Happening::CutOff => "This device was cut off from the majority".to_owned(),
         Happening::InTouch => "This device was back in touch".to_owned(),
         Happening::Lost => {

@@ -109,6 +109,7 @@ pub enum Happening {
     NotExpelled,
     TurnedAway,
     LetIn,
+    Plan,
     Spoke,
     Urgent,
     Alert,
@@ -314,6 +315,12 @@ impl Story {
                     ..self.about(line, Happening::LetIn, device.clone())
                 }
             }
+            LogEntry::Deed { change } => Row {
+                by: Some(change.by.clone()),
+                device: Some(change.device.clone()).filter(|it| !it.is_empty()),
+                text: Some(change.to_string()),
+                ..self.row(line, Happening::Plan)
+            },
             LogEntry::CutOff => self.row(line, Happening::CutOff),
             LogEntry::InTouch => self.row(line, Happening::InTouch),
             LogEntry::Lost => self.row(line, Happening::Lost),

@@ -20,7 +20,7 @@ const TRIES: usize = 4;
 pub(crate) struct Endorsement {
     pub view: (CallId, ViewNumber, Print),
     pub device: DeviceId,
-    pass: Pass,
+    pub pass: Pass,
     signature: Signature,
 }
 

@@ -12,6 +12,7 @@ mod changes;
 mod disk;
 mod doubts;
 mod endorsement;
+mod exclusions;
 mod finder;
 mod group_key;
 mod history;

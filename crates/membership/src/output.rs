@@ -26,6 +26,8 @@ pub enum Output {
     Archive(crate::Pages),
     /// For the device's other calls and its disk: a member has passed this on, and it is genuine.
     Notice(Notice),
+    /// The plan has turned away a device at this address. One of the two lacks a deed.
+    OffThePlan(std::net::SocketAddr),
     /// For the lab.
     Trace(Trace),
     /// For the call that this is a branch of.
@@ -127,6 +129,8 @@ pub enum Event {
     /// Somebody other than its issuer has led an old ticket here. That may be an expelled member, so
     /// the peer listens, and sends no audio until a fresh press.
     Unverified,
+    /// The deputies' plan leaves this device no place in the call, so the peer hangs up.
+    OffThePlan,
     /// A device that was once invited has asked with a ticket that is cancelled. It gave this name.
     TurnedAway(Name),
     /// The person is asked whether to let somebody in. [`CallStatus::doubted`] has all such questions.
@@ -244,6 +248,11 @@ pub enum Refusal {
         "too few members answered in time whether to let this device in: tell one of them, and join again"
     )]
     Unanswered,
+    /// A member's plan has the device off this channel, or revoked by a deputy.
+    #[error(
+        "a deputy has taken this device out of that call, or its assignment has ended: ask a deputy"
+    )]
+    Unassigned,
 }
 
 /// Why a call ended for this peer.
@@ -460,6 +469,9 @@ pub enum Sabotage {
     /// A device talks to all who have a seat, however they have come.
     #[cfg(feature = "sabotage")]
     TrustEveryLine,
+    /// A device talks to those whom the deputies' plan excludes.
+    #[cfg(feature = "sabotage")]
+    TalkToTheExcluded,
 }
 
 /// What the lab may see and break. The default sees and breaks nothing.
@@ -471,6 +483,8 @@ pub struct Probe {
     pub sabotage: Option<Sabotage>,
     /// Fewer seats than a call has, so that a test can fill one.
     pub seats: Option<usize>,
+    /// It takes no deed that would make it hang up, as a thief's program would not.
+    pub is_heedless: bool,
 }
 
 impl Probe {

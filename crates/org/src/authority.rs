@@ -3,6 +3,7 @@
 //! Nothing is drawn at random after the key itself. So the same row always gives the same card,
 //! on any copy of the key, and there is no store of issued keys to lose or to leak.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use muster_base::{Digest, Identity, Name};
@@ -10,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::card::CardContent;
+use crate::kit::{Kit, wrapping_key};
 use crate::{
-    Card, Channel, Credential, Entry, Notice, OrgId, PaperError, Rights, Secret, Teams, Warrant,
-    armour,
+    Card, Channel, Commission, Credential, Entry, Listed, Notice, OrgId, PaperError, Rights,
+    Secret, Teams, Warrant, armour,
 };
 
 const KIND: &str = "key";
@@ -56,13 +58,12 @@ impl Authority {
     /// The device's key depends on the name as well as the callsign, so somebody who inherits a
     /// callsign does not share a key with its last holder. It does not depend on the channels.
     pub fn card(&self, Person { name, callsign, channels }: &Person, issue: u16) -> Card {
-        let holder = (name.folded(), callsign.folded(), issue);
-        let seed = self.derive("muster device key", &holder).0;
+        let seed = self.seed_of(name, callsign, issue);
         let identity = Identity::from_seed(&seed);
         let mut channels = channels.clone();
         channels.sort();
         channels.dedup();
-        let secret = |channel| Secret::from_digest(self.derive("muster shared secret", &channel));
+        let secret = |channel| self.secret_of(channel);
         let channel_secrets = channels.iter().map(Some).map(secret).collect();
         let secret = secret(None);
         let entry = Entry {
@@ -89,6 +90,32 @@ impl Authority {
         card.with(warrant, teams)
     }
 
+    /// The same card as a deputy's, who can name everybody on the `roster`. That says of each whether they are one too.
+    pub fn commission<'a>(
+        &self,
+        card: Card,
+        roster: impl IntoIterator<Item = (&'a Entry, bool)>,
+        declared: &BTreeSet<Channel>,
+    ) -> Card {
+        let listed = |(it, is_deputy): (&Entry, bool)| {
+            let Entry { device, name, callsign, channels, issue, .. } = it.clone();
+            let wrapping_key = wrapping_key(&self.seed_of(&name, &callsign, issue));
+            Listed { device, name, callsign, channels, is_deputy, wrapping_key, has_lapsed: false }
+        };
+        let roster = Vec::from_iter(roster.into_iter().map(listed));
+        let channels =
+            BTreeSet::from_iter(roster.iter().flat_map(|it| &it.channels).chain(declared));
+        let office_secrets = channels.into_iter().map(|it| (it.clone(), self.secret_of(Some(it))));
+        let Entry { device, callsign, .. } = &**card.credential();
+        let kit = Kit {
+            commission: Commission::new(*device, callsign.clone(), &self.key),
+            office_secrets: office_secrets.collect(),
+            field_secret: Secret::from_digest(self.derive("muster field secret", &())),
+            roster,
+        };
+        card.with_kit(Some(kit))
+    }
+
     pub(crate) fn read(letters: &armour::Letters) -> Result<Self, PaperError> {
         letters.read(KIND).map(|(name, seed)| Self::new(name, &Zeroizing::new(seed)))
     }
@@ -101,6 +128,15 @@ impl Authority {
     /// The key as one word of text, to keep somewhere safe.
     pub fn text(&self) -> Zeroizing<String> {
         armour::write(KIND, &(&self.name, self.key.seed()))
+    }
+
+    fn seed_of(&self, name: &Name, callsign: &Name, issue: u16) -> [u8; 32] {
+        self.derive("muster device key", &(name.folded(), callsign.folded(), issue)).0
+    }
+
+    /// That of a channel, or of the whole organisation.
+    fn secret_of(&self, channel: Option<&Channel>) -> Secret {
+        Secret::from_digest(self.derive("muster shared secret", &channel))
     }
 
     fn derive(&self, purpose: &str, value: &impl Serialize) -> Digest {

@@ -8,13 +8,17 @@ use muster_base::{Identity, Name};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
+use crate::kit::{Kit, wrapping_key};
 use crate::{
-    Channel, Credential, Notice, OrgId, PaperError, Right, Rights, Secret, Teams, Warrant, armour,
+    Channel, Credential, Deed, Notice, OrgId, PaperError, Pass, Reading, Right, Rights, Secret,
+    Teams, Warrant, armour,
 };
 
 const KIND: &str = "card";
 const WARRANT: &str = "warrant";
 const TEAMS: &str = "teams";
+const WRAPPING: &str = "wrapping";
+const KIT: &str = "kit";
 
 /// A device's key, its credential, and the secrets of its channels and its organisation. Whoever
 /// holds it is that person. Clones share one copy.
@@ -24,7 +28,15 @@ pub struct Card {
     identity: Identity,
     warrant: Option<Arc<Warrant>>,
     teams: Option<Arc<Teams>>,
+    kit: Option<Arc<Kit>>,
+    /// A walk-in's, which any deputy can work out.
+    wrapping_key: Option<Secret>,
+    /// What a plan has put in the place of the credential's channels.
+    working: Option<Arc<Working>>,
 }
+
+/// Channels in order, with the secret and the pass for each.
+type Working = (Vec<Channel>, Vec<(Secret, Pass)>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CardContent {
@@ -38,11 +50,84 @@ pub(crate) struct CardContent {
 
 impl Card {
     pub(crate) fn new(content: CardContent, identity: Identity) -> Self {
-        Self { content: Arc::new(content), identity, warrant: None, teams: None }
+        Self {
+            content: Arc::new(content),
+            identity,
+            warrant: None,
+            teams: None,
+            kit: None,
+            wrapping_key: None,
+            working: None,
+        }
     }
 
     pub(crate) fn with(self, warrant: Option<Warrant>, teams: Option<Teams>) -> Self {
         Self { warrant: warrant.map(Arc::new), teams: teams.map(Arc::new), ..self }
+    }
+
+    pub(crate) fn with_kit(self, kit: Option<Kit>) -> Self {
+        Self { kit: kit.map(Arc::new), ..self }
+    }
+
+    pub(crate) fn with_wrapping_key(self, wrapping_key: Option<Secret>) -> Self {
+        Self { wrapping_key, ..self }
+    }
+
+    pub(crate) fn kit(&self) -> Option<&Kit> {
+        self.kit.as_deref()
+    }
+
+    /// Whether its holder can change the plan. That takes the right, and the card's whole [`Self::text`].
+    pub fn is_deputy(&self) -> bool {
+        self.kit.is_some()
+    }
+
+    /// What is left of it once its holder has erased the shared secrets. The device's own key stays, to seal its log.
+    pub fn erased(&self) -> Self {
+        let CardContent { seed, credential, organisation_name, .. } = &*self.content;
+        let (credential, organisation_name) = (credential.clone(), organisation_name.clone());
+        let (secret, channel_secrets) =
+            (self.blank(), vec![self.blank(); credential.channels.len()]);
+        let content =
+            CardContent { seed: *seed, credential, organisation_name, secret, channel_secrets };
+        Self::new(content, self.identity.clone())
+    }
+
+    /// Whether it is only that.
+    pub fn is_erased(&self) -> bool {
+        self.content.secret == self.blank()
+    }
+
+    fn blank(&self) -> Secret {
+        Secret::from_digest(muster_base::Digest::of("muster erased", &self.identity.device()))
+    }
+
+    /// The same card, with the channels that a plan gives it now. Its [`Self::text`] stays as it was.
+    pub fn under(&self, plan: Reading) -> Self {
+        let content = &*self.content;
+        let key = self.wrapping_key.clone().unwrap_or_else(|| wrapping_key(&content.seed));
+        let own = &content.credential.channels;
+        let post = |(channel, deed): (&Channel, Option<&Deed>)| {
+            let post = match deed {
+                Some(deed) => (key.open(&deed.act.assignment()?.1.secret)?, deed.pass()?),
+                None => {
+                    let at = own.iter().position(|it| it == channel)?;
+                    (content.channel_secrets[at].clone(), content.credential.pass())
+                }
+            };
+            Some((channel.clone(), post))
+        };
+        let channels = plan.channels_of(&content.credential.device, own);
+        let working = channels.into_iter().filter_map(post).unzip();
+        Self { working: Some(Arc::new(working)), ..self.clone() }
+    }
+
+    /// What it shows at the door of `channel`, if that is one of its own.
+    pub fn pass_for(&self, channel: &Channel) -> Option<Pass> {
+        let at = self.channels().iter().position(|own| own == channel)?;
+        Some(
+            self.working.as_ref().map_or_else(|| self.credential().pass(), |it| it.1[at].1.clone()),
+        )
     }
 
     /// What shows others its rights, if it has any.
@@ -87,7 +172,7 @@ impl Card {
 
     /// The channels that it opens.
     pub fn channels(&self) -> &[Channel] {
-        &self.credential().channels
+        self.working.as_ref().map_or(&self.credential().channels, |it| &it.0)
     }
 
     /// What everybody in the organisation knows.
@@ -97,7 +182,12 @@ impl Card {
 
     /// What the people of `channel` know, if this is one of them.
     pub fn channel_secret(&self, channel: &Channel) -> Option<&Secret> {
-        self.content.channel_secrets.get(self.channels().iter().position(|own| own == channel)?)
+        let at = self.channels().iter().position(|own| own == channel)?;
+        Some(
+            self.working
+                .as_ref()
+                .map_or_else(|| &self.content.channel_secrets[at], |it| &it.1[at].0),
+        )
     }
 
     /// Whether this card's organisation signed `credential`.
@@ -113,10 +203,13 @@ impl Card {
     /// The card as one word of text.
     pub fn text(&self) -> Zeroizing<String> {
         let teams = self.teams().map(|it| armour::write(TEAMS, it)).unwrap_or_default();
-        Zeroizing::new([self.short_text().as_str(), &teams].concat())
+        let kit = self.kit().map(|it| armour::write(KIT, it)).unwrap_or_default();
+        let key =
+            self.wrapping_key.as_ref().map(|it| armour::write(WRAPPING, it)).unwrap_or_default();
+        Zeroizing::new([self.short_text().as_str(), &teams, &kit, &key].concat())
     }
 
-    /// The same without the teams, which would not fit a QR code.
+    /// The same without the teams or a deputy's kit, which would not fit a QR code.
     pub fn short_text(&self) -> Zeroizing<String> {
         let warrant = self.warrant().map(|it| armour::write(WARRANT, it)).unwrap_or_default();
         Zeroizing::new([armour::write(KIND, &*self.content).as_str(), &warrant].concat())
@@ -132,14 +225,22 @@ impl FromStr for Card {
         let content: CardContent = letters.read(KIND)?;
         let warrant: Option<Warrant> = letters.read_if_there(WARRANT)?;
         let teams = letters.read_if_there(TEAMS)?;
+        let kit: Option<Kit> = letters.read_if_there(KIT)?;
+        let key = letters.read_if_there(WRAPPING)?;
         let (identity, credential) = (Identity::from_seed(&content.seed), &content.credential);
         let sound = credential.device == identity.device()
             && credential.channels.len() == content.channel_secrets.len()
             && credential.is_signed()
+            && kit.iter().all(|it| it.commission.is_for(credential))
             && (warrant.iter())
                 .all(|it| it.device == credential.device && it.is_from(credential.organisation));
         sound
-            .then(|| Self::new(content, identity).with(warrant, teams))
+            .then(|| {
+                Self::new(content, identity)
+                    .with(warrant, teams)
+                    .with_kit(kit)
+                    .with_wrapping_key(key)
+            })
             .ok_or(PaperError::Forged(KIND))
     }
 }

@@ -52,6 +52,12 @@ impl Notices {
         self.all.contains_key(device)
     }
 
+    /// Whether it has disowned a device whose id begins so. Only the organisation makes those keys.
+    pub fn revokes_start(&self, start: &[u8]) -> bool {
+        let first = DeviceId(std::array::from_fn(|at| start.get(at).copied().unwrap_or(0)));
+        self.all.range(first..).next().is_some_and(|(device, _)| device.0.starts_with(start))
+    }
+
     /// The notice about `device`.
     pub fn get(&self, device: &DeviceId) -> Option<&Notice> {
         self.all.get(device).map(|notice| &**notice)

@@ -1,19 +1,41 @@
 //! A credential cut down to what the door of a channel needs, so that it fits a first packet.
 
-use muster_base::{DeviceId, Digest, Signature};
-use serde::{Deserialize, Serialize};
+use std::fmt;
 
-use crate::{Channel, Entry, MAX_CHANNELS, OrgId};
+use muster_base::{DeviceId, Digest, Signature};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::kit::ShortCommission;
+use crate::{Channel, Entry, MAX_CHANNELS, OrgId, Period};
 
 pub(crate) const PURPOSE: &str = "muster credential";
+pub(crate) const FIELD_PURPOSE: &str = "muster field pass";
+/// A deputy's pass has this where the office's has the number of its channels.
+const FIELD: u8 = 127;
 
 /// Proof that an organisation lets a device into a channel. It is public, and at most 194 bytes.
 ///
-/// It bears the credential's own signature, and leaves out what the checker already knows.
+/// It bears the own signature of a credential or an assignment, and leaves out what the checker already knows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pass(PassBy);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+enum PassBy {
+    Office(Outline, Signature),
+    /// With [`FIELD`].
+    Deputy(DeviceId, u8, FieldPass),
+}
+
+/// A deputy's signature on a device, a channel, and these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass {
-    pub(crate) outline: Outline,
-    pub(crate) signature: Signature,
+pub(crate) struct FieldPass {
+    pub commission: ShortCommission,
+    pub period: Period,
+    /// The hash of all that the deputy has said there.
+    pub rest: [u8; 16],
+    pub signature: Signature,
 }
 
 /// What an organisation signs of an [`Entry`], beside the device.
@@ -28,17 +50,96 @@ pub(crate) struct Outline {
 type ChannelTag = [u8; 6];
 
 impl Pass {
-    /// Whether `organisation` has signed that `device` may enter `channel`.
-    pub fn admits(&self, organisation: OrgId, device: &DeviceId, channel: &Channel) -> bool {
-        self.outline.channels.len() <= MAX_CHANNELS
-            && self.outline.channels.contains(&tag(organisation, channel))
-            && self.is_signed(organisation, device)
+    pub(crate) fn of_office(outline: Outline, signature: Signature) -> Self {
+        Self(PassBy::Office(outline, signature))
     }
 
-    /// Whether `organisation` gave it to `device`, for whatever channels.
-    pub fn is_signed(&self, organisation: OrgId, device: &DeviceId) -> bool {
-        organisation.signed(PURPOSE, &(device, &self.outline), &self.signature)
+    pub(crate) fn of(deputy: DeviceId, pass: FieldPass) -> Self {
+        Self(PassBy::Deputy(deputy, FIELD, pass))
     }
+
+    /// Whether `organisation`, or a deputy of it, has signed that `device` may enter `channel`.
+    pub fn admits(&self, organisation: OrgId, device: &DeviceId, channel: &Channel) -> bool {
+        match &self.0 {
+            PassBy::Office(Outline { channels, .. }, _) => {
+                channels.len() <= MAX_CHANNELS
+                    && channels.contains(&tag(organisation, channel))
+                    && self.is_signed(organisation, device)
+            }
+            PassBy::Deputy(deputy, _, pass) => {
+                pass.is_for(organisation, deputy, device, Some(channel))
+            }
+        }
+    }
+
+    /// Whether it is that of a card which `organisation` gave to `device`, for whatever channels.
+    pub fn is_signed(&self, organisation: OrgId, device: &DeviceId) -> bool {
+        match &self.0 {
+            PassBy::Office(outline, signature) => {
+                organisation.signed(PURPOSE, &(device, outline), signature)
+            }
+            PassBy::Deputy(deputy, _, pass) => pass.is_for(organisation, deputy, device, None),
+        }
+    }
+
+    /// Which deputy has given it, and for which period. Only the plan says whether that still counts.
+    pub fn given_by(&self) -> Option<(DeviceId, Period)> {
+        if let PassBy::Deputy(deputy, _, it) = &self.0 { Some((*deputy, it.period)) } else { None }
+    }
+}
+
+impl FieldPass {
+    fn is_for(
+        &self,
+        organisation: OrgId,
+        deputy: &DeviceId,
+        device: &DeviceId,
+        channel: Option<&Channel>,
+    ) -> bool {
+        let said = (device, channel, self.period, self.rest);
+        self.commission.is_from(organisation, deputy)
+            && deputy.signed(FIELD_PURPOSE, &said, &self.signature)
+    }
+}
+
+impl Serialize for Pass {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(serializer)
+    }
+}
+
+/// The office's has no byte that says so, since every entrant waits for one.
+impl<'de> Deserialize<'de> for Pass {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3 + usize::from(FIELD), PassVisitor)
+    }
+}
+
+struct PassVisitor;
+
+impl<'de> Visitor<'de> for PassVisitor {
+    type Value = Pass;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a pass")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Pass, A::Error> {
+        let first: [u8; 32] = next(&mut parts)?;
+        Ok(match next(&mut parts)? {
+            FIELD => Pass::of(DeviceId(first), next(&mut parts)?),
+            count => {
+                let channels = (0..count).map(|_| next(&mut parts)).collect::<Result<_, _>>()?;
+                Pass::of_office(Outline { entry: Digest(first), channels }, next(&mut parts)?)
+            }
+        })
+    }
+}
+
+pub(crate) fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(
+    parts: &mut A,
+) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| Error::custom("it is cut short"))
 }
 
 impl Outline {

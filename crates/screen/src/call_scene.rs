@@ -61,6 +61,8 @@ pub struct MemberRow {
     pub callsign: Option<String>,
     /// The laptop that holds its keys, if it is a handset.
     pub holder: Option<String>,
+    /// The deputy who has vouched for a walk-in.
+    pub vouched_by: Option<String>,
     pub marks: Vec<&'static str>,
     pub me: bool,
     pub speaking: bool,
@@ -180,6 +182,7 @@ fn people(
             spelling: Name::plain(name),
             callsign,
             holder: view.holders.get(id).cloned(),
+            vouched_by: call.vetting.holder(id).and_then(|it| it.vouched_by.clone()),
             marks,
             me,
             speaking,
@@ -200,6 +203,7 @@ fn people(
             spelling: Name::plain(tag),
             callsign: None,
             holder: None,
+            vouched_by: None,
             marks: marks.iter().filter(|mark| mark.0).map(|mark| mark.1).collect(),
             me: false,
             speaking,

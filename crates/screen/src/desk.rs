@@ -155,6 +155,8 @@ impl RingScene {
 pub fn standby(desk: Option<&Desk>, glance: &Glance) -> Banner {
     if glance.revoked {
         return Banner::new(Mood::Bad, "Card revoked", REVOKED);
+    } else if glance.lapsed {
+        return Banner::new(Mood::Doubtful, "Signed out", muster_session::wording::LAPSED);
     }
     // A channel that the person has left since, or that has no call, is no longer news.
     let tiles = || desk.iter().flat_map(|desk| &desk.channels);

@@ -86,6 +86,7 @@ impl From<Refusal> for Failure {
             Refusal::Unlisted | Refusal::Apart | Refusal::Unproven => Reason::NeedsTicket,
             Refusal::Barred => Reason::Barred,
             Refusal::Revoked => Reason::Revoked,
+            Refusal::Unassigned => Reason::NotOnCard,
             Refusal::Denied => Reason::Denied,
             Refusal::Unanswered => Reason::NoAnswer,
             Refusal::Twin => Reason::Twin,

@@ -92,6 +92,7 @@ pub enum Report {
         call: String,
     },
     Ring(RingNews),
+    Plan(crate::org::plan::PlanReport),
     /// The person has left a channel, and `up` will not go back there by itself.
     StayingOut {
         channel: String,
@@ -260,6 +261,9 @@ pub enum Report {
         /// Whether that card is known, or said, to be revoked.
         #[serde(default)]
         revoked: bool,
+        /// Whether it is a walk-in's that has ended.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        lapsed: bool,
         #[serde(default)]
         other_versions: Vec<OtherVersion>,
         #[serde(default)]

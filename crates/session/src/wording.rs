@@ -24,6 +24,7 @@ pub const MAX_NAMES: usize = 8;
 pub const UNPROVEN_OFFER: &str = "Somebody with a ticket says that this call has gone on, but cannot prove it. Your next press takes their word.";
 pub const VOTED_OUT: &str = "The members have voted to expel this device from the call.";
 pub const REVOKED: &str = "Those who know that keep this device off their channels, and cannot ring it. Ask for a new card.";
+pub const LAPSED: &str = "This walk-in's card has ended. Sign in with a deputy again.";
 const OFFER: &str = "Others have gone on in a new call. `muster regroup` follows them.";
 const UNVERIFIED: &str = "Nobody has vouched for who is in this call, so your \
     microphone is closed. Check who is in it before you talk.";
@@ -94,6 +95,7 @@ impl Narrator {
                 listen,
                 card,
                 revoked,
+                lapsed,
                 other_versions,
                 lost_carriers,
                 calls,
@@ -116,6 +118,7 @@ impl Narrator {
                     sound.iter().map(|part| format!("\n{}", part.message)).collect();
                 let card: String = (card.iter().map(ToString::to_string))
                     .chain(revoked.then(|| format!("This card is revoked. {REVOKED}")))
+                    .chain(lapsed.then(|| LAPSED.to_owned()))
                     .chain(OtherVersion::warning(other_versions))
                     .map(|line| format!("\n{line}"))
                     .collect();
@@ -128,6 +131,7 @@ impl Narrator {
             Report::Polls { polls } => {
                 return Some(polls.iter().map(question).collect::<Vec<_>>().join("\n"));
             }
+            Report::Plan(news) => return Some(news.to_string()),
             Report::Enrolment(news) => return Some(news.to_string()),
             Report::Overheard { by, call } => (call, by.warning(None)),
             Report::Apart { apart: true, call } => (call, crate::network::APART.into()),

@@ -67,7 +67,7 @@ fn table(rows: impl Iterator<Item = Row>, header: usize, at: usize) -> Vec<(usiz
 }
 
 /// Whether it begins one of the numbered boxes below the table of an ICS 205.
-fn is_foot(row: &Row) -> bool {
+pub(super) fn is_foot(row: &Row) -> bool {
     let start = letters(row.cells.as_slice());
     let title = start.trim_start_matches(char::is_numeric);
     FEET.iter().any(|foot| title.starts_with(foot))
@@ -92,7 +92,7 @@ fn column(text: &str) -> Option<(u8, usize, usize)> {
 
 /// A radio plan may number its rows under "Channel", and name them in another column. ICS 205 calls
 /// that "Channel Name/Trunked Radio System Talkgroup", which people shorten.
-fn rank(title: &str) -> Option<u8> {
+pub(super) fn rank(title: &str) -> Option<u8> {
     let word = letters(title);
     let start = word.trim_end_matches('s').strip_suffix("talkgroup");
     let start = start.map(|it| it.trim_end_matches("or").trim_end_matches("name"));
@@ -105,7 +105,7 @@ fn rank(title: &str) -> Option<u8> {
     }
 }
 
-fn channel(name: &str) -> Result<Channel, String> {
+pub(super) fn channel(name: &str) -> Result<Channel, String> {
     if name.contains([char::REPLACEMENT_CHARACTER, '?']) {
         return Err(format!("a letter of {name:.40?} was lost: {SAVE_AS}"));
     }

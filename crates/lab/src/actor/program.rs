@@ -94,6 +94,7 @@ impl Program {
             Action::Event(call, event) => Action::Event(*call, event.clone()),
             Action::Note(origin, news) => Action::Note(*origin, news.clone()),
             Action::Order(news) => Action::Order(news.clone()),
+            Action::Plan(news) => Action::Plan(news.clone()),
             Action::Ring(ring) => Action::Ring(ring.clone()),
             _ => return,
         };

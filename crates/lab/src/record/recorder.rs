@@ -200,7 +200,7 @@ impl<S: Sink> Recorder<S> {
             Action::Send(transmit) => return self.sent(now, transmit),
             Action::Keep(kept) => return self.kept(now, kept),
             Action::Groups(_) | Action::Archive(..) | Action::TryDisk | Action::Ring(_) => return,
-            Action::SaveOrders(_) | Action::Order(_) => return,
+            Action::SaveOrders(_) | Action::Order(_) | Action::Plan(_) => return,
             Action::SaveNotes(Write::Append(page) | Write::Replace(page)) => {
                 return self.page.clone_from(page);
             }
@@ -226,6 +226,7 @@ impl<S: Sink> Recorder<S> {
             | Action::SaveOrders(_)
             | Action::Order(_)
             | Action::Note(..)
+            | Action::Plan(_)
             | Action::Ring(_) => {}
             Action::Save(..) => self.note(now, slot, Note::WriteIssued),
             Action::Forget(..) => self.note(now, slot, Note::Forgot),

@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::Context;
 use clap::Args;
 
-use super::{Search, SearchResults, invent, scenario, watchdog};
+use super::{Search, SearchResults, deputies, invent, scenario, watchdog};
 use crate::say::{remark, say};
 use crate::sim::{Options, Sim};
 
@@ -56,6 +56,11 @@ pub struct SearchArgs {
     /// Play nothing, but add up the --json files of searches over different seeds
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["seed", "seeds", "from"])]
     sum: Vec<PathBuf>,
+    // Gains a test of the plan. Off, because such a run is judged only by who hears whom. Turn it on
+    // after a change to deeds, doors or drops. See journal/deputies.md.
+    /// Play shifts in which deputies change the plan, instead of scenarios
+    #[arg(long, conflicts_with_all = ["toml", "min_peers", "max_peers"])]
+    deputies: bool,
     // Keeps a seed that aborts or hangs from ending the search. Off, because only the search turns
     // it on, for each seed that it starts. The gain was not measured. See
     // journal/simulator-and-search.md.
@@ -83,7 +88,15 @@ impl SearchArgs {
         if self.toml {
             say!("{}", invent(seed).to_string().trim_end());
         } else if self.confined {
-            watchdog::confine(seed, self.options, self.hang_after.get().into())?;
+            let play = if self.deputies { deputies::play } else { super::play };
+            watchdog::confine(seed, || play(seed, self.options), self.hang_after.get().into())?;
+        } else if self.deputies {
+            let findings = deputies::play(seed, self.options);
+            say!(
+                "{}",
+                findings.failures.get(&seed).map_or("all is well".into(), ToString::to_string)
+            );
+            return Ok(u8::from(!findings.failures.is_empty()));
         } else {
             let report = Sim::new(scenario(seed), self.options).run().check();
             say!("{report}");
@@ -111,6 +124,7 @@ impl SearchArgs {
         let sabotage = self.options.sabotage.map(|name| format!("--sabotage={name:?}"));
         let limit = format!("--hang-after={}", self.hang_after);
         let screens = self.options.screens.then(|| "--screens".into());
+        let screens = screens.into_iter().chain(self.deputies.then(|| "--deputies".into()));
         let given =
             Vec::from_iter(sabotage.into_iter().chain(screens).chain(self.options.aids.flags()));
         let flags: Vec<_> = given.iter().cloned().chain([limit]).collect();

@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 
 use super::SearchResults;
 use crate::say::say;
-use crate::sim::{HUGE_PAGES, Options};
+use crate::sim::HUGE_PAGES;
 
 /// A peer that spins may also fill the machine's memory.
 const MOST_BYTES: u64 = 4 << 30;
@@ -36,11 +36,15 @@ pub fn play_apart(seed: u64, flags: &[String]) -> SearchResults {
 }
 
 /// Plays `seed` for [`play_apart`], and is killed if that takes over `seconds` of processor time.
-pub fn confine(seed: u64, options: Options, seconds: u64) -> anyhow::Result<()> {
+pub fn confine(
+    seed: u64,
+    play: impl FnOnce() -> SearchResults,
+    seconds: u64,
+) -> anyhow::Result<()> {
     let seconds = seconds * if super::scenario(seed).peers > super::invent::CROWD { 10 } else { 1 };
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
     setrlimit(Resource::RLIMIT_DATA, MOST_BYTES, MOST_BYTES)?;
     setrlimit(Resource::RLIMIT_CPU, seconds, seconds + 1)?;
-    say!("{}", serde_json::to_string(&super::play(seed, options))?);
+    say!("{}", serde_json::to_string(&play())?);
     Ok(())
 }

@@ -32,6 +32,7 @@ pub(super) struct SimHost {
     pub kind: muster_node::Kind,
     /// Only in a test: fewer seats than a call has.
     pub seats: Option<usize>,
+    pub is_heedless: bool,
     /// When its latest life began.
     pub started_at: Time,
     process: Option<Box<SimProcess>>,
@@ -80,6 +81,7 @@ impl SimHost {
             card: None,
             kind: muster_node::Kind::Person,
             seats: None,
+            is_heedless: false,
             started_at,
             process: None,
             store,
@@ -102,6 +104,7 @@ impl SimHost {
         self.set_disk(now, briefing.disk);
         let mut config = briefing.config(self.address);
         (config.kind, config.probe.seats) = (self.kind, self.seats);
+        config.probe.is_heedless = self.is_heedless;
         if let Some(card) = &self.card {
             (config.identity, config.card) = (card.identity().clone(), Some(card.clone()));
         }

@@ -5,6 +5,7 @@
 
 mod by_hand;
 mod cards;
+mod deputies;
 mod listening;
 mod session;
 mod witness;
@@ -50,19 +51,22 @@ impl Incident {
 
     /// The same, among peers who take a call of so many for full. One that really is would take minutes.
     pub fn full(members: usize, settings: &str) -> Self {
-        Self::form(&one_call(members, settings), Some(members))
+        Self::form(&one_call(members, settings), Some(members), None)
     }
 
     /// Forms the calls of a scenario that has no `duration_s`. Questions are about its first call.
     pub fn from_scenario(text: &str) -> Self {
-        Self::form(text, None)
+        Self::form(text, None, None)
     }
 
-    fn form(text: &str, seats: Option<usize>) -> Self {
+    fn form(text: &str, seats: Option<usize>, options: Option<Options>) -> Self {
         let scenario = Scenario::parse(&format!("duration_s = 2e6\n{text}"), None).unwrap();
         let detail = std::env::var("MUSTER_TIMELINE").ok();
         let timeline = detail.map(|detail| Detail::from_str(&detail, true).unwrap());
-        let mut sim = Sim::new(scenario.clone(), Options { timeline, ..Options::default() });
+        let mut sim = Sim::new(
+            scenario.clone(),
+            options.unwrap_or(Options { timeline, ..Options::default() }),
+        );
         sim.hosts.iter_mut().for_each(|host| host.seats = seats);
         sim.witness = Some(Onlooker::default());
         while sim.director.stage() < Stage::Playing && sim.step(None) {}

@@ -3,6 +3,7 @@
 //! `MUSTER_SEEDS=FROM..TO` plays other seeds, and `MUSTER_TIMELINE=views` shows what happens.
 
 mod bars;
+mod deputies;
 mod doors;
 mod drills;
 mod former;

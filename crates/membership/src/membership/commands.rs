@@ -238,6 +238,7 @@ impl Membership {
         let withheld = self.withheld(view);
         let may_invite = view.seat_of(asker).is_some()
             && self.warning_of(&asker.0).is_none()
+            && !self.excludes(&asker.0)
             && withheld.iter().all(|(_, device)| *device != asker.0);
         for secret in self.tickets.to_share(view).into_iter().filter(|_| may_invite) {
             self.send(now, net, asker.1, Message::Ticket(secret, withheld.clone()));

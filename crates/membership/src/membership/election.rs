@@ -152,9 +152,13 @@ impl Membership {
         if is_shift { view.seats.len() as SeatIndex / 2 } else { 0 }
     }
 
-    /// Those who are being expelled, and the revoked: a leader draws the next ticket's secret.
+    /// Those who are being expelled, the revoked and the excluded: a leader draws the next ticket's secret.
     pub(super) fn unfit_to_lead(&self, view: &View) -> Vec<DeviceId> {
-        let revoked = view.seats.iter().map(|seat| seat.device).filter(|it| self.has_no_say(it));
+        let revoked = view
+            .seats
+            .iter()
+            .map(|seat| seat.device)
+            .filter(|it| self.has_no_say(it) || self.excludes(it));
         self.being_expelled(view).into_iter().chain(revoked).collect()
     }
 

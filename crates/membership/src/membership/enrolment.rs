@@ -14,12 +14,13 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Incarnation, Retry, Time, wire};
 use muster_keys::Holder;
 use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
-use muster_org::{Credential, Mark, Notice, Notices};
+use muster_org::{Card, Credential, Mark, Notice, Notices, Pass, Plan};
 
 use self::sharing::Sharing;
 use self::twin::Twin;
 use self::warning::Warnings;
 use super::Membership;
+use crate::exclusions::{Exclusions, Setting};
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers, Showing};
 use crate::record::{Callsigns, RecordItem};
@@ -32,6 +33,7 @@ const PAPER_TRIES: u8 = 4;
 pub(super) struct Enrolment {
     notices: Notices,
     warnings: Warnings,
+    pub exclusions: Exclusions,
     acquaintances: Acquaintances,
     twin: Twin,
     sharing: Sharing,
@@ -50,6 +52,7 @@ impl Enrolment {
         Self {
             notices,
             warnings,
+            exclusions: Exclusions::default(),
             acquaintances: Acquaintances::new(me),
             twin,
             sharing,
@@ -66,6 +69,53 @@ impl Membership {
     pub fn set_notices(&mut self, notices: &Notices) {
         self.enrolment.notices = notices.clone();
         (self.enrolment.due, self.stirred) = (Time::default(), true);
+    }
+
+    /// Says which deeds the device holds, and what its `card` is under them.
+    pub fn set_plan(&mut self, plan: &Plan, card: &Card) {
+        self.enrolment.exclusions.set_plan(plan);
+        self.post.iter_mut().for_each(|post| post.renew(card));
+        self.who.card = Some(card.clone());
+        (self.enrolment.due, self.stirred) = (Time::default(), true);
+    }
+
+    /// What to read the plan with, unless it can exclude nobody.
+    fn plan_setting(&self) -> Option<Setting<'_>> {
+        let Enrolment { notices, exclusions, .. } = &self.enrolment;
+        let ours = self.who.card.as_ref().filter(|_| exclusions.are_possible(notices))?;
+        let view = self.view().map(|it| &**it);
+        let chartered = view.and_then(|it| it.charter.channel.as_ref());
+        let chartered = chartered.filter(|(of, _)| *of == ours.organisation()).map(|(_, it)| it);
+        Some(Setting { notices, channel: chartered.or(self.channel()), view })
+    }
+
+    /// Whether the deputies' plan keeps `device` out of this call.
+    pub fn excludes(&self, device: &DeviceId) -> bool {
+        self.plan_setting().is_some_and(|it| self.enrolment.exclusions.has(it, device))
+    }
+
+    /// Whether it would still do so, if `device` were given a seat for this `pass`.
+    pub(super) fn plan_refuses(&self, device: &DeviceId, pass: Option<&Pass>) -> bool {
+        self.plan_setting().is_some_and(|it| self.enrolment.exclusions.refuses(it, device, pass))
+    }
+
+    /// Whether the plan leaves this device no place here, so that it is to hang up.
+    pub fn is_off_the_plan(&self) -> bool {
+        self.plan_refuses(&self.me.0, self.post.as_ref().map(|post| &post.pass))
+    }
+
+    /// Whether our seat rests on an assignment that has ended, and we have another pass to show.
+    pub(super) fn has_newer_pass(&self) -> bool {
+        self.excludes(&self.me.0) && !self.is_off_the_plan()
+    }
+
+    /// Whether `member` has, or has had, a card of our organisation. On a channel its line says so at once.
+    pub fn has_card(&self, member: &DeviceId) -> bool {
+        let by_pass = |view: &Arc<View>| {
+            view.lines.of(member.into()).first().is_none_or(|link| link.assignment().is_some())
+        };
+        self.enrolment.acquaintances.verified.contains_key(member)
+            || self.post.is_some() && self.view().is_some_and(by_pass)
     }
 
     /// Whether we hold a notice about `device`.
@@ -85,9 +135,13 @@ impl Membership {
         let credential = |seat: &Arc<crate::Seat>| {
             let shown = self.enrolment.acquaintances.verified.get(&seat.device);
             let own = own.filter(|own| own.device == seat.device);
-            own.or(shown).filter(|credential| credential.name == seat.name).cloned()
+            own.or(shown).filter(|it| it.name == seat.name && self.still_counts(it)).cloned()
         };
         seats.filter_map(credential).collect()
+    }
+
+    fn still_counts(&self, credential: &Credential) -> bool {
+        !self.enrolment.exclusions.disowns(&self.enrolment.notices, credential)
     }
 
     /// The callsign on the credential that `device` has shown here, even if it has gone since.
@@ -116,7 +170,7 @@ impl Membership {
         let known = &self.enrolment.acquaintances;
         let seats = self.view().into_iter().flat_map(|view| &view.seats);
         let guests = seats.filter(|seat| match known.verified.get(&seat.device) {
-            Some(credential) => credential.name != seat.name,
+            Some(credential) => credential.name != seat.name || !self.still_counts(credential),
             None => known.guests.contains(&seat.device),
         });
         guests.map(|seat| seat.device).collect()
@@ -145,6 +199,9 @@ impl Membership {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
                 self.expel_revoked(now, view);
+                let seated = view.seats.iter().map(|seat| seat.device);
+                let excluded = seated.filter(|it| *it != self.me.0 && self.excludes(it)).collect();
+                self.enrolment.exclusions.review(now, excluded);
                 self.introduce_ourselves(now, net, view);
                 let is_rested =
                     now >= self.enrolment.rests_until || !self.papers_can_wait(now, net, view);

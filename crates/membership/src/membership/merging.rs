@@ -159,7 +159,11 @@ impl Membership {
         let welcome = self.view().zip(winner.view()).map(|(ours, theirs)| welcome(ours, theirs));
         for seat in self.others_in_touch() {
             let is_barred = winner.view().is_some_and(|view| view.barred.contains(&seat.device));
-            if !(is_there(seat.device) || is_barred || self.revoked(&seat.device)) {
+            if !(is_there(seat.device)
+                || is_barred
+                || self.revoked(&seat.device)
+                || self.excludes(&seat.device))
+            {
                 let is_welcome = welcome.iter().any(|it| it.contains(&seat.device));
                 let escort =
                     Escort { voucher: is_welcome.then(|| Voucher::new(&key, &seat.device)) };

@@ -59,6 +59,7 @@ impl Membership {
             view.seat(&straggler.0).is_some()
                 || view.dropped(&straggler.0)
                 || !self.shuts_out(&straggler.0)
+                    && !self.plan_refuses(&straggler.0, request.pass.as_ref())
                     && pass.is_some_and(|(post, pass)| post.admits(pass, &straggler.0))
         };
         let shown = self.trail.end_of(

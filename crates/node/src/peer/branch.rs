@@ -49,6 +49,8 @@ pub(super) struct Branch {
     pub learnt: Vec<crate::Notice>,
     /// Optional messages from its members, likewise.
     pub extras: Vec<(Incarnation, Vec<u8>)>,
+    /// Where the plan has turned somebody away, likewise.
+    pub turned_away: Vec<std::net::SocketAddr>,
     /// The bars of its newest view, until the peer has collected them.
     pub new_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
@@ -116,6 +118,7 @@ impl Branch {
             told: Vec::new(),
             learnt: Vec::new(),
             extras: Vec::new(),
+            turned_away: Vec::new(),
             new_bars: None,
             untold: Vec::new(),
             awaits_bars: false,
@@ -391,6 +394,7 @@ impl Branch {
             Output::TryDisk => actions.push_back(Action::TryDisk),
             Output::Archive(pages) => actions.push_back(Action::Archive(self.id(), pages)),
             Output::Notice(notice) => self.learnt.push(notice),
+            Output::OffThePlan(from) => self.turned_away.push(from),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
             Output::Event(event @ (Event::Committed(_) | Event::FilledIn(_)))

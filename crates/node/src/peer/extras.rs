@@ -8,6 +8,7 @@ use muster_base::{CallId, DeviceId, Incarnation, Time, wire};
 use muster_net::{Delivery, Net};
 use serde::{Deserialize, Serialize};
 
+use super::planning::PLAN;
 use super::{Branch, Peer};
 
 /// The most bytes in one.
@@ -46,12 +47,13 @@ impl Peer {
     /// All who may be sent an optional message now. None is shut out or revoked.
     pub fn contacts(&self, now: Time) -> impl Iterator<Item = Contact> {
         let sessions = self.introducing.iter().flat_map(move |it| it.contacts(now, &self.notices));
+        let sessions = sessions.filter(|it| !self.disowns(it));
         self.calls.branches().flat_map(|call| call.contacts(self.device())).chain(sessions)
     }
 
     /// Sends one, unless it is longer than [`MAX_EXTRA`] or `to` is no longer among the [`Self::contacts`].
     pub fn send_extra(&mut self, now: Time, to: &Contact, kind: u16, bytes: Vec<u8>) -> bool {
-        if bytes.len() > MAX_EXTRA {
+        if bytes.len() > MAX_EXTRA || !self.may_pass(to, kind) {
             return false;
         }
         let extra = Extra { kind, bytes };
@@ -60,7 +62,8 @@ impl Peer {
             let sealed = introducing.and_then(|it| it.seal_extra(now, to, extra, &self.notices));
             return sealed.map(|it| self.actions.push_back(super::Action::Send(it))).is_some();
         };
-        let call = self.calls.branch_mut(call).filter(|it| it.contact(&incarnation) == Some(*to));
+        let call =
+            self.calls.branch_mut(call).filter(|it| it.contact(&incarnation, kind) == Some(*to));
         let message = wire::encode(&(TAG, extra));
         call.map(|it| Net::send(&mut it.links, now, &[incarnation], Delivery::Once, &message))
             .is_some()
@@ -76,7 +79,8 @@ impl Peer {
         let mut arrived = Vec::new();
         for call in self.calls.branches_mut() {
             for (from, message) in std::mem::take(&mut call.extras) {
-                arrived.extend(call.contact(&from).zip(wire::decode::<(u8, Extra)>(&message)));
+                let extra = wire::decode::<(u8, Extra)>(&message);
+                arrived.extend(extra.and_then(|it| Some((call.contact(&from, it.1.kind)?, it))));
             }
         }
         let any = !arrived.is_empty();
@@ -84,11 +88,18 @@ impl Peer {
         any
     }
 
-    pub(super) fn take_extra(&mut self, _now: Time, from: Contact, extra: Extra) {
+    pub(super) fn take_extra(&mut self, now: Time, from: Contact, extra: Extra) {
         match extra.kind {
+            kind if !self.may_pass(&from, kind) => {}
+            PLAN => _ = self.handle_plan_word(now, from, &extra.bytes),
             super::orders::KIND => self.orders.exchange.handle(from, &extra.bytes),
             _ => self.skipped_extras += 1,
         }
+    }
+
+    /// One whom the plan disowns is to be told that, and nothing else.
+    fn may_pass(&self, other: &Contact, kind: u16) -> bool {
+        kind == PLAN || !self.disowns(other)
     }
 }
 
@@ -98,9 +109,22 @@ impl Branch {
         seats.filter(move |seat| seat.device != me).filter_map(|seat| self.contact_at(seat))
     }
 
-    fn contact(&self, incarnation: &Incarnation) -> Option<Contact> {
-        let mut seats = self.membership.view()?.seats.iter();
-        self.contact_at(seats.find(|seat| seat.incarnation == *incarnation)?)
+    /// Those with whom deeds pass. The excluded are among them, since that is how they learn of it.
+    pub(super) fn card_holders(&self, me: DeviceId) -> impl Iterator<Item = Contact> {
+        let seats = self.membership.view().into_iter().flat_map(|view| &view.seats);
+        seats.filter(move |seat| seat.device != me).filter_map(|seat| self.card_holder_at(seat))
+    }
+
+    fn contact(&self, incarnation: &Incarnation, kind: u16) -> Option<Contact> {
+        let seat =
+            self.membership.view()?.seats.iter().find(|it| it.incarnation == *incarnation)?;
+        if kind == PLAN { self.card_holder_at(seat) } else { self.contact_at(seat) }
+    }
+
+    fn card_holder_at(&self, seat: &crate::Seat) -> Option<Contact> {
+        let (it, device) = (&self.membership, seat.device);
+        let contact = Contact { device, way: Way::Seat(self.id(), seat.incarnation) };
+        (self.is_shown() && it.has_card(&device) && !it.would_bar(&device)).then_some(contact)
     }
 
     fn contact_at(&self, seat: &crate::Seat) -> Option<Contact> {

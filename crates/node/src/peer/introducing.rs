@@ -5,6 +5,7 @@
 //! `docs/networks.md` tells the story.
 
 mod apart;
+mod beckoning;
 mod carriage;
 mod carried;
 mod client;
@@ -24,6 +25,7 @@ use muster_net::{Alias, LinkEvent};
 use muster_org::{Card, Channel, Notice, Notices, Secret};
 
 use self::apart::Apart;
+use self::beckoning::Beckoning;
 use self::carriage::Carriage;
 use self::client::{Client, Reason};
 use self::directory::Directory;
@@ -63,6 +65,7 @@ pub(super) struct Introducing {
     /// What the calls' links last knew of carriers: our outside address, and whose aliases.
     offered: (Option<SocketAddr>, Vec<(CallId, ViewNumber)>),
     apart: Apart,
+    beckoning: Beckoning,
     /// What [`Self::question`] was made from.
     interest: (Vec<Standing>, Option<Name>),
     question: Lookup,
@@ -94,6 +97,7 @@ impl Introducing {
             carriage,
             offered,
             apart,
+            beckoning: Beckoning::default(),
             interest,
             question,
             stirred,
@@ -101,7 +105,13 @@ impl Introducing {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.active().map(Client::due).chain(self.links.poll_timeout()).min()
+        let beckoning = self.beckoning.poll_timeout(self.card.is_deputy());
+        self.active().map(Client::due).chain(self.links.poll_timeout()).chain(beckoning).min()
+    }
+
+    /// Takes the channels that the plan gives the device now.
+    pub fn set_card(&mut self, card: &Card) {
+        self.card = card.clone();
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -136,9 +146,7 @@ impl Introducing {
         for address in carriers {
             let room = self.count(Reason::Nearby) < NEARBY;
             match self.clients.iter_mut().find(|client| client.address == *address) {
-                Some(client) if client.reason == Reason::AskedBack => {
-                    client.reason = Reason::Nearby
-                }
+                Some(client) if !client.reason.is_own_choice() => client.reason = Reason::Nearby,
                 None if room => self.clients.push(Client::new(*address, Reason::Nearby)),
                 _ => {}
             }
@@ -165,7 +173,7 @@ impl Introducing {
 
     /// Whether no introducer works, other than those who only ask us.
     fn has_none(&self) -> bool {
-        !self.clients.iter().any(|it| it.reason != Reason::AskedBack && it.is_working())
+        !self.clients.iter().any(|it| it.reason.is_own_choice() && it.is_working())
     }
 
     /// An introducer keeps one session for each device. So of two addresses that lead to the same one,
@@ -222,6 +230,9 @@ impl Introducing {
     fn handle_knocks(&mut self, now: Time) {
         while let Some(event) = self.links.poll_event() {
             match event {
+                LinkEvent::Knock(knock) if let Some(beckon) = wire::decode(&knock.payload) => {
+                    self.handle_beckon(now, knock.from, beckon)
+                }
                 LinkEvent::Knock(knock) => {
                     let offer = wire::encode(self.directory.greet(&knock, &mut self.random));
                     self.links.answer(now, knock, &offer);
@@ -321,7 +332,7 @@ impl Peer {
                 from,
                 &envelope,
                 (card, &it.question),
-                notices,
+                (notices, self.planning.plan().read(notices)),
                 &mut it.random,
             ) else {
                 return false;
@@ -365,7 +376,7 @@ impl Peer {
             _ if client.is_revoked(&self.notices) => false,
             Reason::Chosen => typed.contains(&client.address) || kept.contains(&client.address),
             Reason::Nearby if it.nearby.contains(&client.address) => true,
-            Reason::Nearby | Reason::AskedBack => !client.is_lost(now),
+            _ => !(client.is_lost(now) || client.has_beckoned_in_vain(now)),
         });
         it.stirred |= it.clients.len() < before;
         let due = Vec::from_iter(it.active().filter(|it| it.due() <= now).map(|it| it.address));

@@ -90,6 +90,7 @@ impl Peer {
     }
 
     fn share_notices(&mut self) {
+        self.planning.handle_notices();
         for call in self.calls.branches_mut() {
             call.membership.set_notices(&self.notices);
             call.membership.set_warnings(&self.warnings);

@@ -34,7 +34,7 @@ impl Orders {
 impl Peer {
     /// Sends an order, or cancels one, if the card has that right. It needs no seat, and no call.
     pub fn write_order(&mut self, draft: Draft) -> Result<Arc<Order>, OrderError> {
-        if self.is_revoked() || self.notices.revokes(&self.device()) {
+        if self.is_revoked() || !self.plan().is_at_large(&self.device()) {
             return Err(OrderError::Revoked);
         }
         let card = self.who.card.as_ref().ok_or(OrderError::NoRight)?;
@@ -63,6 +63,7 @@ impl Peer {
         let survey = self.orders.exchange.wants_survey(now).then(|| self.survey(now));
         let Orders { shelf, exchange, .. } = &mut self.orders;
         survey.into_iter().for_each(|survey| exchange.survey(now, shelf, survey));
+        // That is for good, so no deputy's word counts: a lost one could end a true order.
         let is_revoked = |it: &DeviceId| self.notices.revokes(it) || self.warnings.revokes(it);
         let is_full = || self.calls.branches().any(|it| !it.links.pace(now, Work::Bulk).is_zero());
         exchange.work(now, shelf, &is_revoked, &is_full);
@@ -78,6 +79,7 @@ impl Peer {
     fn survey(&self, now: Time) -> Survey<Contact> {
         let (mut introducers, mut clients, card) = (Vec::new(), Vec::new(), self.card());
         let sessions = self.introducing.iter().flat_map(|it| it.contacts(now, &self.notices));
+        let sessions = sessions.filter(|it| !self.disowns(it));
         for (link, organisation) in sessions.filter_map(|it| Some((it, card?.organisation()))) {
             let list =
                 if matches!(link.way, Way::Client(_)) { &mut clients } else { &mut introducers };

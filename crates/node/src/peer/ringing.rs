@@ -165,7 +165,7 @@ impl Peer {
     }
 
     /// The lowest cap that any call has found on the uplink.
-    fn uplink(&self, now: Time) -> Option<u32> {
+    pub(super) fn uplink(&self, now: Time) -> Option<u32> {
         self.calls.branches().filter_map(|call| Some(call.links.pressure(now).cap?.rate)).min()
     }
 

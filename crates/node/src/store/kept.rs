@@ -1,28 +1,42 @@
-//! Whom a device keeps out: the revoked, and those whom its channels have barred.
+//! Whom a device keeps out: the revoked, those whom its channels have barred, and the deputies' deeds.
 
 use std::collections::BTreeSet;
 use std::io;
 
+use muster_base::wire;
+use serde_bytes::ByteBuf;
+
 use super::ledger::MirroredList;
 use super::{Disk, Store};
-use crate::{Bar, Kept, Notice};
+use crate::{Bar, Deed, Kept, Notice, OrgId};
 
 pub(crate) const NOTICES: MirroredList<Notice> =
     MirroredList { files: ["notices.copy", "notices"], version: 3, first_format: lines };
 pub(super) const BARS: MirroredList<Bar> =
     MirroredList { files: ["bars.copy", "bars"], version: 3, first_format: |_| None };
 
+/// Each is encoded by itself, so that a write need not decode them all, and one of a later kind can be skipped.
+pub(crate) const DEEDS: MirroredList<(OrgId, ByteBuf)> =
+    MirroredList { files: ["deeds.copy", "deeds"], version: 1, first_format: |_| None };
+
+/// The deeds in that list.
+pub(crate) fn deeds(list: Vec<(OrgId, ByteBuf)>) -> impl Iterator<Item = (OrgId, Deed)> {
+    list.into_iter().filter_map(|(of, deed)| Some((of, wire::decode(&deed)?)))
+}
+
 impl<D: Disk> Store<D> {
     /// Makes these durable, and any that an earlier call could not.
     pub fn keep(&mut self, kept: &[Kept]) -> io::Result<()> {
-        let (notices, bars) = &mut self.unkept;
+        let (notices, bars, deeds) = &mut self.unkept;
         for kept in kept {
             match kept {
                 Kept::Notice(notice) => notices.new.push(notice.clone()),
                 Kept::Bar(bar) => bars.new.push(bar.clone()),
+                Kept::Deed(of, deed) => deeds.new.push((*of, wire::encode(deed).into())),
             }
         }
-        NOTICES.settle(&mut self.disk, notices).and(BARS.settle(&mut self.disk, bars))
+        let kept = NOTICES.settle(&mut self.disk, notices).and(BARS.settle(&mut self.disk, bars));
+        kept.and(DEEDS.settle(&mut self.disk, deeds))
     }
 
     /// Sets room aside for the lists, so that a disk that fills up later still takes them.

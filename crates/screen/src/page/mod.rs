@@ -67,6 +67,8 @@ const FILES: &[(&str, &str, &str)] = &[
     web_file!("/room.js", "room.js", "text/javascript"),
     web_file!("/scan.js", "scan.js", "text/javascript"),
     web_file!("/secret.js", "secret.js", "text/javascript"),
+    web_file!("/plan.js", "plan.js", "text/javascript"),
+    web_file!("/walk-in.js", "walk-in.js", "text/javascript"),
     web_file!("/settings.js", "settings.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),
     web_file!("/steady.js", "steady.js", "text/javascript"),

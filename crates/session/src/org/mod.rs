@@ -1,6 +1,7 @@
 //! What a peer and the commands say about an organisation.
 
 pub mod news;
+pub mod plan;
 mod vetting;
 
 pub use self::news::{Cardholder, Disowned, OrgReport};

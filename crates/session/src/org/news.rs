@@ -40,6 +40,8 @@ pub enum OrgReport {
         again: bool,
         /// This home's own device holds the notice, and passes it on.
         held: bool,
+        #[serde(default)]
+        deputy: bool,
     },
     BackedUp {
         #[serde(flatten)]
@@ -132,6 +134,9 @@ pub struct CardHolder {
     pub name: String,
     pub callsign: String,
     pub device: String,
+    /// For a walk-in, the callsign of the deputy who has signed the card.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vouched_by: Option<String>,
 }
 
 /// An earlier card that gives more than the roster now does.
@@ -189,14 +194,33 @@ impl Organisation {
 
 impl CardHolder {
     pub fn of(Entry { name, callsign, device, .. }: &Entry) -> Self {
-        Self { name: name.to_string(), callsign: callsign.to_string(), device: device.to_string() }
+        Self {
+            name: name.to_string(),
+            callsign: callsign.to_string(),
+            device: device.to_string(),
+            vouched_by: None,
+        }
+    }
+
+    /// The same for a card that may be a walk-in's.
+    pub fn showing(credential: &muster_node::Credential) -> Self {
+        Self {
+            vouched_by: credential.vouched_by().map(ToString::to_string),
+            ..Self::of(credential)
+        }
+    }
+
+    /// The callsign, and who has vouched for a walk-in.
+    pub fn standing(&self) -> String {
+        let by = self.vouched_by.as_ref().map(|by| format!(", vouched for by {by}"));
+        self.callsign.clone() + &by.unwrap_or_default()
     }
 }
 
 impl Cardholder {
     pub fn of(card: &Card) -> Self {
         Self {
-            holder: CardHolder::of(card.credential()),
+            holder: CardHolder::showing(card.credential()),
             organisation: card.organisation_name().to_string(),
             organisation_id: card.organisation().to_string(),
             channels: card.channels().iter().map(ToString::to_string).collect(),
@@ -229,7 +253,13 @@ impl Display for OrgReport {
                 channels.iter().try_for_each(|name| write!(f, "\n  {name}"))
             }
             Self::Enrolled(enrolment) => enrolment.fmt(f),
-            Self::Revoked { holder, notice, replacement, again, held } => {
+            Self::Revoked { holder, notice, replacement, again, held, deputy } => {
+                if *deputy {
+                    writeln!(
+                        f,
+                        "That was a deputy, so all that it signed is void. The other deputies are told whom that affects."
+                    )?;
+                }
                 let verb = if *again { "Already revoked" } else { "Revoked" };
                 let spread = match held {
                     true => "This device passes the notice on in its calls. To be quicker,",
@@ -320,7 +350,7 @@ impl Display for Organisation {
 
 impl Display for CardHolder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} ({}), device {:.8}", self.name, self.callsign, self.device)
+        write!(f, "{} ({}), device {:.8}", self.name, self.standing(), self.device)
     }
 }
 

@@ -26,11 +26,7 @@ impl Vetting {
     pub fn new(peer: &Peer, call: CallId) -> Self {
         Self {
             enrolled: peer.card().is_some(),
-            verified: peer
-                .verified(call)
-                .iter()
-                .map(|credential| CardHolder::of(credential))
-                .collect(),
+            verified: peer.verified(call).iter().map(CardHolder::showing).collect(),
             guests: peer.guests(call).iter().map(ToString::to_string).collect(),
             revoked: peer.revoked_listeners(call).iter().map(Disowned::of).collect(),
             barred: Vec::new(),
@@ -56,7 +52,7 @@ impl Vetting {
 
     /// A member's label, with its callsign if that is verified.
     pub fn title(&self, label: &str, device: &str) -> String {
-        self.holder(device).map_or(label.to_owned(), |it| format!("{label} ({})", it.callsign))
+        self.holder(device).map_or(label.to_owned(), |it| format!("{label} ({})", it.standing()))
     }
 
     /// The title for where no mark can stand beside it: a guest may have typed anybody's.
@@ -86,7 +82,7 @@ impl Vetting {
         format!("The device of {name} was voted out, but is in this call. It cannot hear you.")
     }
 
-    fn holder(&self, device: &str) -> Option<&CardHolder> {
+    pub fn holder(&self, device: &str) -> Option<&CardHolder> {
         self.verified.iter().find(|holder| holder.device == device)
     }
 }

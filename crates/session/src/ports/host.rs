@@ -19,6 +19,9 @@ pub trait HostPort: Send + Sync {
     /// Saves it after the peer's own writes. [`Context::once_kept`] tells how that has gone.
     fn save(&self, cx: &mut Context, setting: Setting, text: String);
 
+    /// Erases the shared secrets of a card that the office has revoked, after the peer's own writes.
+    fn erase_secrets(&self, cx: &mut Context);
+
     /// Looks a name up again and again for [`crate::session::Session::handle_look_up`], until what it gives is dropped.
     fn watch_name(&self, name: Via) -> Box<dyn Send>;
 
@@ -37,6 +40,8 @@ impl HostPort for Bare {
     }
 
     fn save(&self, _: &mut Context, _: Setting, _: String) {}
+
+    fn erase_secrets(&self, _: &mut Context) {}
 
     fn watch_name(&self, _: Via) -> Box<dyn Send> {
         Box::new(())

@@ -54,6 +54,9 @@ pub trait LogPort: Send {
     /// Writes the fact that this `news` tells of. The board is ahead of its news, and may have later ones.
     fn handle_note(&mut self, peer: &Peer, call: CallId, news: &NoteNews);
 
+    /// A deputy has signed this, and the device has just got it.
+    fn handle_deed(&mut self, change: crate::org::plan::Change);
+
     /// The same for an order.
     fn handle_order(&mut self, peer: &Peer, news: &OrderNews);
 

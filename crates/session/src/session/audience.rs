@@ -314,6 +314,7 @@ fn is_news(report: &Report) -> bool {
         _ => matches!(
             report,
             Report::NoPage(_)
+                | Report::Plan(_)
                 | Report::LookedUp { .. }
                 | Report::RecordLost { .. }
                 | Report::SettingLost { .. }

@@ -46,6 +46,8 @@ pub struct ShownCall {
     /// Whether a gateway or recorder is in it only because it was saved. Whoever listens through
     /// that device takes all that it plays for the call that was asked for.
     pub is_unasked: bool,
+    /// What to say at its end, if the plan has made the peer hang up its last call.
+    pub put_out: Option<Refusal>,
     /// When the `talk` that was last typed ends by itself.
     pub talk_limit: Option<Time>,
     /// When this peer's urgent press ends at the latest.
@@ -136,6 +138,7 @@ impl ShownCall {
             early_presses: BTreeMap::new(),
             muted: false,
             is_unasked: false,
+            put_out: None,
             talk_limit: None,
             urgent_until: None,
             is_urgent_unsent: false,

@@ -14,6 +14,9 @@ impl Session {
         channel: &Channel,
         opening: Opening,
     ) -> Result<CallId, Failure> {
+        if self.has_no_way_in(cx) {
+            return Err(Refusal::Revoked.into());
+        }
         let id = cx.peer.join_channel(cx.now, channel, opening)?;
         self.stay_in(channel);
         self.want(cx, id).channel = Some(channel.clone());
@@ -35,7 +38,8 @@ impl Session {
 impl ShownCall {
     /// Whether `refusal` is one that a person on a channel sits out, as they would by a radio.
     pub fn waits_out(&self, refusal: Refusal) -> bool {
-        self.channel.is_some() && matches!(refusal, Refusal::NoCall | Refusal::CutOff)
+        self.channel.is_some()
+            && matches!(refusal, Refusal::NoCall | Refusal::CutOff | Refusal::Unassigned)
     }
 
     /// `refusal`, with what the person can do about it.
@@ -49,6 +53,7 @@ impl ShownCall {
                  open it now: `muster join {channel} --open`. If others are on it already, give \
                  one's address with --via"
             ),
+            (Refusal::Unassigned, _) => return failure,
             (_, Some(channel)) => format!(
                 "{refusal}. To talk with those in reach, in a new call: `muster regroup {channel}`"
             ),

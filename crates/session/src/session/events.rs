@@ -56,6 +56,7 @@ impl Session {
                 return;
             }
             Event::Committed(_) | Event::FilledIn(_) => return,
+            Event::OffThePlan => return self.handle_off_the_plan(cx, id),
             Event::Held(held) => return self.handle_held(id, held),
             Event::Urgent(speaker, first) => return self.handle_urgent(cx, id, speaker, first),
             Event::Moved { successor } => return self.move_on(cx, successor),
@@ -205,7 +206,8 @@ impl Session {
             return;
         };
         self.is_disowned |= refusal == Some(Refusal::Revoked);
-        let (failure, channel) = (refusal.map(Failure::from), call.channel.clone());
+        let (failure, channel) =
+            (refusal.or(call.put_out).map(Failure::from), call.channel.clone());
         if std::mem::replace(&mut call.stage, CallStage::Over) != CallStage::Spare {
             self.audience.end(id, call.title(), how, failure.as_ref());
             self.put_out.extend(failure.clone().map(|why| (call.title().to_owned(), why)));

@@ -33,6 +33,8 @@ pub struct Glance {
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
     pub revoked: bool,
+    /// Whether it is a walk-in's that has ended.
+    pub lapsed: bool,
     /// Whether the peer only finishes a hang-up, and then exits.
     pub is_ending: bool,
     pub other_versions: Vec<OtherVersion>,
@@ -88,6 +90,7 @@ impl Session {
             may_order: cx.peer.card().is_some_and(|card| card.may(Right::Orders)),
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
+            lapsed: self.has_lapsed(cx),
             is_ending: !self.stays_up
                 && cx.peer.current_ring().is_none()
                 && !self.rings.is_awaited()
@@ -123,6 +126,7 @@ impl Session {
             listen: self.listen.clone(),
             card: cx.peer.card().map(Cardholder::of),
             revoked: self.is_revoked(cx),
+            lapsed: self.has_lapsed(cx),
             other_versions: self.whereabouts.other_versions.clone(),
             lost_carriers: self.lost_carriers(cx),
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
@@ -140,7 +144,7 @@ impl Session {
     }
 
     fn is_revoked(&self, cx: &Context) -> bool {
-        self.is_disowned || cx.peer.notices().revokes(&self.device)
+        self.is_disowned || self.is_shut(cx)
     }
 
     fn state(&self, cx: &Context, call: &ShownCall, status: &CallStatus) -> CallState {

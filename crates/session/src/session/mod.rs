@@ -21,6 +21,7 @@ mod network;
 mod notes;
 mod ordering;
 mod orders;
+mod plan;
 mod playing;
 mod positions;
 mod questions;
@@ -109,6 +110,7 @@ pub struct Session {
     is_stopping: bool,
     standby: Standby,
     rings: Rings,
+    plan: plan::PlanWatch,
     questions: Questions,
     /// Whether somebody has refused this device's card as revoked, and no channel has seated it since.
     is_disowned: bool,
@@ -183,6 +185,7 @@ impl Session {
             is_stopping: false,
             standby: Standby::new((device, card), &settings, &*host),
             rings: Rings::default(),
+            plan: Default::default(),
             questions: Questions::default(),
             is_disowned: false,
             put_out: BTreeMap::new(),
@@ -214,6 +217,12 @@ impl Session {
         for call in Vec::from_iter(self.calls.iter().map(|(id, _)| *id)) {
             self.hang_up(cx, call);
         }
+    }
+
+    /// The same, and it ends with `failure`.
+    pub fn give_up(&mut self, cx: &mut Context, failure: Failure) {
+        self.failure = Some(failure);
+        self.hang_up_all(cx);
     }
 
     fn hang_up(&mut self, cx: &mut Context, id: CallId) {
@@ -248,6 +257,7 @@ impl Session {
     fn stays(&self, cx: &Context) -> bool {
         self.stays_up
             || self.notes.is_flushing
+            || self.plan.is_waiting()
             || self.rings.is_awaited()
             || (cx.peer.current_ring().is_some() && !self.is_stopping)
     }
@@ -274,6 +284,7 @@ impl App for Session {
             Action::Event(id, event) => self.handle_event(cx, id, event),
             Action::Note(origin, news) => self.handle_note(cx, origin, news),
             Action::Order(news) => self.handle_order(cx, news),
+            Action::Plan(news) => self.handle_plan(cx, *news),
             Action::Ring(ring) => self.handle_ring(cx, *ring),
             _ => {}
         }

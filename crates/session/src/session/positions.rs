@@ -137,6 +137,11 @@ impl Positions {
         SharingReport { on: self.is_on(), gpsd, cot, position: self.fresh(now), trouble }
     }
 
+    /// Forgets where anybody else is.
+    pub fn forget_others(&mut self) {
+        self.known.clear();
+    }
+
     pub fn is_on(&self) -> bool {
         self.sharing.on == Some(true)
     }

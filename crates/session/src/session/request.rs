@@ -29,6 +29,8 @@ pub enum ControlRequest {
     Mute,
     /// For the peer to check, keep and pass on. It gets no reply.
     Notices(Vec<Notice>),
+    /// A deputy's change of the plan.
+    Plan(muster_node::PlanEdit),
     /// Finishes once all that the peer has to keep is on the disk, and fails if that is refused.
     Sync,
     Events,
@@ -93,6 +95,7 @@ impl ControlRequest {
             Self::Sync
                 | Self::Listen(..)
                 | Self::Orders(_)
+                | Self::Plan(_)
                 | Self::Order { order: CallRequest::Leave, .. }
         ) || matches!(self, Self::Note { request, .. } if request.waits_for_disk())
     }

@@ -40,6 +40,7 @@ impl Session {
         let dues = [
             self.review_notes(cx, &statuses),
             self.review_orders(cx),
+            self.review_plan(cx),
             self.review_hearing(cx, &statuses),
         ];
         self.questions.review(cx.now, &statuses);

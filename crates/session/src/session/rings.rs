@@ -101,6 +101,12 @@ impl Session {
             {
                 return Err(RingError::NotRinging.into());
             }
+            Dial::Ring(_) if self.has_no_way_in(cx) => {
+                return Err(muster_node::Refusal::Revoked.into());
+            }
+            Dial::Ring(_) if self.has_lapsed(cx) => {
+                return Err(Reason::NotOnCard.because(crate::wording::LAPSED));
+            }
             Dial::Ring(name) => {
                 // Missed rings outlast a restart, and the peer's memory of callers does not.
                 let missed = self.standby.desk.missed(self.moment(cx)).into_iter();

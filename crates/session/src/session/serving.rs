@@ -100,6 +100,7 @@ impl Session {
                 cx.peer.take_notices(notices);
                 return if is_in_vain { Err(Failure::revoked_messenger()) } else { Ok(()) };
             }
+            ControlRequest::Plan(edit) => return self.change_plan(cx, &edit, sink),
             ControlRequest::Sync => {
                 fail_unless_kept(cx, sink);
                 return Ok(());

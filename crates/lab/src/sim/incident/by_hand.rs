@@ -9,6 +9,7 @@ use muster_node::{CallId, Frame, Peer, Refusal, Ticket, Time};
 use super::Incident;
 use super::listening::parse;
 use crate::record::PeerIndex;
+use crate::sim::Options;
 
 const FRAME: Duration = Duration::from_millis(20);
 
@@ -21,21 +22,26 @@ impl Incident {
 
     /// The same, among peers who take a call of so many `seats` for full.
     pub fn by_hand_with_seats(peers: usize, seats: usize) -> Self {
-        Self::idle(peers, "network.delay_ms = 10", Some(seats))
+        Self::idle(peers, "network.delay_ms = 10", Some(seats), None)
     }
 
     /// The same, with these lines of a scenario, such as its `seed` and `network`.
     pub fn by_hand_with(peers: usize, settings: &str) -> Self {
-        Self::idle(peers, settings, None)
+        Self::idle(peers, settings, None, None)
     }
 
-    fn idle(peers: usize, settings: &str, seats: Option<usize>) -> Self {
+    /// The same, run with these `options`.
+    pub fn by_hand_under(peers: usize, settings: &str, options: Options) -> Self {
+        Self::idle(peers, settings, None, Some(options))
+    }
+
+    fn idle(peers: usize, settings: &str, seats: Option<usize>, options: Option<Options>) -> Self {
         // A scenario must have a call, so one more peer holds one by itself.
         let text = format!(
             "peers = {}\n{settings}\ncall = [{{ name = 'unused', members = '{peers}' }}]",
             peers + 1
         );
-        let mut incident = Self::form(&text, seats);
+        let mut incident = Self::form(&text, seats, options);
         incident.next_frame =
             Some(incident.sim.now.as_micros() as u32 / FRAME.as_micros() as u32 + 1);
         incident

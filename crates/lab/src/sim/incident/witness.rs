@@ -26,6 +26,8 @@ pub(in crate::sim) struct Onlooker {
     pub(super) sealed_in: BTreeMap<PeerIndex, BTreeMap<ViewNumber, Time>>,
     /// The number of that frame.
     pub(super) sealed: BTreeMap<PeerIndex, u32>,
+    /// Each frame that is played, with its listener, once a test has asked for those.
+    pub(super) plays: Option<Vec<(PeerIndex, muster_node::Frame)>>,
     pub(super) events: Vec<(PeerIndex, Event)>,
     pub(super) traces: Vec<(PeerIndex, Trace)>,
     pub(super) drops: Option<Filter>,
@@ -59,6 +61,7 @@ impl Onlooker {
                 return !ends.is_some_and(|(drops, to)| drops(peer, to, &transmit.bytes));
             }
             Action::Play(_, speaker, frame) => {
+                self.plays.iter_mut().for_each(|all| all.push((peer, frame.clone())));
                 let hearing = self.heard.entry((peer, *speaker)).or_default();
                 let longest_gap = hearing.gap(now, self.listening_since);
                 let mut bundles = hearing.bundles;
@@ -104,6 +107,7 @@ impl Onlooker {
             | Action::SaveOrders(_)
             | Action::Order(_)
             | Action::Note(..)
+            | Action::Plan(_)
             | Action::Ring(_) => {}
         }
         true

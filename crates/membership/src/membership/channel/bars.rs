@@ -151,9 +151,14 @@ impl Membership {
         self.view().is_some_and(|view| self.polls.condemns(view, device))
     }
 
-    /// Whether `device` is to be kept from hearing us: it is barred here or in a relative, or is
-    /// revoked, or the people have voted it out, or our last vote would expel it and may have won.
+    /// Whether `device` is to be kept from hearing us: for good, or for as long as the plan excludes it.
     pub fn shuts_out(&self, device: &DeviceId) -> bool {
+        self.would_bar(device) || self.excludes(device)
+    }
+
+    /// Whether it is barred here or in a relative, or is revoked, or the people have voted it out, or our last vote
+    /// would expel it and may have won.
+    pub fn would_bar(&self, device: &DeviceId) -> bool {
         self.view().is_some_and(|view| view.barred.contains(device))
             || self.is_voted_out(device)
             || self.lasting_bars().contains(device)
@@ -165,6 +170,10 @@ impl Membership {
     pub fn may_hear(&self, device: &DeviceId) -> bool {
         #[cfg(feature = "sabotage")]
         if self.who.probe.breaks(crate::Sabotage::IgnoreWarnings) && self.who.card.is_none() {
+            return true;
+        }
+        #[cfg(feature = "sabotage")]
+        if self.who.probe.breaks(crate::Sabotage::TalkToTheExcluded) && self.excludes(device) {
             return true;
         }
         self.is_in_good_standing(device)
@@ -181,7 +190,7 @@ impl Membership {
         self.voter.acceptor().doubted()
     }
 
-    /// All whom we shut out, oldest first, for a call that we found. Of the revoked it has only
+    /// All whom we would bar, oldest first, for a call that we found. Of the revoked it has only
     /// those who could return on their own signatures: the door refuses the rest.
     pub(in crate::membership) fn all_shut_out(&self) -> Vec<DeviceId> {
         let listed = self.view().into_iter().flat_map(|view| {
@@ -192,7 +201,7 @@ impl Membership {
         let barred = voted.chain(self.newest_bars()).copied();
         let named = barred.chain(listed).chain(self.doubted());
         let mut seen = BTreeSet::new();
-        named.filter(|device| self.shuts_out(device) && seen.insert(*device)).collect()
+        named.filter(|device| self.would_bar(device) && seen.insert(*device)).collect()
     }
 
     pub(super) fn lasting_bars(&self) -> &[DeviceId] {

@@ -62,6 +62,7 @@ impl Membership {
             self.endorsed.get().is_none_or(|held| held.view.0 != it.view.0)
                 && it.is_for(post.organisation, &post.channel)
                 && !self.shuts_out(&it.device)
+                && !self.plan_refuses(&it.device, Some(&it.pass))
         };
         if let Some(shown) = wire::decode(payload).filter(is_good) {
             self.endorsed.keep(shown);

@@ -7,21 +7,29 @@
 use muster_base::{DeviceId, Retry, Time, ms};
 use muster_keys::Holder;
 
+use super::Enrolment;
 use crate::membership::Membership;
 use crate::ticket::TicketSecret;
 use crate::ticket_book::Withheld;
 use crate::{Memento, TELL_BY, View};
 
 impl Membership {
-    /// Each open ticket, with each revoked device that has been where it was open.
+    /// Each open ticket, with each revoked device that has been where it was open. One whom the plan excludes goes
+    /// by a stand-in, so that nothing is held against it once it is moved back.
     fn exposures(&self, view: &View) -> Vec<Withheld> {
-        if self.enrolment.notices.summary().count + self.enrolment.warnings.count() == 0 {
+        let Enrolment { notices, warnings, exclusions, .. } = &self.enrolment;
+        if !exclusions.are_possible(notices) && warnings.count() == 0 {
             return Vec::new();
         }
         let is_revoked =
             |device: &DeviceId| *device != self.me.0 && self.warning_of(device).is_some();
         let gone = view.absent.iter().map(|gone| gone.device);
-        let listed = view.seats.iter().map(|seat| seat.device).chain(gone).filter(is_revoked);
+        let listed = view.seats.iter().map(|seat| seat.device).chain(gone);
+        let excluded = |device| exclusions.of_listed(self.plan_setting()?, &device);
+        let listed = listed.filter_map(|it| match is_revoked(&it) {
+            true => Some(it),
+            false => excluded(it).filter(|_| it != self.me.0),
+        });
         let here = listed.flat_map(|device| view.tickets.iter().map(move |open| (*open, device)));
         let before = self.remembered(|it| &it.holders).iter().copied();
         here.chain(

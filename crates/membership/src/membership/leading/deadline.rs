@@ -117,7 +117,8 @@ impl Membership {
         if let Some(device) = applicant {
             let held = self.agenda.applications().any(|it| it.request.claim.device == device);
             let since = self.round.missed_since.unwrap_or(now);
-            self.round.missed_since = (!held && !self.revoked(&device)).then_some(since);
+            self.round.missed_since =
+                (!held && !self.revoked(&device) && !self.excludes(&device)).then_some(since);
             self.round.choked |= self.round.missed_since.is_some() && now - since > self.deadline();
         }
     }

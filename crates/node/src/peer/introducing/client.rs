@@ -39,6 +39,15 @@ pub enum Reason {
     Nearby,
     /// It asks us.
     AskedBack,
+    /// It has asked us to, then.
+    Beckoned(super::beckoning::Beckon, Time),
+}
+
+impl Reason {
+    /// Whether the device would ask there, even if it had never been asked.
+    pub fn is_own_choice(self) -> bool {
+        matches!(self, Self::Chosen | Self::Nearby)
+    }
 }
 
 pub struct Client {
@@ -47,6 +56,8 @@ pub struct Client {
     /// Who has last proved itself there, and whether it carried. These outlast a session.
     pub device: Option<DeviceId>,
     pub carries: Option<bool>,
+    /// If its card is a walk-in's.
+    pub given_by: Option<(DeviceId, muster_org::Period)>,
     /// How many hails have been answered there since its last reply.
     hails: u8,
     /// When it is next hailed, and whether the last hail has yet to be answered.
@@ -94,6 +105,7 @@ impl Client {
             reason,
             device,
             carries,
+            given_by: None,
             hails,
             hail_at,
             is_hailed,
@@ -128,7 +140,7 @@ impl Client {
     /// a carrier and the device `has_none` that works.
     pub fn is_vital(&self, has_none: bool) -> bool {
         let may_carry = self.reason == Reason::Chosen && has_none && self.hails < HAILS;
-        self.carries.map_or(may_carry, |carries| carries && self.reason != Reason::AskedBack)
+        self.carries.map_or(may_carry, |carries| carries && self.reason.is_own_choice())
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
@@ -279,6 +291,7 @@ impl Client {
                 // One check for each request that we have sent.
                 line.open_from = line.next;
                 line.introducer = Some(line.session.check(&proof, card, notices)?);
+                self.given_by = proof.given_by();
                 (line.outside, self.device) = (line.was_seen_at, line.introducer);
                 (Duration::ZERO, None)
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use muster_base::{DeviceId, Digest, Random, Time, ms};
 use muster_link::Transmit;
 use muster_net::{Alias, Knock};
-use muster_org::{Card, Notice, Notices};
+use muster_org::{Card, Notice, Notices, Period, Reading};
 
 use self::carrying::Account;
 use super::StreamAddress;
@@ -50,6 +50,8 @@ pub struct Directory {
 struct Listing {
     session: IntroSession,
     device: DeviceId,
+    /// If its card is a walk-in's.
+    given_by: Option<(DeviceId, Period)>,
     alias: Alias,
     /// Where its knock came from. Only somebody there can have the key.
     address: SocketAddr,
@@ -87,7 +89,7 @@ impl Directory {
         from: SocketAddr,
         envelope: &Envelope,
         (card, own): (&Card, &Lookup),
-        notices: &Notices,
+        (notices, plan): (&Notices, Reading),
         random: &mut Random,
     ) -> Option<(Transmit, Option<Notice>)> {
         self.sweep(now);
@@ -103,6 +105,9 @@ impl Directory {
                 (IntroducerReply::Prove(entry.session.prove(card)), None)
             }
             IntroducerRequest::Ask(question, gossip) => {
+                // One whom the plan disowns keeps its session only to be told so.
+                let is_lost = plan.disowns(&entry.device, entry.given_by);
+                let question = if is_lost { Lookup::default() } else { question };
                 let named =
                     question.sought.iter().flat_map(|tag| self.under(now, *tag, Some(id), notices));
                 let named = named.take(OF_A_NAME).map(|entry| entry.alias).collect();
@@ -126,6 +131,16 @@ impl Directory {
         let entry = self.clients.get_mut(&id)?;
         entry.number = number;
         Some((Transmit { to: from, bytes: entry.session.seal(number, &reply) }, notice))
+    }
+
+    pub fn given_by(&self, session: &SessionId) -> Option<(DeviceId, Period)> {
+        self.clients.get(session)?.given_by
+    }
+
+    /// Where the clients are that have not missed their turn.
+    pub fn askers(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let turn = self.turn();
+        self.clients.values().filter(move |it| now - it.asked_at < 2 * turn).map(|it| it.address)
     }
 
     /// Those of the name that is sought, and then one of each channel in turn.
@@ -215,6 +230,7 @@ impl Directory {
         let entry = Listing {
             session,
             device,
+            given_by: proof.given_by(),
             alias,
             address: from,
             number,

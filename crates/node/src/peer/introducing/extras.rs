@@ -1,8 +1,8 @@
 //! Optional messages between a client and its introducer, either way, whether or not that carries.
 
-use muster_base::Time;
+use muster_base::{DeviceId, Time};
 use muster_link::Transmit;
-use muster_org::Notices;
+use muster_org::{Notices, Period};
 
 use super::Introducing;
 use super::parcel::Parcel;
@@ -16,6 +16,17 @@ impl Introducing {
     ) -> impl Iterator<Item = Contact> {
         let introducers = self.clients.iter().filter_map(|it| it.contact(notices));
         introducers.chain(self.directory.contacts(now, notices))
+    }
+
+    /// Which deputy has given `contact` its card, and for which period, if that is a walk-in's.
+    pub(in crate::peer) fn given_by(&self, contact: &Contact) -> Option<(DeviceId, Period)> {
+        match &contact.way {
+            Way::Client(id) => self.directory.given_by(id),
+            Way::Introducer(_) => {
+                self.clients.iter().find(|it| it.device == Some(contact.device))?.given_by
+            }
+            Way::Seat(..) => None,
+        }
     }
 
     pub(in crate::peer) fn seal_extra(

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use muster_base::{DeviceId, Digest, Random, Signature, wire};
 use muster_link::Aead;
 use muster_net::{Alias, PARCELS};
-use muster_org::{Card, Notice, Notices, Pass, Summary};
+use muster_org::{Card, Notice, Notices, Pass, Period, Summary};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +101,13 @@ pub struct CardProof {
     device: DeviceId,
     pass: Pass,
     signature: Signature,
+}
+
+impl CardProof {
+    /// Says so if the card is a walk-in's.
+    pub fn given_by(&self) -> Option<(DeviceId, Period)> {
+        self.pass.given_by()
+    }
 }
 
 /// An introducer may share no call with a lost device's team, so notices travel here too.

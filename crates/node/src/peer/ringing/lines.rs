@@ -13,7 +13,7 @@ use muster_base::{Time, ms, wire};
 use muster_link::Links;
 use muster_membership::Ticket;
 use muster_net::{LinkEvent, Role};
-use muster_org::{Card, Credential, Notice, Notices, Pass};
+use muster_org::{Card, Credential, Notice, Notices, Pass, Period, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::{Direction, Miss};
@@ -80,6 +80,9 @@ pub struct Line {
     say_at: Time,
     closes_at: Time,
     ended: bool,
+    /// If its card is a walk-in's.
+    given_by: Option<(DeviceId, Period)>,
+    is_unplanned: bool,
 }
 
 /// The gate that is kept by the devices with this handle.
@@ -126,6 +129,16 @@ impl Lines {
         }
     }
 
+    /// Ends the lines of those whom a deputy has revoked, and of walk-ins whose cards have ended. They are shown no credential.
+    pub fn end_unplanned(&mut self, now: Time, plan: Reading) {
+        for line in &mut self.lines {
+            if line.device.is_some_and(|it| plan.disowns(&it, line.given_by)) {
+                line.is_unplanned = true;
+                line.end(now, Some(Miss::Revoked));
+            }
+        }
+    }
+
     /// Says what is new, or due to be repeated.
     pub fn speak(&mut self, now: Time, notices: &Notices) {
         let (me, direction) = (self.links.incarnation(), self.direction);
@@ -135,6 +148,7 @@ impl Lines {
             let paper = match (line.device.map(|it| notices.get(&it)), direction) {
                 (None, Direction::Incoming) => continue,
                 (Some(Some(notice)), _) => Paper::Notice(notice.clone()),
+                _ if line.is_unplanned => Paper::Pass(ours.device, ours.pass()),
                 (Some(None), Direction::Incoming) => Paper::Credential(ours.clone()),
                 (Some(None), _) if matches!(line.said, LineState::Ring(_)) => {
                     Paper::Credential(ours.clone())
@@ -209,6 +223,8 @@ impl Lines {
             say_at: now,
             closes_at: now + SILENCE,
             ended: false,
+            given_by: None,
+            is_unplanned: false,
         });
         Some(())
     }
@@ -233,6 +249,7 @@ impl Lines {
             Paper::Credential(_) if line.who.is_some() => {}
             Paper::Pass(..) if line.device.is_some() => {}
             Paper::Credential(who) if card.recognises(&who) && speaks_for(&who.device) => {
+                line.given_by = who.given_by();
                 (line.device, line.who, line.say_at) = (Some(who.device), Some(who), now);
             }
             Paper::Pass(device, pass)
@@ -240,7 +257,7 @@ impl Lines {
                     && pass.is_signed(card.organisation(), &device)
                     && speaks_for(&device) =>
             {
-                (line.device, line.say_at) = (Some(device), now);
+                (line.device, line.given_by, line.say_at) = (Some(device), pass.given_by(), now);
             }
             _ => {
                 // One try for each knock, because only knocks are rate-limited.

@@ -124,6 +124,7 @@ impl Phone {
     pub fn advance(&mut self, now: Time, peer: &mut Peer) {
         let was_open = !self.doorbell.lines.is_empty();
         self.lines().for_each(|lines| lines.listen(now, peer.notices()));
+        self.lines().for_each(|lines| lines.end_unplanned(now, peer.plan()));
         if was_open && self.doorbell.lines.is_empty() {
             // What was recorded of the last lines is now worthless, even to a thief of this device.
             self.doorbell = doorbell(&self.card, &mut self.random);
@@ -170,7 +171,9 @@ impl Phone {
             return;
         }
         found.sort_by_key(|(_, who)| (who.callsign.folded(), std::cmp::Reverse(who.issue)));
-        found.dedup_by_key(|(_, who)| who.callsign.folded());
+        // A walk-in replaces nobody's card, and may have been given another's callsign.
+        found
+            .dedup_by_key(|(_, who)| (who.callsign.folded(), who.vouched_by().map(|_| who.device)));
         let miss = match found[..] {
             [] => Miss::Unreachable { asked: search.asked() },
             [(line, who)] => {

@@ -60,6 +60,10 @@ impl Session {
         } else if let Report::Alert(alert) = &mut report {
             alert.again = self.may_have_told(cx, note, change);
         }
+        if self.is_shut(cx) && matches!(report, Report::Text(_) | Report::Position { .. }) {
+            let seated_in = self.logged_call(cx, call, note.author);
+            return self.log.iter_mut().for_each(|log| log.handle_note(cx.peer, seated_in, &news));
+        }
         self.show_on_map(cx, note, &report);
         if matches!(report, Report::Position { .. }) {
             return self.audience.announce(report);

@@ -60,6 +60,14 @@ impl Session {
         let (alert, roll_call) = (Body::ALERT, Body::RollCall);
         let name = name.map(|name| self.present_id(name));
         match request {
+            NoteRequest::TextAgain(_)
+            | NoteRequest::Transmissions
+            | NoteRequest::Replay(_)
+            | NoteRequest::SayAgain(_)
+                if self.is_shut(cx) =>
+            {
+                return Err(muster_node::Refusal::Revoked.into());
+            }
             NoteRequest::Alert => self.call_for_help(cx, name, None, &sink)?,
             NoteRequest::AlertSaying(text) => self.call_for_help(cx, name, Some(&text), &sink)?,
             NoteRequest::CancelAlert => self.withdraw(cx, name, alert, &sink)?,

@@ -33,8 +33,15 @@ impl Session {
             positions: self.standby.positions.reports(origin, name),
             ..NotesState::default()
         };
+        // Its own alert stays, so that it can be cancelled.
+        let is_shut = self.is_shut(cx);
+        let is_open =
+            |it: &&Held| !is_shut || it.is_standing_alert() && it.note.author == self.device;
+        if is_shut {
+            state = NotesState::default();
+        }
         let mut texts = Vec::new();
-        for held in cx.peer.board().notes(origin).rev() {
+        for held in cx.peer.board().notes(origin).rev().filter(is_open) {
             let (note, is_mine) = (&held.note, held.note.author == self.device);
             let is_shown = held.stands() && !(held.is_cleared() && self.has_gone(note));
             match note.body {

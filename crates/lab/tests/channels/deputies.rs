@@ -1,0 +1,219 @@
+//! Deputies change the plan while people talk.
+
+use muster_lab::search::deputies::play;
+use muster_lab::sim::{Incident, Options};
+use muster_node::{Act, Placing, PlanEdit, Sabotage};
+
+use crate::seeds::for_seeds;
+use crate::{MED, PROMISED_GAP, expel, gather};
+
+const DIV: &str = "DIV C";
+/// Those in reach are to have a change within so many milliseconds.
+const SOON: u64 = 5_000;
+
+/// People on one LAN and in one call, of whom the first two are deputies, and these are `heedless`.
+fn site(people: usize, seed: u64, heedless: &[usize]) -> Incident {
+    let (mut site, all) = (crate::site(people, seed), format!("0-{}", people - 1));
+    site.commission("0,1", &[]);
+    heedless.iter().for_each(|it| _ = site.make_heedless(*it));
+    site.show_lan(&all, 0).go_up(&all).becomes_call_of(&all, 10_000);
+    site
+}
+
+fn bars(site: &mut Incident, member: usize) -> usize {
+    site.status(member).unwrap().view.unwrap().barred.len()
+}
+
+fn deeds(site: &mut Incident, peer: usize) -> usize {
+    site.peer(peer).unwrap().plan().deeds().count()
+}
+
+#[test]
+fn people_are_moved_to_a_new_channel_and_back_and_the_rest_talk_on() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(7, seed, &[]);
+        site.listen().assign(0, "4-6", &[DIV], &[MED]);
+        site.within(SOON, |it| {
+            it.is_call_of("4-6") && it.is_call_of("0-3") && it.are_apart("0-3", "4-6")
+        });
+        assert!(site.longest_gap("0-3") < PROMISED_GAP);
+        site.edit(1, PlanEdit::Close(Vec::new()));
+        site.becomes_call_of("0-6", SOON);
+        assert_eq!(bars(&mut site, 0), 0);
+    });
+}
+
+#[test]
+fn a_revoked_device_that_stays_is_not_heard_from_is_dropped_and_its_tickets_are_cancelled() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(6, seed, &[4]);
+        site.make("5", "kill").advance(3_000);
+        let ticket = site.invite(4);
+        site.edit(0, PlanEdit::Revoke("K4".into()));
+        site.advance(500);
+        assert!((0..4).all(|it| !site.hears(4, it)));
+        site.becomes_call_of("0-3", SOON).advance(5_000);
+        assert!(site.is_call_of("0-3") && bars(&mut site, 0) == 0);
+        // It tries again under a new key.
+        let stranger = muster_lab::cards::card(seed + 99, 5, Vec::new());
+        site.enrol(5, &stranger).join("5", &ticket).advance(5_000);
+        assert!(site.is_call_of("0-3") && site.are_apart("0-3", "5"));
+    });
+}
+
+#[test]
+fn a_closing_ends_a_seat_that_shows_nothing_even_if_it_has_opened_the_call() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(5, seed, &[4]);
+        site.assign(0, "4", &[DIV], &[]).advance(1_000);
+        site.command(4, muster_node::Peer::leave).unwrap();
+        site.join_channel("4", DIV, muster_node::Opening::Alone).advance(2_000);
+        site.assign(0, "2,3", &[DIV], &[MED])
+            .within(2 * SOON, |it| it.hears(4, 2) && it.members(2) == [2, 3, 4]);
+        site.split(&["0-3", "4"]).edit(0, PlanEdit::Close(Vec::new()));
+        site.advance(300)
+            .assign(0, "2,3", &[DIV], &[MED])
+            .heal()
+            .advance(1_000)
+            .listen()
+            .advance(SOON);
+        assert!([2, 3].iter().all(|it| site.gap(4, *it) >= u128::from(SOON) - 100));
+        site.becomes_call_of("2,3", 4 * SOON);
+    });
+}
+
+#[test]
+fn whoever_another_deputy_has_assigned_too_keeps_the_seat_when_the_first_is_lost() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(7, seed, &[]);
+        site.split(&["0", "1-6"]).assign(1, "2-4", &[DIV], &[MED]).becomes_call_of("2-4", 2 * SOON);
+        site.assign(0, "2,3", &[DIV], &[MED]).heal().advance(2 * SOON);
+        let notice = muster_lab::cards::notice(seed, 1);
+        site.operate(0, |it, _| it.take_notices([notice]));
+        site.within(4 * SOON, |it| {
+            it.is_call_of("2,3") && it.all_hear("0,4") && it.are_apart("2,3", "4")
+        });
+    });
+}
+
+#[test]
+fn a_door_that_has_missed_a_return_learns_of_it_from_the_returner() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(6, seed, &[]);
+        site.assign(0, "0,1,5", &[], &[MED]).becomes_call_of("2-4", 2 * SOON);
+        site.split(&["0,1,5", "2-4"]).assign(0, "5", &[MED], &[]).advance(1_000);
+        site.split(&["0,1", "2-5"]).becomes_call_of("2-5", 4 * SOON);
+    });
+}
+
+#[test]
+fn an_assignment_waits_at_an_introducer_though_its_deputy_is_gone() {
+    for_seeds(0..4, |seed| {
+        let mut site = crate::site(4, seed);
+        site.commission("0", &[]).restart("1-3", "intact");
+        let introducer = site.address(1);
+        site.operate(0, |it, _| it.add_typed(introducer));
+        site.assign(0, "2,3", &[DIV], &[]).advance(3_000).make("0", "kill").make("1", "power_loss");
+        site.restart("1", "intact");
+        [2, 3].into_iter().for_each(|peer| site.operate(peer, |it, _| it.add_typed(introducer)));
+        site.becomes_call_of("2,3", 3 * SOON);
+        assert_eq!([1, 2, 3].map(|it| deeds(&mut site, it)), [2, 1, 1]);
+    });
+}
+
+#[test]
+fn an_assignment_lifts_no_bar() {
+    let mut site = site(4, 0, &[]);
+    expel(&mut site, &[0, 1, 2], 3);
+    site.assign(0, "3", &[MED], &[]).advance(1_000).go_up("3").advance(SOON);
+    assert!(site.is_call_of("0-2") && site.are_apart("0-2", "3"));
+}
+
+#[test]
+fn a_walk_in_is_verified_and_rung_until_the_period_is_closed() {
+    for_seeds(0..4, |seed| {
+        let mut site = Incident::by_hand_with(4, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        site.issue_cards("0-2", &[MED]).commission("0", &[]).show_lan("0-2", 0);
+        gather(&mut site, "0-2");
+        assert!(site.vouch(0, 3, vec![MED.parse().unwrap()]));
+        site.show_lan("3", 0).becomes_call_of("0-3", 2 * SOON);
+        let vouched = |site: &mut Incident| {
+            let all = site.command(2, |it, _, call| it.verified(call));
+            Vec::from_iter(
+                all.iter().filter_map(|it| Some(format!("{} {}", it.callsign, it.vouched_by()?))),
+            )
+        };
+        site.within(SOON, |it| vouched(it) == ["K3 K0"]);
+        let rings = |site: &mut Incident| {
+            site.operate(2, |it, now| it.ring(now, "K3".parse().unwrap())).unwrap();
+            let rings = site.advance(2_000).peer(3).unwrap().current_ring().is_some();
+            _ = site.operate(2, |it, now| it.end_ring(now));
+            site.advance(3_000);
+            rings
+        };
+        assert!(rings(&mut site));
+        site.edit(0, PlanEdit::Close(Vec::new()));
+        assert!(!rings(site.becomes_call_of("0-2", SOON)));
+    });
+}
+
+/// The far deputy signs, and the site's own must hold them all. Twelve talk through the same link meanwhile.
+#[test]
+#[cfg_attr(not(feature = "thorough"), ignore = "takes half a minute")]
+fn six_thousand_assignments_cross_a_thin_link_and_nobody_has_a_gap() {
+    let radio =
+        "radio = [{ name = 'camp', members = '1-8', multicast_kbit = 6000, backhaul_kbit = 500 }]";
+    let mut site = Incident::by_hand_with(12, &format!("network.delay_ms = 10\n{radio}"));
+    let card = |n| muster_lab::cards::card(1, n, vec![format!("T-{}", n % 300).parse().unwrap()]);
+    let others = Vec::from_iter((100..6_100).map(card));
+    site.fall_silent().issue_cards("0-11", &[MED]).commission("0,1", &others).show_lan("0-11", 0);
+    site.go_up("0-11").within(20_000, |it| it.advance(100).members(5).len() == 12);
+    let mut sequence = 0;
+    let mut talk = |site: &mut Incident| {
+        sequence += 1;
+        for speaker in [2, 9] {
+            let frame = muster_node::Frame { sequence, payload: vec![0; 80] };
+            site.command(speaker, |it, now, call| it.speak(now, call, &frame, now)).unwrap();
+        }
+        site.advance(20);
+    };
+    (0..500).for_each(|_| talk(&mut site));
+    let place = |n: usize| {
+        let on = vec![format!("DIV {}", n % 300).parse().unwrap()];
+        Placing { who: format!("K{n}"), on, off: Vec::new(), only: true }
+    };
+    assert!(site.listen().edit(0, PlanEdit::Place((100..6_100).map(place).collect())));
+    let (mut seconds, mut revoked_after) = (0, None);
+    while deeds(&mut site, 1) < 6_001 {
+        // A revocation overtakes the backlog.
+        assert!(seconds != 20 || site.edit(0, PlanEdit::Revoke("K100".into())));
+        (0..50).for_each(|_| talk(&mut site));
+        seconds += 1;
+        let has_it = |it: &mut Incident, peer| {
+            it.peer(peer).unwrap().plan().deeds().any(|it| matches!(it.act, Act::Revocation(_)))
+        };
+        revoked_after =
+            revoked_after.or((1..12).all(|it| has_it(&mut site, it)).then(|| seconds - 20));
+        assert!(seconds < 300);
+    }
+    let pairs = (0..12).flat_map(|it| [(it, 2), (it, 9)]).filter(|(one, other)| one != other);
+    let gap = pairs.map(|(listener, speaker)| site.gap(listener, speaker)).max().unwrap();
+    println!("{seconds} s, the revocation in {revoked_after:?} s, and the longest gap {gap} ms");
+    assert!(gap < PROMISED_GAP && revoked_after.unwrap() <= 5 && deeds(&mut site, 5) == 1);
+}
+
+#[test]
+fn nobody_hears_whom_the_speaker_s_plan_excludes_in_random_shifts() {
+    for_seeds(0..24, |seed| {
+        let failures = play(seed, Options::default()).failures;
+        assert!(failures.values().all(|it| !it.kinds.contains("secrecy")), "{failures:?}");
+    });
+}
+
+#[test]
+fn those_shifts_notice_a_device_that_talks_to_the_excluded() {
+    let options = Options { sabotage: Some(Sabotage::TalkToTheExcluded), ..Options::default() };
+    assert!(
+        (0..8).any(|seed| play(seed, options).failures.values().any(|it| it.kind == "secrecy"))
+    );
+}

@@ -1,0 +1,99 @@
+//! Whom the deputies' plan keeps out of one call.
+//!
+//! That is an opinion, as a notice is, but it leaves no bar. The excluded get no sound and no seat, and count as
+//! silent, so a majority that knows drops them. See `journal/deputies.md`.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_base::{DeviceId, Digest, Time, ms};
+use muster_org::{Channel, Credential, Grounds, Notices, Pass, Plan, Summary};
+
+use crate::View;
+
+/// How long an excluded member has to hang up, or to show a new pass, before a leader asks for its drop.
+const GRACE: Duration = ms(2_000);
+
+#[derive(Default)]
+pub(crate) struct Exclusions {
+    plan: Plan,
+    /// Since when each seat has been known to be excluded.
+    since: BTreeMap<DeviceId, Time>,
+    /// What [`Self::has`] has found of members, and with which view and notices. Each frame asks about every listener.
+    found: RefCell<(Option<Basis>, BTreeMap<DeviceId, bool>)>,
+}
+
+/// A view's hash, and the notices.
+type Basis = (Digest, Summary);
+
+/// What the plan is read with.
+#[derive(Clone, Copy)]
+pub(crate) struct Setting<'a> {
+    pub notices: &'a Notices,
+    /// That of the call, if it is one of our organisation's.
+    pub channel: Option<&'a Channel>,
+    pub view: Option<&'a View>,
+}
+
+impl Exclusions {
+    pub fn set_plan(&mut self, plan: &Plan) {
+        (self.plan, self.found) = (plan.clone(), RefCell::default());
+    }
+
+    /// Whether the plan has anything to say.
+    pub fn are_possible(&self, notices: &Notices) -> bool {
+        !self.plan.is_empty() || notices.summary().count > 0
+    }
+
+    /// Whether `device` is excluded. A member is judged by its line too.
+    pub fn has(&self, it: Setting, device: &DeviceId) -> bool {
+        let Some(view) = it.view.filter(|view| view.seat(device).is_some() || view.dropped(device))
+        else {
+            return self.plan.read(it.notices).excludes(device, it.channel, None).is_some();
+        };
+        let (basis, found) = &mut *self.found.borrow_mut();
+        let now = (view.hash(), it.notices.summary());
+        if basis.replace(now) != Some(now) {
+            found.clear();
+        }
+        *found.entry(*device).or_insert_with(|| self.of_listed(it, device).is_some())
+    }
+
+    /// Why anybody whom the view remembers is excluded, as [`muster_org::Reading::excludes`] gives it.
+    pub fn of_listed(&self, it: Setting, device: &DeviceId) -> Option<DeviceId> {
+        self.plan.read(it.notices).excludes(device, it.channel, Self::line(it, device))
+    }
+
+    /// Whether `device` is refused a seat. A `pass` would replace its line.
+    pub fn refuses(&self, it: Setting, device: &DeviceId, pass: Option<&Pass>) -> bool {
+        let Some(pass) = pass.filter(|_| it.channel.is_some()) else {
+            return self.has(it, device);
+        };
+        let reading = self.plan.read(it.notices);
+        reading
+            .excludes(device, it.channel, pass.given_by().map(|by| reading.grounds(by)))
+            .is_some()
+    }
+
+    /// Whether `credential` no longer counts.
+    pub fn disowns(&self, notices: &Notices, credential: &Credential) -> bool {
+        self.plan.read(notices).disowns(&credential.device, credential.given_by())
+    }
+
+    /// Notes which seats are excluded `now`.
+    pub fn review(&mut self, now: Time, excluded: Vec<DeviceId>) {
+        let since = |device| (device, self.since.get(&device).copied().unwrap_or(now));
+        self.since = excluded.into_iter().map(since).collect();
+    }
+
+    /// Whether `device` has had time to go by itself.
+    pub fn is_overdue(&self, now: Time, device: &DeviceId) -> bool {
+        self.since.get(device).is_some_and(|since| now - *since >= GRACE)
+    }
+
+    fn line(it: Setting, device: &DeviceId) -> Option<Grounds> {
+        let (deputy, period) = it.channel.and(it.view)?.lines.assignment_of(device.into())?;
+        Some(Grounds { is_void: it.notices.revokes_start(deputy.as_ref()), period })
+    }
+}

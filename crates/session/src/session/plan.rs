@@ -1,0 +1,187 @@
+//! A deputy's commands, and what the person meets when the plan changes or their card is revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use muster_node::{
+    Act, CallId, Card, Context, DeviceId, Offered, PlanEdit, PlanNews, Refusal, Time,
+};
+
+use super::call::CallStage;
+use super::serving::unsaved;
+use super::{Session, Subscriber};
+use crate::failure::{Failure, Reason};
+use crate::org::plan::{Change, PlanReport, Signed, Voided};
+use crate::report::Report;
+
+/// How long a deputy's command waits for those whom it has moved, and how often it looks.
+const HANDING_OVER: Duration = Duration::from_millis(2_500);
+const LOOK: Duration = Duration::from_millis(50);
+/// So many of the deeds that come together are announced.
+const MAX_TOLD: usize = 4;
+const UNANSWERED: &str = "the walk-in's device did not answer, so nothing was signed. It must be on this network, and still show that code";
+const UNCONFIRMED: &str = "the walk-in is enrolled, but their device has not said that it has the card. If it shows none, try again";
+
+#[derive(Default)]
+pub struct PlanWatch {
+    commands: Vec<PlanCommand>,
+    /// What a deputy has been told is void.
+    voided: Vec<Voided>,
+    /// Whether the office's notice about this device has been seen in this run.
+    has_erased: bool,
+}
+
+struct PlanCommand {
+    signed: Signed,
+    /// Callsigns, by device.
+    moved: BTreeMap<DeviceId, String>,
+    is_enrolment: bool,
+    until: Time,
+    sink: Subscriber,
+}
+
+impl PlanWatch {
+    pub fn is_waiting(&self) -> bool {
+        !self.commands.is_empty()
+    }
+}
+
+impl Session {
+    pub(super) fn change_plan(
+        &mut self,
+        cx: &mut Context,
+        edit: &PlanEdit,
+        sink: Subscriber,
+    ) -> Result<(), Failure> {
+        let refused = |why| Reason::NotPossible.because(why);
+        let known =
+            BTreeSet::from_iter(cx.peer.desk().map_err(refused)?.channels().into_iter().cloned());
+        if self.is_shut(cx) {
+            return Err(Refusal::Revoked.into());
+        }
+        let acts = cx.peer.change_plan(cx.now, edit).map_err(refused)?;
+        let named = acts.iter().filter_map(|act| Some(act.assignment()?.1.channel.clone()));
+        let new = Vec::from_iter(&BTreeSet::from_iter(named) - &known);
+        let moves = acts.iter().filter(|act| matches!(act, Act::Move { .. }));
+        let moved = moves.filter_map(Act::subject).filter(|it| it.device != self.device);
+        let moved = moved.map(|it| (it.device, it.callsign.to_string())).collect();
+        let by = cx.peer.card().map_or("", |card| card.credential().callsign.as_str());
+        let is_enrolment = matches!(edit, PlanEdit::Enrol(_));
+        let until = cx.now + HANDING_OVER * u32::from(!acts.is_empty() && !is_enrolment);
+        self.plan.commands.push(PlanCommand {
+            signed: Signed::new(by, &acts, new),
+            moved,
+            is_enrolment,
+            until,
+            sink,
+        });
+        Ok(())
+    }
+
+    /// Answers the commands that have waited enough, and erases a revoked card. Gives when it is next due.
+    pub(super) fn review_plan(&mut self, cx: &mut Context) -> Option<Time> {
+        let is_noticed = cx.peer.notices().revokes(&self.device) || cx.peer.is_revoked();
+        if is_noticed && !std::mem::replace(&mut self.plan.has_erased, true) {
+            self.host.erase_secrets(cx);
+        }
+        if self.is_shut(cx) {
+            self.stop_replay();
+            self.standby.positions.forget_others();
+        }
+        let told = self.plan.is_waiting().then(|| cx.peer.have_the_plan())?;
+        let is_over = |it: &mut PlanCommand| {
+            let is_handed = !it.moved.is_empty() && it.moved.keys().all(|it| told.contains(it));
+            !cx.peer.is_signing() && (is_handed || cx.now >= it.until || self.is_stopping)
+        };
+        for command in Vec::from_iter(self.plan.commands.extract_if(.., is_over)) {
+            let PlanCommand { signed, mut moved, is_enrolment, mut sink, .. } = command;
+            moved.retain(|device, _| !told.contains(device));
+            let signed =
+                Signed { told: told.len(), not_yet: moved.into_values().collect(), ..signed };
+            let failure = match cx.peer.offered().filter(|_| is_enrolment) {
+                _ if cx.peer.notices().revokes(&self.device) => Some(Refusal::Revoked.into()),
+                Some(Offered::Unanswered) => Some(Reason::Unreachable.because(UNANSWERED)),
+                Some(Offered::Unconfirmed) => Some(Reason::Unreachable.because(UNCONFIRMED)),
+                Some(Offered::Shown) | None => None,
+            };
+            cx.once_stored(move |result| {
+                let failure = failure.or_else(|| result.as_ref().err().map(unsaved));
+                sink.send(failure.map_or(Report::Plan(PlanReport::Signed(signed)), Report::Error));
+            });
+        }
+        self.plan.is_waiting().then(|| cx.now + LOOK)
+    }
+
+    pub(super) fn handle_plan(
+        &mut self,
+        cx: &mut Context,
+        PlanNews { deeds, gained, lost }: PlanNews,
+    ) {
+        self.next_review = self.next_review.map(|_| cx.now);
+        let plan = cx.peer.plan();
+        let valid = deeds.iter().filter(|deed| !plan.is_void(deed));
+        self.log
+            .iter_mut()
+            .for_each(|log| valid.clone().for_each(|it| log.handle_deed(Change::of(it))));
+        let concerns = |act: &Act| match act {
+            Act::Revocation(_) | Act::Closing { .. } => true,
+            _ => act.subject().is_some_and(|it| it.device == self.device),
+        };
+        let others = valid.filter(|it| it.by.deputy != self.device && concerns(&it.act));
+        let mut news =
+            Vec::from_iter(others.take(MAX_TOLD).map(|it| PlanReport::Changed(Change::of(it))));
+        let voided = cx.peer.card().filter(|it| it.is_deputy()).map(|_| Voided::all(plan));
+        let known = std::mem::replace(&mut self.plan.voided, voided.unwrap_or_default());
+        let new = self.plan.voided.iter().filter(|it| !known.contains(it));
+        news.extend(new.cloned().map(PlanReport::Voided));
+        if !(gained.is_empty() && lost.is_empty()) {
+            news.push(PlanReport::Reassigned { on: gained.clone(), off: lost.clone() });
+            self.sound.iter().for_each(|sound| sound.sound(muster_voice::Tone::Question));
+        }
+        news.into_iter().for_each(|it| self.tell_once_begun(Report::Plan(it)));
+
+        let left = Vec::from_iter(lost.iter().filter_map(|channel| Some(*self.on(channel)?.0)));
+        let selected = self.sound.as_ref().and_then(|sound| sound.talk().selected());
+        // An open microphone does not go along.
+        left.iter().for_each(|id| self.mute(*id));
+        let is_attended = self.sound.as_ref().is_none_or(|sound| !sound.is_unattended());
+        let follows = self.stays_up || is_attended && !left.is_empty();
+        if follows && !(self.is_stopping || self.has_radio()) && self.next_review.is_some() {
+            // It fails only for a channel that has been lost again since.
+            gained.iter().for_each(|channel| _ = self.stand_by(cx, channel));
+            let next = gained.first().and_then(|channel| Some(*self.on(channel)?.0));
+            if let Some(id) =
+                next.filter(|_| is_attended && selected.is_some_and(|it| left.contains(&it)))
+            {
+                self.choose(cx, id);
+            }
+        }
+    }
+
+    /// The peer is hanging up in `id`, unasked.
+    pub(super) fn handle_off_the_plan(&mut self, cx: &Context, id: CallId) {
+        self.left_unsent(cx, id).into_iter().for_each(|report| self.audience.tell(id, report));
+        let has_another = self.calls.iter().any(|(other, call)| *other != id && call.is_shown());
+        let why = if self.is_shut(cx) { Refusal::Revoked } else { Refusal::Unassigned };
+        if let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_open()) {
+            call.stage = if call.is_shown() { CallStage::Leaving(cx.now) } else { CallStage::Over };
+            call.put_out = (!has_another).then_some(why);
+        }
+    }
+
+    /// Whether it has seen, signed, that its card is revoked. It then shows no text, position or replay.
+    pub(super) fn is_shut(&self, cx: &Context) -> bool {
+        self.plan.has_erased || cx.peer.notices().revokes(&self.device) || self.has_no_way_in(cx)
+    }
+
+    /// Whether its card is a walk-in's that has ended.
+    pub(super) fn has_lapsed(&self, cx: &Context) -> bool {
+        cx.peer.plan().has_lapsed(cx.peer.card().and_then(|card| card.credential().given_by()))
+    }
+
+    /// Whether its card is of no use even to ask with.
+    pub(super) fn has_no_way_in(&self, cx: &Context) -> bool {
+        cx.peer.plan().revocation_of(&self.device).is_some()
+            || cx.peer.card().is_some_and(Card::is_erased)
+    }
+}
