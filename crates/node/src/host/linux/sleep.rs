@@ -10,13 +10,12 @@ use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
-use super::group::SocketSet;
+use super::group::{MEMBERS, Members, SocketSet};
 use crate::{App, Ready, Sleeper, Socket, Urgencies};
 
 /// Sleeps on [`Socket::sources`] and [`App::input`].
 pub(super) struct Poller {
     bell: Arc<Bell>,
-    /// All that may end a patient sleep early.
     group: SocketSet,
 }
 
@@ -38,13 +37,16 @@ impl Sleeper for Poller {
         patient: bool,
         left: &dyn Fn() -> Option<Duration>,
     ) -> io::Result<Ready> {
-        let (mut sources, input) = (socket.sources(), app.input());
-        sources.unhurried.take_if(|_| patient);
-        let quiet = sources.prompt.is_some() && {
-            self.group.follow([Some(self.bell.0.as_fd()), sources.prompt, input]);
-            patient && self.group.is_quiet_for(left())
-        };
-        if quiet { Ok(Ready::default()) } else { self.bell.sleep(sources, input, left()) }
+        let Urgencies { prompt, unhurried } = socket.sources();
+        let members =
+            [Some(self.bell.0.as_fd()), prompt, unhurried.filter(|_| !patient), app.input()];
+        let limit = left();
+        let [bell, prompt, unhurried, input] =
+            self.group.sleep(members, limit).map_or_else(|| poll(members, limit), Ok)?;
+        if bell {
+            self.bell.0.read()?;
+        }
+        Ok(Ready { bell, socket: Urgencies { prompt, unhurried }, input })
     }
 }
 
@@ -67,27 +69,23 @@ impl Bell {
         Ok(Self(EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?))
     }
 
-    /// Sleeps until the bell rings, a source is readable or `limit` has passed.
-    pub fn sleep(
-        &self,
-        socket: Urgencies<Option<BorrowedFd>>,
-        input: Option<BorrowedFd>,
-        limit: Option<Duration>,
-    ) -> io::Result<Ready> {
-        let sources = [Some(self.0.as_fd()), socket.prompt, socket.unhurried, input];
-        let mut watched = sources.map(|_| PollFd::new(self.0.as_fd(), PollFlags::POLLIN));
-        let present = watched.iter_mut().zip(sources.into_iter().flatten());
-        let count = present.map(|(slot, fd)| *slot = PollFd::new(fd, PollFlags::POLLIN)).count();
-        match ppoll(&mut watched[..count], limit.map(Into::into), None) {
-            Ok(_) | Err(Errno::EINTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let mut results = watched.iter().map(|source| source.any() != Some(false));
-        let [bell, prompt, unhurried, input] =
-            sources.map(|source| source.is_some() && results.next() == Some(true));
-        if bell {
+    /// Sleeps until the bell rings, `source` is readable or `limit` has passed.
+    pub fn sleep(&self, source: Option<BorrowedFd>, limit: Option<Duration>) -> io::Result<()> {
+        if let [true, ..] = poll([Some(self.0.as_fd()), source, None, None], limit)? {
             self.0.read()?;
         }
-        Ok(Ready { bell, socket: Urgencies { prompt, unhurried }, input })
+        Ok(())
     }
+}
+
+/// Like [`SocketSet::sleep`], for any descriptors.
+fn poll(members: Members, limit: Option<Duration>) -> io::Result<[bool; MEMBERS]> {
+    let present = members.into_iter().flatten();
+    let mut watched = Vec::from_iter(present.map(|fd| PollFd::new(fd, PollFlags::POLLIN)));
+    match ppoll(&mut watched, limit.map(Into::into), None) {
+        Ok(_) | Err(Errno::EINTR) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let mut results = watched.iter().map(|source| source.any() != Some(false));
+    Ok(members.map(|member| member.is_some() && results.next() == Some(true)))
 }
