@@ -71,7 +71,10 @@ pub struct Sound {
     fills_until: Mutex<Option<Time>>,
     /// Since when the output has been waited for.
     blocked_since: Mutex<Option<Time>>,
-    ears: Mutex<(Ears, Receiver<ToPlay>)>,
+    /// When the loudspeaker's next two blocks are mixed, in microseconds.
+    mixes_at: AtomicU64,
+    /// With their inbox, and what has been taken from that for a later block.
+    ears: Mutex<(Ears, Receiver<ToPlay>, Vec<ToPlay>)>,
     inbox: Inbox,
     /// Only while the system's microphone is in use.
     echo: Mutex<Option<EchoCanceller>>,
@@ -98,7 +101,8 @@ pub struct Sound {
 }
 
 enum ToPlay {
-    Frame(DeviceId, Frame, Route),
+    /// With when it came.
+    Frame(Time, DeviceId, Frame, Route),
     Tone(Tone),
     Urgent(DeviceId),
     Replay(Option<Arc<muster_voice::Clip>>),
@@ -173,7 +177,8 @@ impl Sound {
             fills_until: Mutex::default(),
             blocked_since: Mutex::default(),
             captured_at: AtomicU64::new(0),
-            ears: Mutex::new((Ears::default(), heard)),
+            mixes_at: AtomicU64::new(0),
+            ears: Mutex::new((Ears::default(), heard, Vec::new())),
             inbox: Inbox { queue, need: Need::default() },
             echo: Mutex::default(),
             recording: Mutex::default(),
@@ -321,10 +326,16 @@ impl Sound {
     }
 
     fn play_mix(&self) -> Mix {
-        let (ears, inbox) = &mut *lock(&self.ears);
-        for heard in inbox.try_iter() {
+        self.mix_as_of(None)
+    }
+
+    /// The next block. If it was due at an earlier `time`, it is mixed as it would have been then.
+    fn mix_as_of(&self, time: Option<Time>) -> Mix {
+        let (ears, inbox, later) = &mut *lock(&self.ears);
+        for heard in std::mem::take(later).into_iter().chain(inbox.try_iter()) {
             match heard {
-                ToPlay::Frame(speaker, frame, route) => ears.handle_routed(speaker, frame, route),
+                ToPlay::Frame(came, ..) if time.is_some_and(|it| came > it) => later.push(heard),
+                ToPlay::Frame(_, speaker, frame, way) => ears.handle_routed(speaker, frame, way),
                 ToPlay::Tone(tone) => ears.sound(tone),
                 ToPlay::Urgent(speaker) => ears.handle_urgent(speaker),
                 ToPlay::Replay(clip) => ears.replay(clip),

@@ -8,12 +8,13 @@ use std::{io, thread};
 
 use muster_node::now;
 use muster_session::report::{Condition, Report, SoundPart};
-use muster_voice::BLOCK_TIME;
+use muster_voice::device::Playback;
 use muster_voice::file::MAX_WAV_SAMPLES;
+use muster_voice::{BLOCK_TIME, earlier};
 
 use super::options::is_pipe;
 use super::outage::Outage;
-use super::pace::{self, Ticker};
+use super::pace::{Beat, Ticker};
 use super::recording::{Recording, Taken};
 use super::{HUNG, LEASE, RETRY, Sound, lock, pipes};
 
@@ -114,19 +115,39 @@ fn play_device(sound: &Sound) -> Result<(), Outage> {
         // A device that went away while it rested shows that only at the first write.
         let (opened_at, is_resting) = (now(), !sound.inbox.need.holds());
         rest(sound, || sound.rest_until(&sound.inbox.need));
-        let mut pace = Ticker::new(pace::DEVICE);
-        while sound.wants_devices() && sound.inbox.need.holds() {
-            let mix = sound.play_mix();
-            if let Some(echo) = &mut *lock(&sound.echo) {
-                echo.handle_played(&mix.mono);
-            }
-            match sound.watched(|| loudspeaker.write(&mix)) {
-                // Another may have been plugged in, or be the default now.
-                Err(_) if is_resting || now() - opened_at > RETRY => break,
-                written => written.map_err(Outage::broken)?,
-            }
-            pace.wait();
+        match feed(sound, &mut *loudspeaker) {
+            // Another may have been plugged in, or be the default now.
+            Err(_) if is_resting || now() - opened_at > RETRY => {}
+            fed => fed.map_err(Outage::broken)?,
         }
+    }
+    Ok(())
+}
+
+/// Plays until there is nothing more. A wake costs more than mixing does, so if the device has the room,
+/// each wake makes the block that was due before too.
+fn feed(sound: &Sound, loudspeaker: &mut dyn Playback) -> io::Result<()> {
+    let mix = |time| {
+        let mix = sound.mix_as_of(time);
+        lock(&sound.echo).iter_mut().for_each(|echo| echo.handle_played(&mix.mono));
+        mix
+    };
+    let (mut beat, mut in_pairs) = (Beat::new(now()), loudspeaker.room_for_two_in().is_some());
+    while sound.wants_devices() && sound.inbox.need.holds() {
+        let (before, last) = (in_pairs.then(|| mix(Some(earlier(now(), BLOCK_TIME)))), mix(None));
+        let room_in = sound.watched(|| {
+            match before {
+                Some(before) => loudspeaker.write_two(&[before, last])?,
+                None => loudspeaker.write(&last)?,
+            }
+            Ok(loudspeaker.room_for_two_in())
+        })?;
+        let due = beat.next(now(), 1 + u32::from(in_pairs), room_in.unwrap_or_default());
+        in_pairs = room_in.is_some();
+        if in_pairs {
+            sound.mixes_at.store(due.as_micros(), Ordering::Relaxed);
+        }
+        thread::sleep(due - now());
     }
     Ok(())
 }
@@ -151,7 +172,7 @@ fn rest(sound: &Sound, sleep: impl FnOnce() -> bool) {
     sleep();
     if !sound.lends(SoundPart::Speaker) {
         let missed = (now() - since).min(FORGOTTEN).as_millis() / BLOCK_TIME.as_millis();
-        let (ears, _) = &mut *lock(&sound.ears);
+        let (ears, ..) = &mut *lock(&sound.ears);
         (0..missed).for_each(|_| _ = ears.play());
     }
 }
@@ -162,7 +183,7 @@ mod tests {
     use std::sync::mpsc::{self, Receiver, Sender};
 
     use muster_session::ports::SoundPort;
-    use muster_voice::device::{Capture, Playback};
+    use muster_voice::device::Capture;
     use muster_voice::{Mix, Tone};
 
     use super::*;

@@ -16,7 +16,7 @@ use muster_voice::{Clip, Route, Talk, Tone};
 
 use super::radio::Radio;
 use super::recorder::fresh_nonce;
-use super::{HUNG, Sound, TalkGuard, ToPlay, message, speaking};
+use super::{HUNG, Sound, TalkGuard, ToPlay, message, pace, speaking};
 
 /// How long an urgent press is sure of frames after each review: enough to outlast a lossy link.
 const FILL: Duration = Duration::from_secs(2);
@@ -50,10 +50,14 @@ impl SoundPort for Sound {
         let _ = self.inbox.try_send(ToPlay::Announce(clip));
     }
 
-    fn handle_frame(&self, speaker: DeviceId, frame: Frame, route: Route) {
+    fn handle_frame(&self, came: Time, speaker: DeviceId, frame: Frame, route: Route) {
         if !self.options.only_records() {
-            let _ = self.inbox.try_send(ToPlay::Frame(speaker, frame, route));
+            let _ = self.inbox.try_send(ToPlay::Frame(came, speaker, frame, route));
         }
+    }
+
+    fn frames_wanted_at(&self, now: Time) -> Option<Time> {
+        pace::wanted_at(Time::from_micros(self.mixes_at.load(Ordering::Relaxed)), now)
     }
 
     fn cut(&self, mark: Time) {

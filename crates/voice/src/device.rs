@@ -21,6 +21,16 @@ pub trait Capture {
 pub trait Playback {
     /// Waits until there is room for `mix`.
     fn write(&mut self, mix: &Mix) -> io::Result<()>;
+
+    /// The same for two blocks.
+    fn write_two(&mut self, mixes: &[Mix; 2]) -> io::Result<()> {
+        mixes.iter().try_for_each(|mix| self.write(mix))
+    }
+
+    /// How long until two blocks can be written without waiting. `None` if it cannot go so long unfed.
+    fn room_for_two_in(&mut self) -> Option<Duration> {
+        None
+    }
 }
 
 fn missing() -> io::Error {

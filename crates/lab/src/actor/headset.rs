@@ -39,7 +39,7 @@ impl SoundPort for Headset {
 
     fn announce(&self, _: Option<Arc<Clip>>) {}
 
-    fn handle_frame(&self, _: DeviceId, _: Frame, _: Route) {}
+    fn handle_frame(&self, _: Time, _: DeviceId, _: Frame, _: Route) {}
 
     fn cut(&self, _: Time) {}
 

@@ -152,6 +152,10 @@ impl App for LabPeer {
         self.pass_on();
     }
 
+    fn frames_wanted_at(&self, now: Time) -> Option<Time> {
+        Some(self.actor.next_beat(now))
+    }
+
     fn input(&self) -> Option<BorrowedFd<'_>> {
         Some(self.lab.stream().as_fd())
     }

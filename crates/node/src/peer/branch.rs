@@ -250,6 +250,11 @@ impl Branch {
         }
     }
 
+    /// See [`Media::packets_that_may_wait`].
+    pub fn packets_that_may_wait(&self, now: Time) -> Option<usize> {
+        self.media.packets_that_may_wait(now).filter(|_| now >= self.changing_until)
+    }
+
     /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
     /// precedes what it announces.
     pub fn pump(&mut self, now: Time, shared: &mut Shared, actions: &mut VecDeque<Action>) {

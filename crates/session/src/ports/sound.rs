@@ -27,8 +27,13 @@ pub trait SoundPort: Send + Sync {
     /// Plays the voice of an order to the same listeners, whatever is muted, or stops it.
     fn announce(&self, clip: Option<Arc<Clip>>);
 
-    /// Queues a frame. If the output has stalled, it is dropped.
-    fn handle_frame(&self, speaker: DeviceId, frame: Frame, route: Route);
+    /// Queues a frame that `came` at some time. If the output has stalled, it is dropped.
+    fn handle_frame(&self, came: Time, speaker: DeviceId, frame: Frame, route: Route);
+
+    /// See [`muster_node::App::frames_wanted_at`].
+    fn frames_wanted_at(&self, _now: Time) -> Option<Time> {
+        None
+    }
 
     /// Takes the mark with which the peer has refused a frame.
     fn cut(&self, mark: Time);

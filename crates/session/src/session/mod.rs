@@ -307,6 +307,10 @@ impl App for Session {
         Some(self.metronome.as_ref().map_or(review, |beat| beat.due().min(review)))
     }
 
+    fn frames_wanted_at(&self, now: Time) -> Option<Time> {
+        self.sound.as_ref()?.frames_wanted_at(now)
+    }
+
     fn handle_timeout(&mut self, cx: &mut Context) {
         self.speak_synthetic(cx);
         if self.next_review.is_some_and(|due| due <= cx.now) {

@@ -43,7 +43,7 @@ impl Session {
             sound.handle_urgent(speaker);
         }
         self.transmissions.hear((cx.now, &*self.host), id, speaker, frame, is_pressed);
-        sound.handle_frame(speaker, frame.clone(), route);
+        sound.handle_frame(cx.arrived_at, speaker, frame.clone(), route);
         is_pressed || route.gains != [0.0; 2]
     }
 }

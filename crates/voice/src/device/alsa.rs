@@ -48,20 +48,41 @@ impl Capture for DeviceStream {
 
 impl Playback for DeviceStream {
     fn write(&mut self, mix: &Mix) -> io::Result<()> {
-        let interleaved = |at: usize| to_pcm(mix.stereo[at % 2][at / 2]).to_le();
-        self.transfer(&mut std::array::from_fn::<_, { 2 * BLOCK }, _>(interleaved))
+        self.transfer(&mut interleave(mix))
     }
+
+    fn write_two(&mut self, mixes: &[Mix; 2]) -> io::Result<()> {
+        self.transfer(mixes.each_ref().map(interleave).as_flattened_mut())
+    }
+
+    fn room_for_two_in(&mut self) -> Option<Duration> {
+        // One at a time leaves it 30 ms in hand, and not 20.
+        if self.has_run_dry {
+            return None;
+        }
+        // SAFETY: the stream is open.
+        let room = unsafe { (self.room)(self.pcm) };
+        // An error is for the next write to meet.
+        let lacking = u64::try_from(room).map_or(0, |room| (2 * BLOCK as u64).saturating_sub(room));
+        Some(Duration::from_secs(lacking) / RATE)
+    }
+}
+
+fn interleave(mix: &Mix) -> [i16; 2 * BLOCK] {
+    std::array::from_fn(|at| to_pcm(mix.stereo[at % 2][at / 2]).to_le())
 }
 
 /// An open stream of 16-bit samples: mono from a microphone, and stereo to a loudspeaker.
 struct DeviceStream {
     pcm: Pcm,
     direction: c_int,
+    has_run_dry: bool,
     transfer: Transfer,
     state: unsafe extern "C" fn(Pcm) -> c_int,
     start: unsafe extern "C" fn(Pcm) -> c_int,
     recover: unsafe extern "C" fn(Pcm, c_int, c_int) -> c_int,
     delay: unsafe extern "C" fn(Pcm, *mut c_long) -> c_int,
+    room: unsafe extern "C" fn(Pcm) -> c_long,
     close: unsafe extern "C" fn(Pcm) -> c_int,
 }
 
@@ -96,10 +117,22 @@ impl DeviceStream {
             let start = function(&library, c"snd_pcm_start")?;
             let recover = function(&library, c"snd_pcm_recover")?;
             let delay = function(&library, c"snd_pcm_delay")?;
+            let room = function(&library, c"snd_pcm_avail")?;
             let close = function(&library, c"snd_pcm_close")?;
             let mut pcm = ptr::null_mut();
             check(open(&mut pcm, c"default".as_ptr(), direction, 0))?;
-            let stream = Self { pcm, direction, transfer, state, start, recover, delay, close };
+            let stream = Self {
+                pcm,
+                direction,
+                has_run_dry: false,
+                transfer,
+                state,
+                start,
+                recover,
+                delay,
+                room,
+                close,
+            };
             check(set(pcm, S16_LE, RW_INTERLEAVED, stream.channels() as _, RATE, 1, BUFFER))?;
             Ok(stream)
         }
@@ -140,8 +173,11 @@ impl DeviceStream {
             let moved = unsafe { (self.transfer)(self.pcm, rest.as_mut_ptr().cast(), frames as _) };
             match usize::try_from(moved) {
                 Ok(moved) => rest = &mut rest[moved * self.channels()..],
-                // SAFETY: the stream is open. This readies it again after an overrun or a sleep.
-                Err(_) => check(unsafe { (self.recover)(self.pcm, moved as c_int, 1) })?,
+                Err(_) => {
+                    self.has_run_dry = true;
+                    // SAFETY: the stream is open. This readies it again after an overrun or a sleep.
+                    check(unsafe { (self.recover)(self.pcm, moved as c_int, 1) })?
+                }
             }
         }
         Ok(())
