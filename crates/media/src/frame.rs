@@ -9,12 +9,12 @@ use muster_base::{Digest, Window};
 use muster_keys::EpochSecret;
 use muster_membership::{MAX_MEMBERS, SeatIndex, View, ViewNumber};
 use serde::{Deserialize, Serialize};
-use sframe::frame::{EncryptedFrameView, MediaFrameView, SingleUseCounter};
-use sframe::header::SframeHeader;
-use sframe::key::{GenericDecryptionKey, GenericEncryptionKey};
+use sframe::crypto::KeyDerivation;
+use sframe::frame::{MediaFrameView, SingleUseCounter};
+use sframe::key::GenericEncryptionKey;
 use zeroize::Zeroizing;
 
-use crate::cipher::{self, Cipher, SUITE};
+use crate::cipher::{self, Cipher, SUITE, SenderSecret};
 
 /// The longest frame.
 pub const MAX_FRAME: usize = 1_000;
@@ -23,7 +23,7 @@ pub(crate) const PERIOD: Duration = Duration::from_millis(20);
 pub(crate) const PER_SECOND: usize = 50;
 
 /// Opens the frames of one key id.
-pub(crate) type Opener = GenericDecryptionKey<Cipher, Cipher>;
+pub(crate) struct Opener(u64, SenderSecret);
 
 /// 20 ms of one speaker's sound.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,12 +124,11 @@ impl Sealer {
 
 impl Header {
     pub fn read(sframe: &[u8]) -> Option<Self> {
-        let header = SframeHeader::deserialize(sframe).ok()?;
-        let id = header.key_id();
+        let (id, counter, _) = cipher::read_header(sframe)?;
         let seat = SeatIndex::from_le_bytes([id as u8, (id >> 56) as u8]);
         let seat = (usize::from(seat) < MAX_MEMBERS).then_some(seat)?;
         let key = KeyId { view: ViewNumber((id >> 8) as u32), seat, draw: (id >> 40) as u16 };
-        Some(Self { key, sequence: header.counter().try_into().ok()? })
+        Some(Self { key, sequence: counter.try_into().ok()? })
     }
 }
 
@@ -140,7 +139,8 @@ impl KeyId {
     }
 
     pub(crate) fn opener(self, base: &[u8; 32]) -> Opener {
-        Opener::derive_from(SUITE, self, base).expect("the backend has this suite")
+        let secret = Cipher::expand_from(SUITE, base, self);
+        Opener(self.into(), secret.expect("the backend has this suite"))
     }
 }
 
@@ -153,9 +153,10 @@ impl From<KeyId> for u64 {
 }
 
 /// Decrypts a frame that is under `key`.
-pub(crate) fn open(key: &Opener, sframe: &[u8]) -> Option<Frame> {
-    let (sealed, mut payload) = (EncryptedFrameView::try_new(sframe).ok()?, Vec::new());
-    let sequence = sealed.decrypt_into(key, &mut payload).ok()?.counter().try_into().ok()?;
+pub(crate) fn open(Opener(own, secret): &Opener, sframe: &[u8]) -> Option<Frame> {
+    let (_, counter, body) = cipher::read_header(sframe).filter(|(id, ..)| id == own)?;
+    let payload = secret.open(&sframe[..sframe.len() - body.len()], counter, body)?;
+    let sequence = counter.try_into().ok()?;
     (payload.len() <= MAX_FRAME).then_some(Frame { sequence, payload })
 }
 
