@@ -36,6 +36,8 @@ pub struct Keychain {
     certified: Option<Arc<View>>,
     /// Who is seated in `certified`.
     members: LiteMap<Incarnation, DeviceId>,
+    /// Whether we are among them.
+    is_seated: bool,
     /// The newest certified view whose key we were ever given. It only rises.
     adopted: ViewNumber,
     adopted_at: Option<Time>,
@@ -65,6 +67,7 @@ impl Keychain {
             shut_out,
             certified,
             members,
+            is_seated: false,
             adopted,
             adopted_at,
             seated_since,
@@ -75,7 +78,8 @@ impl Keychain {
     /// Notes which of the members and companions pass `test`, and gives them.
     pub fn shut_out(&mut self, test: impl Fn(&DeviceId) -> bool) -> &BTreeSet<DeviceId> {
         let companions = self.companions.all().map(|(_, device)| device);
-        self.shut_out = self.members.values().copied().chain(companions).filter(test).collect();
+        self.shut_out.clear();
+        self.shut_out.extend(self.members.values().copied().chain(companions).filter(test));
         &self.shut_out
     }
 
@@ -108,6 +112,7 @@ impl Keychain {
             Vec::from_iter(view.seats.iter().map(|seat| (seat.incarnation, seat.device)));
         members.sort_unstable();
         self.members = LiteMap::from_sorted_store_unchecked(members);
+        self.is_seated = self.is_member(&self.me.1);
         self.seated_since = view.seat_of(self.me).map(|seat| seat.since).unwrap_or_default();
         if let Some(last) = self.certified.replace(view.clone()) {
             self.companions.handle_view(now, links, self.me, (last, &view));
@@ -176,7 +181,7 @@ impl Keychain {
 
     /// The newest certified view, if it seats us.
     pub fn seated_in(&self) -> Option<&Arc<View>> {
-        self.certified.as_ref().filter(|_| self.is_member(&self.me.1))
+        self.certified.as_ref().filter(|_| self.is_seated)
     }
 
     /// The number of the newest certified view.
@@ -311,7 +316,7 @@ impl Keychain {
 
     /// The device of `peer`, if frames of `view` may pass between us.
     pub fn with(&self, view: ViewNumber, peer: &Incarnation) -> Option<DeviceId> {
-        let listed = self.is_member(&self.me.1) || view > self.certified_number();
+        let listed = self.is_seated || view > self.certified_number();
         let member = self.members.get(peer).copied().filter(|_| listed && *peer != self.me.1);
         member.or_else(|| self.companions.device(peer))
     }

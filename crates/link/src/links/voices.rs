@@ -38,8 +38,7 @@ impl Links {
 
     /// Whether `peer` is in touch, and said to talk.
     pub fn is_said_to_talk(&self, peer: &Incarnation) -> bool {
-        self.voices.talking.contains(peer)
-            && self.table.find(peer).is_some_and(|slot| self.table[slot].present_since.is_some())
+        self.voices.talking.contains(peer) && self.is_present(peer)
     }
 
     /// Says with whom audio still passes, though a view has parted us.

@@ -92,6 +92,10 @@ impl Links {
 
     /// Routes the new broadcasts, and again those that a cap or a failure of multicast has caught.
     pub(super) fn route_broadcasts(&mut self, now: Time) {
+        let is_over = |it: &Broadcast| it.relies_on.is_some() && now - it.at >= RECENT;
+        if self.spreading.broadcasts.back().is_none_or(is_over) {
+            return;
+        }
         let mut broadcasts = std::mem::take(&mut self.spreading.broadcasts);
         for broadcast in &mut broadcasts {
             let has_failed = |Reliance { multicast, wide_uplink }| {
