@@ -9,6 +9,7 @@ import channels
 import copies
 import crashes
 import decisions
+import deputies
 import earshot
 import field
 import figures
@@ -128,6 +129,7 @@ ON_REQUEST: list[Story] = [
     turmoil.channel_turmoil,
     turmoil.turmoil_of_24,
     orders.orders_in_turmoil,
+    deputies.deputies_in_turmoil,
 ]
 GROUPS = {"small": SHARING + ALONE, "browsers": BROWSERS, "large": LARGE}
 NAMES = GROUPS | {

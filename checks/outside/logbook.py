@@ -61,7 +61,7 @@ def had_cause(history: History, who: str, event: str, at: float) -> bool:
         # So does one that is left alone in a rung call.
         moved |= any(end.data["how"].startswith("other_") for end in history.all("ended", who))
         anew = any("--new" in start.data["line"] for start in history.all("start", who))
-        return moved or anew or history.latest(who, {"hang_up"}, at) > 0
+        return moved or anew or history.latest(who, {"hang_up", "reassigning"}, at) > 0
     split = any(began < at < ended + PROGRESS_S for began, ended, _ in history.splits())
     return moved or split or history.calm_since(who, who, at) > at - PROGRESS_S
 
