@@ -171,6 +171,11 @@ impl Trains {
         place == 0
     }
 
+    /// Takes the uplink for a token bucket that passes any of our trains at once.
+    pub fn assume_bucket(&mut self, now: Time) {
+        self.bucket = (self.all.iter().map(Train::length).fold(self.bucket(now), f32::max), now);
+    }
+
     /// The bytes that the uplink is known to pass at once after a rest.
     pub fn bucket(&self, now: Time) -> f32 {
         if now - self.bucket.1 < BUCKET_LASTS { self.bucket.0 } else { 0.0 }
