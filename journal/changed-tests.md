@@ -1270,3 +1270,6 @@ A model that wrote none of these. The verdicts are by reading, unless a row says
 | The judge's own: `741ff029`, a carrier's death | **Looser on the leader,** which no document promises. Seats and gaps are held as before, and one leader is now demanded afterwards |
 | The judge's own: `6fb576fb`, refused taps | **Looser in one case.** A page that moved a button under every first tap would pass, and print that. A refusal of a still button fails as before |
 | The judge's own: `63586567`, the largest card | **As strict,** but it now reads with the product's reader. Encoder and reader are different libraries |
+| `830534f1`, peers whose computing takes time | **As strict.** They are told what the driver would tell them. Figures with `--computing` from before it are not comparable |
+| `58c82939`, the rules of orders | **Stricter:** it only adds rules. Its author's sabotages were caught, but for a gatherer that leaves out those who have not answered. Delivery is owed only within one call |
+| The search of deputies | **New.** It reads what a device holds from the product, so it cannot see a deed that a restart loses, or one that differs from the command. `deputies_in_turmoil` sees both |

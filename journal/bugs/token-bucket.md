@@ -26,3 +26,5 @@ trains then met one, and the real story lost 4 to 12% in most runs, though the l
 **A thin margin.** `lone_talker_on_thin_uplink` failed once in CI, with 96%, on a loaded machine. Its losses were all in the first 9 s of talk, of which the story forgives 4, and none came after.
 By reading, the bucket was proved late: that takes three standard errors, which jitter widens. Six runs each, in turn, gave 99 to 100% on 0.6.0, and 97 to 100% and 97 to 101% on two builds of 0.7.0.
 The code that finds caps is the same in all three, but so few runs do not rule out a small shift. Nothing was changed.
+
+**Mended since.** The margin was a fault: [the cap was found and lifted by turns](../checks-that-fail-by-chance.md#the-token-bucket).
