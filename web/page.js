@@ -1,6 +1,7 @@
 // Draws each scene that the peer sends, and sends back what the person does.
 
 import { followAlert, loseAlerts, noteReceipt, pursueAlerts } from "./alert.js";
+import { wireBoard } from "./board.js";
 import { focusTalk, wireButton } from "./button.js";
 import { drawDesk, drawRing, wireTickets } from "./desk.js";
 import {
@@ -94,6 +95,7 @@ const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
 const notes = wireNotes(send);
 const drawOrders = wireOrders(send, showProblem);
+const board = wireBoard(send);
 wireTickets(send);
 const settings = line && wireSettings(send, showProblem);
 
@@ -127,6 +129,7 @@ function handle(data) {
     const call = scene?.calls.find(({ id }) => id === word.invitation.call);
     return call && showInvitation(word.invitation, call);
   }
+  if ("board" in word) return board.take(word.board);
   if ("problem" in word) {
     notes.handleRefusal();
     return showProblem(word.problem);
@@ -188,6 +191,7 @@ function end(why) {
     alarm: null,
     notes: NO_NOTES,
     orders: NO_ORDERS,
+    may_watch: false,
     notices: isPassing ? [] : alerts.map(({ headline }) => `Last shown: ${headline}`),
     ending,
   });
@@ -238,6 +242,7 @@ function draw(scene) {
   write(find(document, "#alarm"), scene.alarm ?? "");
   notes.draw(scene);
   drawOrders(scene.orders);
+  board.draw(scene);
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
   // They may not all fit.

@@ -6,6 +6,7 @@ export interface Scene {
   alarm: string | null;
   notes: Notes;
   orders: Orders;
+  may_watch: boolean;
   desk: Desk | null;
   ring: Ring | null;
   standby: Banner | null;
@@ -25,6 +26,11 @@ export interface TalkButton extends Banner {
   state: "muted" | "pressed" | "open" | "unattended" | "missing" | "waiting" | "useless";
   urgent: boolean;
   call: string | null;
+}
+
+export interface TeamBoard {
+  totals: string;
+  teams: (Banner & { id: string })[];
 }
 
 export interface Orders {
@@ -191,6 +197,7 @@ export type Word =
   | { receipt: { socket: number; done: number } }
   | { scene: Scene }
   | { invitation: Invitation }
+  | { board: TeamBoard }
   | { problem: string };
 
 export type Order = "urgent" | "invite" | "leave" | "regroup" | { expel: string };
@@ -200,6 +207,8 @@ export type Act =
   | "release"
   | "mute"
   | "start"
+  | "board"
+  | "stop_watching"
   | { ticket: string }
   | { choose: string }
   | { also: [call: string, isOn: boolean] }

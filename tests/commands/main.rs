@@ -3,6 +3,7 @@
 mod apart;
 mod bad_disk;
 mod bad_input;
+mod board;
 mod calls;
 mod channels;
 mod copies;

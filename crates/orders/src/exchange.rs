@@ -18,7 +18,7 @@ use muster_org::OrgId;
 use self::fetching::Fetches;
 use self::pen_pal::{PenPal, Role};
 use crate::letter::{Holding, OrderMessage, OrderWord, ROOM, Thing};
-use crate::{HeldOrder, Order, OrderId, Shelf, Survey, Tally, Who};
+use crate::{HeldOrder, Order, OrderId, Shelf, Survey, Who};
 
 /// How often it looks at who is around, and how soon again if a stranger writes or a view has changed.
 const SURVEY: [Duration; 2] = [ms(500), ms(50)];
@@ -50,6 +50,8 @@ pub struct Exchange<L> {
     repeats: BTreeSet<(Time, L)>,
     /// When the next letter would leave, if they all kept their distance.
     paced_until: Time,
+    /// When posts that rest may go on.
+    posts_at: Option<Time>,
     came_at: BTreeMap<OrderId, Time>,
     fetches: Fetches<L>,
     /// Numbers letters and epochs.
@@ -79,6 +81,7 @@ impl<L> Default for Exchange<L> {
             owed,
             repeats,
             paced_until,
+            posts_at: None,
             came_at,
             fetches,
             counter,
@@ -152,6 +155,10 @@ impl<L: Copy + Ord> Exchange<L> {
             self.repeats.pop_first();
             self.owed.insert(link);
         }
+        let posts =
+            self.ways.iter().filter_map(|(id, link)| Some((shelf.get(*id)?.posts.due()?, *link)));
+        self.posts_at = posts.clone().map(|it| it.0).filter(|due| now < *due).min();
+        self.owed.extend(posts.filter(|it| it.0 <= now).map(|it| it.1));
         let gap = self.gap();
         while self.paced_until <= now + gap * BURST
             && let Some(link) = self.owed.pop_first()
@@ -172,7 +179,10 @@ impl<L: Copy + Ord> Exchange<L> {
         let ahead = self.paced_until - (Time::default() + self.gap() * (BURST / 2));
         let paced = (!self.owed.is_empty()).then(|| Time::default() + ahead);
         let repeat = self.repeats.first().map(|it| it.0);
-        [paced, repeat, self.survey_due(), self.fetches.poll_timeout()].into_iter().flatten().min()
+        [paced, repeat, self.posts_at, self.survey_due(), self.fetches.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn survey_due(&self) -> Option<Time> {
@@ -204,9 +214,7 @@ impl<L: Copy + Ord> Exchange<L> {
         if let OrderMessage::Letter { epoch, .. } | OrderMessage::Got { epoch, .. } = message {
             if !pal.hear(now, epoch) {
                 let ways = self.ways.iter().filter(|(_, link)| **link == from);
-                ways.for_each(|(id, _)| {
-                    shelf.tally_mut(*id).into_iter().for_each(Tally::hand_afresh)
-                });
+                ways.for_each(|(id, _)| shelf.hand_afresh(*id));
             }
             self.owed.insert(from);
         }
@@ -226,7 +234,14 @@ impl<L: Copy + Ord> Exchange<L> {
                             shelf.count(id, |tally| tally.merge(lines));
                             self.owed.extend(self.ways.get(&id));
                         }
-                        OrderWord::Lines(..) => {}
+                        OrderWord::Posts(id, posts) if holds_for(shelf, id, organisation) => {
+                            pal.depends = true;
+                            let held = shelf.get_mut(id).filter(|it| it.is_answered());
+                            held.into_iter().for_each(|it| {
+                                posts.iter().for_each(|news| it.posts.take(now, news.clone()))
+                            });
+                        }
+                        OrderWord::Lines(..) | OrderWord::Posts(..) => {}
                     }
                 }
                 self.chosen.extend(pal.depends.then_some(from));
@@ -234,11 +249,17 @@ impl<L: Copy + Ord> Exchange<L> {
             }
             OrderMessage::Letter { .. } => {}
             OrderMessage::Got { number, .. } => {
-                for word in pal.confirm(now, number) {
-                    if let OrderWord::Lines(id, lines) = word
-                        && self.ways.get(&id) == Some(&from)
-                    {
-                        shelf.tally_mut(id).into_iter().for_each(|it| it.note_handed(&lines));
+                let (sent_at, words) = pal.confirm(now, number);
+                for word in words {
+                    let (OrderWord::Lines(id, _) | OrderWord::Posts(id, _)) = word else {
+                        continue;
+                    };
+                    match (shelf.get_mut(id).filter(|_| self.ways.get(&id) == Some(&from)), word) {
+                        (Some(held), OrderWord::Lines(_, lines)) => held.tally.note_handed(&lines),
+                        (Some(held), OrderWord::Posts(_, posts)) => {
+                            posts.iter().for_each(|it| held.posts.note_handed(sent_at, it))
+                        }
+                        _ => {}
                     }
                 }
             }
@@ -268,7 +289,7 @@ impl<L: Copy + Ord> Exchange<L> {
     }
 
     /// Sends the letter that `link` is owed, if any.
-    fn write(&mut self, now: Time, shelf: &Shelf, link: L) -> bool {
+    fn write(&mut self, now: Time, shelf: &mut Shelf, link: L) -> bool {
         let Some(pal) = self.pals.get(&link).filter(|it| it.may_write(now)) else { return false };
         let (mut words, mut room) = (Vec::new(), ROOM);
         let ours = || shelf.live().filter(|it| it.order.warrant.organisation == pal.organisation);
@@ -287,11 +308,19 @@ impl<L: Copy + Ord> Exchange<L> {
                 }
             }
         }
-        let mut is_counted_on = self.gatherers.contains(&link) && ours().any(HeldOrder::stands);
+        let mut is_counted_on =
+            self.gatherers.contains(&link) && ours().any(HeldOrder::is_answered);
         for held in ours().filter(|it| self.ways.get(&it.order.id()) == Some(&link)) {
             is_counted_on |= !held.tally.teams.is_empty();
             let part = held.tally.next_part(&mut room).into_iter();
             words.extend(part.map(|lines| OrderWord::Lines(held.order.id(), lines)));
+        }
+        for id in self.ways.iter().filter(|it| *it.1 == link).map(|it| *it.0) {
+            let Some(held) = shelf.get_mut(id) else { continue };
+            room = room.saturating_sub(size_of::<OrderId>() + 2);
+            let part = held.posts.next_part(now, &mut room);
+            is_counted_on |= !part.is_empty();
+            words.extend((!part.is_empty()).then_some(OrderWord::Posts(id, part)));
         }
         let insists = is_counted_on || self.chosen.contains(&link);
         let Some(pal) = self.pals.get_mut(&link) else { return false };

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::posts::PostNews;
 use crate::tally::Lines;
 use crate::{Answer, OrderId, Who};
 
@@ -46,6 +47,8 @@ pub(crate) enum OrderWord {
     Holds(OrderId, Holding),
     /// For the reader to hand on to that order's sender.
     Lines(OrderId, Lines),
+    /// The same for a watch.
+    Posts(OrderId, Vec<PostNews>),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

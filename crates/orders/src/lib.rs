@@ -3,11 +3,14 @@
 //! An [`Order`] proves itself, so any holder can pass it on. A device keeps its orders on a [`Shelf`]. Its
 //! [`Exchange`] tells a few neighbours what is there, and fetches what they have. Answers go the other way:
 //! one member gathers each call's into a [`Tally`], and each holder hands its tally to the neighbour that is nearest the sender.
+//!
+//! A *watch* is a paper of the same kind, with a key in the place of words. Its answers are [`Posts`].
 
 mod count;
 mod exchange;
 mod letter;
 mod order;
+mod posts;
 mod shelf;
 mod survey;
 mod tally;
@@ -15,6 +18,7 @@ mod tally;
 pub use count::{Count, TeamCount, TeamState};
 pub use exchange::Exchange;
 pub use order::{Draft, MAX_VOICE, MAX_WORDS, Order, OrderError, OrderId};
+pub use posts::{MAX_POST, Post, PostKey, Posts};
 pub use shelf::{HeldOrder, OrderNews, Shelf};
 pub use survey::{Member, Neighbour, Survey, Team};
 pub use tally::{Answer, Tally, Who};

@@ -20,7 +20,7 @@ pub(crate) const MAX_STANDING: usize = 16;
 const MAX_SOURCE: usize = 512;
 const PURPOSE: &str = "muster order";
 
-/// An order, or the cancel of one, whose signatures have been checked or that comes from our own disk.
+/// An order, the cancel of one or a watch, whose signatures have been checked or that comes from our own disk.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Order {
     id: OrderId,
@@ -43,6 +43,8 @@ pub struct OrderContent {
     pub(crate) salt: [u8; 8],
     /// Its words. A cancel has none.
     pub text: Option<String>,
+    /// In a watch, which has no words either: the key for which the calls seal their summaries.
+    pub watch: Option<[u8; 32]>,
     /// The channels whose people it is for. With none, it is for everybody.
     pub to: BTreeSet<Channel>,
     /// The hash of its voice, which travels apart.
@@ -78,8 +80,13 @@ pub enum OrderError {
         "only a card with the right `orders` can do that: the roster's column `rights` gives it"
     )]
     NoRight,
+    /// The same for the board.
+    #[error(
+        "only a card with the right `watch` can do that: the roster's column `rights` gives it"
+    )]
+    NoWatch,
     /// Nobody would take it.
-    #[error("this device's card is revoked, so nobody takes its orders")]
+    #[error("this device's card is revoked, so nobody heeds it")]
     Revoked,
     /// It would show nothing.
     #[error("an order needs words")]
@@ -110,7 +117,10 @@ impl Order {
         let hash = Digest::of(PURPOSE, &order.content);
         let is_good = order.id == OrderId::of(hash)
             && order.content.check().is_ok()
-            && order.warrant.grants(organisation, Right::Orders)
+            && order.warrant.grants(
+                organisation,
+                if order.watch.is_some() { Right::Watch } else { Right::Orders },
+            )
             && order.sender().signed(PURPOSE, &hash, &order.signature);
         is_good.then_some(order)
     }
@@ -148,7 +158,17 @@ impl Deref for Order {
 impl OrderContent {
     fn check(&self) -> Result<(), OrderError> {
         let text = self.text.as_deref();
-        if text.map_or(self.ends.is_empty(), |it| it.trim().is_empty()) {
+        if self.watch.is_some() {
+            let is_bare = text.is_none()
+                && self.ends.is_empty()
+                && self.to.is_empty()
+                && self.voice.is_none();
+            return if is_bare && self.source.is_none() {
+                Ok(())
+            } else {
+                Err(OrderError::TooLong)
+            };
+        } else if text.map_or(self.ends.is_empty(), |it| it.trim().is_empty()) {
             return Err(OrderError::NoWords);
         }
         let fits = text.is_none_or(|it| it.chars().count() <= MAX_WORDS)

@@ -5,6 +5,7 @@
 //! and a revocation takes no other's with it.
 
 mod saving;
+mod watching;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::saving::Saving;
 use crate::order::{MAX_ENDED, MAX_STANDING, OrderContent, hash_of_voice};
-use crate::{Draft, MAX_VOICE, Order, OrderError, OrderId, Tally};
+use crate::{Draft, MAX_VOICE, Order, OrderError, OrderId, Posts, Tally};
 
 /// The most that are passed on, with the cancels. Senders who cannot hear each other may pass [`MAX_STANDING`] between them.
 const MAX_LIVE: usize = 256;
@@ -46,7 +47,7 @@ pub struct HeldOrder {
     pub is_shown: bool,
     /// Whether they have acknowledged it, as its sender has by sending it.
     pub is_acknowledged: bool,
-    /// Whether they have put it away.
+    /// Whether they have put it away. Of their own watch, that stops it.
     pub is_cleared: bool,
     /// Whether its sender is revoked. It is not passed on then, but only its cancel or the person takes it down.
     pub is_disowned: bool,
@@ -55,6 +56,9 @@ pub struct HeldOrder {
     /// At its sender, all that is known of who has it. Elsewhere, what is on its way there.
     #[serde(skip)]
     pub tally: Tally,
+    /// The same for a watch.
+    #[serde(skip)]
+    pub posts: Posts,
 }
 
 /// What has become of an order that [is shown](HeldOrder::is_shown).
@@ -83,6 +87,11 @@ impl HeldOrder {
     /// Whether it is passed on.
     pub(crate) fn is_live(&self) -> bool {
         self.ended_by.is_none() && !self.is_disowned
+    }
+
+    /// Whether answers to it go to its sender.
+    pub(crate) fn is_answered(&self) -> bool {
+        self.is_live() && (self.stands() || self.order.watch.is_some() && !self.is_cleared)
     }
 
     /// Whether it waits for the person here.
@@ -128,12 +137,15 @@ impl Shelf {
             return Err(OrderError::TooLong);
         }
         let is_cancel = text.is_none() && ends.is_some();
-        let cancels = live.filter(|it| is_cancel && !it.stands() && it.order.sender() == self.me);
+        let cancels = live.filter(|it| {
+            is_cancel && !it.stands() && it.order.watch.is_none() && it.order.sender() == self.me
+        });
         let papers = Vec::from_iter(ended.transpose()?.into_iter().chain(cancels));
         let inherited = papers.iter().flat_map(|it| it.order.ends.iter().copied());
         let ends = papers.iter().map(|it| it.order.id()).chain(inherited).take(MAX_ENDED).collect();
         let hash = voice.as_deref().map(hash_of_voice);
-        let content = OrderContent { warrant, stamp, salt, text, to, voice: hash, ends, source };
+        let content =
+            OrderContent { warrant, stamp, salt, text, watch: None, to, voice: hash, ends, source };
         let order = self.take(Order::sign(card.identity(), content)?);
         voice.inspect(|voice| _ = self.take_voice(order.id(), voice));
         self.show(|it| it.id() == order.id());
@@ -197,10 +209,12 @@ impl Shelf {
             voice: None,
             is_shown: false,
             is_acknowledged: order.sender() == self.me,
-            is_cleared: false,
+            // A device that is given its own watch back has not been asked to watch.
+            is_cleared: order.watch.is_some() && order.sender() == self.me,
             is_disowned: false,
             ended_by: None,
             tally: Tally::default(),
+            posts: Posts::default(),
         });
         let is_past =
             |it: &HeldOrder| !it.is_live() && (!it.stands() || !it.is_shown || it.is_cleared);
@@ -256,11 +270,15 @@ impl Shelf {
         }
     }
 
-    pub(crate) fn tally_mut(&mut self, id: OrderId) -> Option<&mut Tally> {
-        self.get_mut(id).map(|it| &mut it.tally)
+    /// The answers to it go to a new next holder.
+    pub(crate) fn hand_afresh(&mut self, id: OrderId) {
+        if let Some(held) = self.get_mut(id) {
+            held.tally.hand_afresh();
+            held.posts.hand_afresh();
+        }
     }
 
-    fn get_mut(&mut self, id: OrderId) -> Option<&mut HeldOrder> {
+    pub(crate) fn get_mut(&mut self, id: OrderId) -> Option<&mut HeldOrder> {
         self.held.iter_mut().find(|it| it.order.id() == id)
     }
 

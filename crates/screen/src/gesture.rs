@@ -28,6 +28,9 @@ pub enum Gesture {
     Note(Option<String>, NoteRequest),
     /// About an order to the whole organisation, with the voice of a new one.
     Orders(OrderRequest, Option<Message>),
+    /// Look at every team.
+    Board,
+    StopWatching,
     /// Answer the question that was shown under this number.
     Vote {
         number: u32,

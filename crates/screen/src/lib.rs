@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod agreement;
 mod backlog;
+mod board;
 pub mod button;
 pub mod call_scene;
 pub mod desk;
@@ -221,6 +222,9 @@ impl Screens {
                 return self.ask(ControlRequest::Orders(OrderRequest::Send(order)));
             }
             Gesture::Orders(request, _) => return self.ask(ControlRequest::Orders(request)),
+            // Only a page can show one, and asks for it by itself.
+            Gesture::Board => {}
+            Gesture::StopWatching => return self.ask(ControlRequest::StopWatching),
             Gesture::Vote { number, yes } => {
                 let order =
                     CallRequest::Vote { yes, about: None, to: None, question: Some(number) };
@@ -248,6 +252,10 @@ impl Screens {
             Gesture::Dial(dial) => return self.ask(ControlRequest::Dial(dial)),
         }
         Ok(None)
+    }
+
+    fn board(&self) -> Result<board::TeamBoard, Failure> {
+        Ok(board::TeamBoard::new(&self.session.call(Session::board)??))
     }
 
     fn shown_call(&self, id: &str) -> Result<Option<muster_node::CallId>, Failure> {

@@ -25,6 +25,8 @@ pub struct Scene {
     pub alarm: Option<String>,
     pub notes: NotesScene,
     pub orders: OrdersScene,
+    /// Whether the card may see the board.
+    pub may_watch: bool,
     /// Only with a card.
     pub desk: Option<Desk>,
     pub ring: Option<RingScene>,
@@ -64,6 +66,7 @@ impl Scene {
         faults.extend(warnings(glance, chosen));
         faults.extend(OtherVersion::warning(&glance.other_versions));
         faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
+        faults.extend(wording::board::watched(&glance.watched_by));
         let mut notes = NotesScene::new(glance);
         let (waiting, others) = orders::cards(glance);
         let alarms = notes.cards.iter().take_while(|it| it.mood == Mood::Bad).count();
@@ -75,6 +78,7 @@ impl Scene {
             alarm: alarm(&calls, glance),
             notes,
             orders: OrdersScene::new(glance),
+            may_watch: glance.may_watch,
             ring: glance.ring.as_ref().map(|ring| RingScene::new(ring, button.urgent)),
             button,
             standby: (calls.is_empty() && !glance.is_ending)
@@ -100,6 +104,7 @@ impl Scene {
             alarm: None,
             notes: NotesScene::default(),
             orders: OrdersScene::default(),
+            may_watch: false,
             desk: None,
             ring: None,
             standby: None,

@@ -2,12 +2,14 @@
 //!
 //! Ids are hex. A `call` field holds the call's id.
 
+mod board;
 mod notes;
 mod orders;
 
 use muster_node::{Kind, Motion, Phase};
 use serde::{Deserialize, Serialize};
 
+pub use self::board::*;
 pub use self::notes::*;
 pub use self::orders::*;
 use crate::check::Check;
@@ -147,6 +149,12 @@ pub enum Report {
     Orders {
         orders: Vec<OrderState>,
     },
+    /// The replies to `board`.
+    Board(BoardReport),
+    StoppedWatching,
+    Metrics {
+        address: String,
+    },
     /// More have saved this device's text, alert or roll call.
     Delivered {
         #[serde(flatten)]
@@ -277,6 +285,9 @@ pub enum Report {
         ended_calls: Vec<CallNotes>,
         #[serde(default)]
         unsent: Unsent,
+        /// Who sees this device's teams on a board.
+        #[serde(default)]
+        watched_by: Vec<String>,
         /// Those that the person has not put away.
         #[serde(default)]
         orders: Vec<OrderState>,

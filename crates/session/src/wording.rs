@@ -1,6 +1,7 @@
 //! Reports in plain words.
 
 mod banner;
+pub mod board;
 pub mod notes;
 pub mod orders;
 
@@ -86,6 +87,11 @@ impl Narrator {
                         .join("\n"),
                 );
             }
+            Report::Board(report) => return Some(board::tell(report)),
+            Report::StoppedWatching => return Some("This device watches no team.".into()),
+            Report::Metrics { address } => {
+                return Some(format!("Serving {address}. Ctrl-C stops that."));
+            }
             Report::Started { name, device, listen } => {
                 return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
             }
@@ -105,6 +111,7 @@ impl Narrator {
                 missed,
                 ended_calls,
                 orders,
+                watched_by,
                 ..
             } => {
                 let orders = orders.iter().map(|it| format!("\n{}", orders::state(it, false)));
@@ -120,6 +127,7 @@ impl Narrator {
                     .chain(revoked.then(|| format!("This card is revoked. {REVOKED}")))
                     .chain(lapsed.then(|| LAPSED.to_owned()))
                     .chain(OtherVersion::warning(other_versions))
+                    .chain(board::watched(watched_by))
                     .map(|line| format!("\n{line}"))
                     .collect();
                 let desk = desk(channels, ring.as_deref(), missed);

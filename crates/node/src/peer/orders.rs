@@ -15,13 +15,15 @@ pub(super) const KIND: u16 = 1;
 pub(super) struct Orders {
     shelf: Shelf,
     pub exchange: Exchange<Contact>,
+    /// For summaries. It is made when it is first needed.
+    pub letterbox: Option<muster_keys::Letterbox>,
     /// The sum of the numbers of the calls' views, when it last worked.
     views: u64,
 }
 
 impl Orders {
     pub fn new(me: DeviceId) -> Self {
-        Self { shelf: Shelf::new(me), exchange: Exchange::default(), views: 0 }
+        Self { shelf: Shelf::new(me), exchange: Exchange::default(), letterbox: None, views: 0 }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

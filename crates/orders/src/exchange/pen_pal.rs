@@ -166,12 +166,12 @@ impl PenPal {
         Some((OrderMessage::Letter { epoch: self.epoch, number, words }, again_at))
     }
 
-    /// Takes the answer to a letter, and gives that letter's words.
-    pub fn confirm(&mut self, now: Time, number: u64) -> Vec<OrderWord> {
+    /// Takes the answer to a letter, and gives when that was first sent, and its words.
+    pub fn confirm(&mut self, now: Time, number: u64) -> (Time, Vec<OrderWord>) {
         let Some(flight) = self.flight.take_if(|it| it.number == number) else {
             // It answers, but later than we wait.
             self.patience = (self.patience * 2).min(PATIENCE[1]);
-            return Vec::new();
+            return (now, Vec::new());
         };
         self.patience = ((now - flight.sent_at) * 2).clamp(PATIENCE[0], PATIENCE[1]);
         for word in &flight.words {
@@ -179,7 +179,7 @@ impl PenPal {
                 self.told.insert(*id, Some(holding.clone()));
             }
         }
-        flight.words
+        (flight.sent_at, flight.words)
     }
 
     fn try_afresh(&mut self) {

@@ -4,14 +4,31 @@
 
 use std::collections::BTreeMap;
 
+use muster_org::{Channel, OrgId};
+
 use super::Exchange;
 use crate::tally::Lines;
-use crate::{Answer, HeldOrder, OrderId, Shelf, Who};
+use crate::{Answer, HeldOrder, OrderId, Shelf, Team, Who};
 
 /// The most devices on a route.
 const MAX_ROUTE: usize = 32;
 
 impl<L: Copy + Ord> Exchange<L> {
+    /// The channels in whose calls this device gathers the answers.
+    pub fn gathered(&self) -> impl Iterator<Item = &(OrgId, Channel)> {
+        let teams = self.around.iter().flat_map(|it| &it.teams);
+        teams.filter(|team| self.gathers(team)).filter_map(|team| team.channel.as_ref())
+    }
+
+    /// Whether an answer to that would get to its sender, as far as is known.
+    pub fn leads_to(&self, shelf: &Shelf, held: &HeldOrder) -> bool {
+        !self.route(shelf, held).is_empty()
+    }
+
+    fn gathers(&self, team: &Team<L>) -> bool {
+        !team.seats.iter().any(|it| self.gatherers.contains(&it.link))
+    }
+
     /// What this device says in the team at that place of the survey, if the order is for that.
     pub(super) fn own_answer(&self, held: &HeldOrder, team: usize) -> Option<Answer> {
         let around = self.around.as_ref().filter(|_| held.stands() && held.is_shown)?;
@@ -30,7 +47,7 @@ impl<L: Copy + Ord> Exchange<L> {
         let mut sheets = Vec::new();
         for (at, team) in teams {
             let Some(channel) = &team.channel else { continue };
-            let gathers = !team.seats.iter().any(|it| self.gatherers.contains(&it.link));
+            let gathers = self.gathers(team);
             for held in shelf.live().filter(|it| it.stands() && it.order.is_for(channel)) {
                 let id = held.order.id();
                 let given = team.seats.iter().filter_map(|it| {
@@ -60,7 +77,7 @@ impl<L: Copy + Ord> Exchange<L> {
     /// Keeps each way that still leads to its order's sender, unless there is a shorter. With `only`, no other neighbour's word has changed.
     pub(super) fn find_ways(&mut self, shelf: &mut Shelf, only: Option<L>) {
         let me = shelf.me();
-        let wanted = shelf.live().filter(|it| it.stands() && it.order.sender() != me);
+        let wanted = shelf.live().filter(|it| it.is_answered() && it.order.sender() != me);
         let wanted = Vec::from_iter(wanted.map(|it| it.order.id()));
         self.ways.retain(|id, _| wanted.contains(id));
         for id in wanted {
@@ -75,7 +92,7 @@ impl<L: Copy + Ord> Exchange<L> {
             };
             let new = best.map(|(.., link)| link);
             if new != old {
-                shelf.tally_mut(id).into_iter().for_each(|tally| tally.hand_afresh());
+                shelf.hand_afresh(id);
                 self.ways.remove(&id);
                 self.ways.extend(new.map(|link| (id, link)));
                 self.owed.extend(self.chosen.iter().chain(&new));
@@ -87,7 +104,7 @@ impl<L: Copy + Ord> Exchange<L> {
     pub(super) fn route(&self, shelf: &Shelf, held: &HeldOrder) -> Vec<Who> {
         let id = held.order.id();
         let rest = match held.order.sender() == shelf.me() {
-            true => held.stands().then_some(&[][..]),
+            true => held.is_answered().then_some(&[][..]),
             false => self.ways.get(&id).and_then(|link| self.route_by(id, link)),
         };
         rest.map(|rest| [&[Who::of(&shelf.me())], rest].concat()).unwrap_or_default()

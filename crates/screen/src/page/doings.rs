@@ -86,9 +86,12 @@ impl Doings {
             if number == self.done + 1 {
                 self.done = number;
                 self.note(&act);
-                let outcome = self.note_look(true).admit(&act).and_then(|()| screens.act(act));
+                let outcome = self.note_look(true).admit(&act).and_then(|()| match act {
+                    Gesture::Board => screens.board().map(|it| Some(ToPage::Board(it))),
+                    act => screens.act(act).map(|it| it.map(ToPage::Invitation)),
+                });
                 self.replies.extend(match outcome {
-                    Ok(invitation) => invitation.map(ToPage::Invitation),
+                    Ok(reply) => reply,
                     Err(failure) => Some(ToPage::Problem(words_for(&failure))),
                 });
             }

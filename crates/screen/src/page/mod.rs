@@ -50,6 +50,7 @@ const FILES: &[(&str, &str, &str)] = &[
     web_file!("/icon.svg", "icon.svg", "image/svg+xml"),
     web_file!("/page.css", "page.css", "text/css"),
     web_file!("/alert.js", "alert.js", "text/javascript"),
+    web_file!("/board.js", "board.js", "text/javascript"),
     web_file!("/button.js", "button.js", "text/javascript"),
     web_file!("/desk.js", "desk.js", "text/javascript"),
     web_file!("/dialogs.js", "dialogs.js", "text/javascript"),

@@ -46,6 +46,7 @@ pub enum ToPage<'a> {
     },
     Scene(&'a Scene),
     Invitation(Invitation),
+    Board(crate::board::TeamBoard),
     /// Why the last act was not carried out.
     Problem(String),
 }

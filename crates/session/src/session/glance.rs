@@ -29,6 +29,9 @@ pub struct Glance {
     pub orders: Vec<OrderState>,
     /// Whether the card has the right to send one.
     pub may_order: bool,
+    /// The same for the board, and who sees this device's teams on theirs.
+    pub may_watch: bool,
+    pub watched_by: Vec<String>,
     /// None without a card.
     pub channels: Option<Vec<ChannelState>>,
     /// Whether the card is known, or said, to be revoked.
@@ -88,6 +91,8 @@ impl Session {
             unanswered,
             orders: self.order_states(cx),
             may_order: cx.peer.card().is_some_and(|card| card.may(Right::Orders)),
+            may_watch: cx.peer.card().is_some_and(|card| card.may(Right::Watch)),
+            watched_by: self.watchers(cx),
             channels: self.channels(cx),
             revoked: self.is_revoked(cx),
             lapsed: self.has_lapsed(cx),
@@ -135,6 +140,7 @@ impl Session {
             missed: self.standby.desk.missed(self.moment(cx)),
             ended_calls: self.notes_besides(cx, &open),
             unsent: Unsent::of(cx.peer.board().unsent()),
+            watched_by: self.watchers(cx),
             orders: self.order_states(cx).into_iter().filter(|it| !it.cleared).collect(),
             calls: calls
                 .iter()

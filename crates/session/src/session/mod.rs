@@ -5,6 +5,7 @@
 //! the peer ([`events`]), and the clock ([`review`]).
 
 mod audience;
+mod board;
 mod call;
 mod call_names;
 mod calls;
@@ -90,6 +91,7 @@ pub struct Session {
     messages: messages::Messages,
     notes: notes::Notes,
     ordering: ordering::Ordering,
+    watching: board::Watching,
     transmissions: transmissions::Transmissions,
     /// None until [`Self::begin`].
     next_review: Option<Time>,
@@ -173,6 +175,7 @@ impl Session {
             messages: Default::default(),
             notes: Default::default(),
             ordering: Default::default(),
+            watching: Default::default(),
             transmissions: Default::default(),
             next_review: None,
             next_second: now + SECOND,

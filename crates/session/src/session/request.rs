@@ -53,6 +53,8 @@ pub enum ControlRequest {
         call: Option<String>,
         request: NoteRequest,
     },
+    Board,
+    StopWatching,
     /// About orders to the whole organisation.
     Orders(super::OrderRequest),
     Order {
@@ -95,6 +97,7 @@ impl ControlRequest {
             Self::Sync
                 | Self::Listen(..)
                 | Self::Orders(_)
+                | Self::StopWatching
                 | Self::Plan(_)
                 | Self::Order { order: CallRequest::Leave, .. }
         ) || matches!(self, Self::Note { request, .. } if request.waits_for_disk())

@@ -42,6 +42,7 @@ impl Session {
             self.review_orders(cx),
             self.review_plan(cx),
             self.review_hearing(cx, &statuses),
+            self.review_board(cx, &statuses),
         ];
         self.questions.review(cx.now, &statuses);
         if self.next_second <= cx.now {

@@ -81,6 +81,12 @@ impl Session {
                 return self.serve_note(cx, call, request, sink);
             }
             ControlRequest::Orders(request) => return self.serve_order(cx, request, sink),
+            ControlRequest::Board => ControlReply::Now(Report::Board(self.board(cx)?)),
+            ControlRequest::StopWatching => {
+                cx.peer.set_watching(false)?;
+                self.once_orders_saved(true, vec![Report::StoppedWatching], &sink);
+                return Ok(());
+            }
             ControlRequest::Mute => {
                 self.end_stopped_talk(cx);
                 return Ok(());

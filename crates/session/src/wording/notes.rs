@@ -296,7 +296,7 @@ fn subjects(people: &[Somebody]) -> String {
     list(&Vec::from_iter(people.iter().map(|it| it.subject.clone())))
 }
 
-fn span(seconds: u64) -> String {
+pub(super) fn span(seconds: u64) -> String {
     if seconds < 120 { format!("{seconds} s") } else { format!("{} min", seconds / 60) }
 }
 

@@ -117,7 +117,12 @@ impl Session {
         self.once_orders_saved(cleared > 0, Vec::new(), sink)
     }
 
-    fn once_orders_saved(&mut self, is_due: bool, reports: Vec<Report>, sink: &Subscriber) -> bool {
+    pub(in crate::session) fn once_orders_saved(
+        &mut self,
+        is_due: bool,
+        reports: Vec<Report>,
+        sink: &Subscriber,
+    ) -> bool {
         let waiter = || OrderWaiter { sink: sink.clone(), reports: Some(reports), count: None };
         self.ordering.waiters.extend(is_due.then(waiter));
         is_due

@@ -1,0 +1,175 @@
+//! The calls' summaries on their way to a watcher. They are sealed, so a holder knows only which is the latest.
+//!
+//! A summary travels once. While it holds, its poster sends a *beat* of a few bytes. Each holder adds the time
+//! for which it has kept either, so a watcher knows their age with no clock in common.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_base::{Digest, Time, ms, wire};
+use serde::{Deserialize, Serialize};
+
+/// The most bytes in a sealed summary.
+pub const MAX_POST: usize = 850;
+const MAX_POSTS: usize = 8_192;
+/// The unit of ages on the wire.
+const TICK: Duration = ms(100);
+/// A holder on the way forgets a post that has had no beat for the second of these. So after the first it is sent whole.
+const LAPSE: [Duration; 2] = [ms(20_000), ms(60_000)];
+/// With all that wraps them, posts go to the next holder at 88 kbit/s at most.
+const BYTE: Duration = Duration::from_micros(91);
+const WRAPPING: u32 = 130;
+const LEAST_REST: Duration = ms(100);
+
+/// Stands for one poster on one channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PostKey([u8; 5]);
+
+/// The latest summary of each poster.
+#[derive(Default)]
+pub struct Posts {
+    all: BTreeMap<PostKey, Post>,
+    rests_until: Time,
+    is_owed: bool,
+}
+
+/// One summary.
+pub struct Post {
+    /// It, sealed.
+    pub sealed: Arc<[u8]>,
+    /// When it was made.
+    pub made: Age,
+    /// When it was last known to hold.
+    pub fresh: Age,
+    print: Print,
+    /// What the next holder has confirmed, and how fresh that was.
+    handed: Option<(Print, Age)>,
+}
+
+/// A moment that may be before this device's clock began.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Age(Time, Duration);
+
+/// Tells a poster's summaries apart.
+type Print = [u8; 3];
+
+/// A beat, or with `whole` the summary itself and its age. Ages are in [`TICK`]s.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PostNews {
+    key: PostKey,
+    print: Print,
+    age: u32,
+    whole: Option<(u32, serde_bytes::ByteBuf)>,
+}
+
+impl Posts {
+    /// All of them.
+    pub fn iter(&self) -> impl Iterator<Item = (PostKey, &Post)> {
+        self.all.iter().map(|(key, post)| (*key, post))
+    }
+
+    /// Takes a summary of our own, or with none says that the last one holds.
+    pub(crate) fn post(&mut self, now: Time, key: PostKey, sealed: Option<Vec<u8>>) {
+        let print = match &sealed {
+            Some(sealed) => Some(prefix(Digest::of("muster post", sealed))),
+            None => self.all.get(&key).map(|it| it.print),
+        };
+        let whole = sealed.map(|it| (0, it.into()));
+        print.into_iter().for_each(|print| {
+            self.take(now, PostNews { key, print, age: 0, whole: whole.clone() })
+        });
+    }
+
+    pub(crate) fn take(&mut self, now: Time, PostNews { key, print, age, whole }: PostNews) {
+        let (fresh, has_room) = (Age(now, TICK * age), self.all.len() < MAX_POSTS);
+        match (self.all.get_mut(&key), whole) {
+            (Some(post), _) if post.print == print && fresh.at(now) < post.fresh.at(now) => {
+                post.fresh = fresh
+            }
+            // One that has come a longer way may be the earlier, though rounding makes it seem as new.
+            (old, Some((made, sealed)))
+                if old.as_ref().map_or(has_room, |it| {
+                    it.print != print && fresh.at(now) <= it.fresh.at(now) + TICK
+                }) =>
+            {
+                let (sealed, made) = (sealed.into_vec().into(), Age(now, TICK * made));
+                let handed = old.and_then(|it| it.handed);
+                self.all.insert(key, Post { sealed, made, fresh, print, handed });
+            }
+            _ => return,
+        }
+        self.is_owed = true;
+    }
+
+    /// What the next holder lacks, as far as it fits the `room` that is left. Beats go first, since without
+    /// them every team would seem silent. Then go the summaries that have waited longest.
+    pub(crate) fn next_part(&mut self, now: Time, room: &mut usize) -> Vec<PostNews> {
+        if self.due().is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        self.all.retain(|_, post| post.fresh.at(now) < LAPSE[1]);
+        let is_whole = |it: &Post| {
+            it.handed.is_none_or(|(print, fresh)| print != it.print || fresh.at(now) > LAPSE[0])
+        };
+        let due = self.all.iter().filter(|(_, it)| it.handed != Some((it.print, it.fresh)));
+        let mut due = Vec::from_iter(due);
+        due.sort_by_key(|(_, it)| {
+            (is_whole(it), std::cmp::Reverse(it.handed.map_or(Duration::MAX, |it| it.1.at(now))))
+        });
+        let ticks = |age: Age| age.at(now).as_millis().div_ceil(TICK.as_millis()) as u32;
+        let (before, mut part) = (*room, Vec::new());
+        for (key, post) in &due {
+            let whole = is_whole(post).then(|| (ticks(post.made), post.sealed.to_vec().into()));
+            let news = PostNews { key: **key, print: post.print, age: ticks(post.fresh), whole };
+            let Some(left) = room.checked_sub(wire::encode(&news).len()) else { break };
+            part.push(news);
+            *room = left;
+        }
+        self.is_owed = !due.is_empty();
+        if self.is_owed {
+            self.rests_until = now + (BYTE * (WRAPPING + (before - *room) as u32)).max(LEAST_REST);
+        }
+        part
+    }
+
+    /// When there may be a next part.
+    pub(crate) fn due(&self) -> Option<Time> {
+        self.is_owed.then_some(self.rests_until)
+    }
+
+    /// The next holder has what was sent at that time.
+    pub(crate) fn note_handed(&mut self, sent_at: Time, news: &PostNews) {
+        if let Some(post) = self.all.get_mut(&news.key) {
+            let is_latest = post.print == news.print && post.fresh.0 <= sent_at;
+            post.handed = Some((
+                news.print,
+                if is_latest { post.fresh } else { Age(sent_at, TICK * news.age) },
+            ));
+        }
+    }
+
+    /// There is a new next holder.
+    pub(crate) fn hand_afresh(&mut self) {
+        self.all.values_mut().for_each(|post| post.handed = None);
+        self.is_owed = true;
+    }
+}
+
+impl Age {
+    /// How long ago it is.
+    pub fn at(self, now: Time) -> Duration {
+        self.1 + (now - self.0)
+    }
+}
+
+impl PostKey {
+    /// That of whatever tells a poster and its channel from all others.
+    pub fn of(poster: &impl Serialize) -> Self {
+        Self(prefix(Digest::of("muster poster", poster)))
+    }
+}
+
+fn prefix<const N: usize>(digest: Digest) -> [u8; N] {
+    *digest.0.first_chunk().expect("a digest is longer")
+}

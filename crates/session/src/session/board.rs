@@ -1,0 +1,195 @@
+//! The board: every team on one page, for a card that may watch. And each call's part in that.
+
+mod posting;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_node::{Channel, Context, DeviceId, PostKey};
+
+use self::posting::Posting;
+use self::summary::Summary;
+use super::Session;
+use crate::failure::Failure;
+use crate::report::{BoardAlert, BoardReport, BoardRow, BoardState, MissingPerson};
+
+/// A summary that has had no beat for this long counts as silence.
+const SILENT_AFTER: Duration = Duration::from_secs(9);
+/// For so long a silent call is shown beside another of its channel that has not taken its place.
+const APART_FOR: Duration = Duration::from_secs(15 * 60);
+/// A link is poor if it loses so many percent, or takes so many milliseconds there and back.
+const POOR: (u8, u32) = (15, 1_500);
+
+/// What the session keeps beside the peer's watches.
+#[derive(Default)]
+pub struct Watching {
+    /// What has been made of each post of this device's watch.
+    opened: BTreeMap<PostKey, (Arc<[u8]>, Option<Opened>)>,
+    posting: Posting,
+}
+
+struct Opened {
+    poster: DeviceId,
+    channel: Channel,
+    /// None once its poster no longer sums that channel up.
+    summary: Option<Summary>,
+}
+
+/// One call of a channel, or one side of a split.
+struct Part<'a> {
+    summary: &'a Summary,
+    made: Duration,
+    age: Duration,
+}
+
+impl Session {
+    /// How every team stands. The first look begins the watch.
+    pub fn board(&mut self, cx: &mut Context) -> Result<BoardReport, Failure> {
+        let me = self.device;
+        let is_new = !cx.peer.watches().any(|it| it.sender() == me);
+        if is_new {
+            cx.peer.set_watching(true)?;
+        }
+        self.open_summaries(cx);
+        let teams = cx.peer.card().and_then(|card| card.teams());
+        let channels = teams.into_iter().flat_map(|it| it.keys());
+        let mut parts = BTreeMap::from_iter(channels.map(|it| (it, Vec::new())));
+        for (key, post) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
+            let Some((_, Some(Opened { poster, channel, summary }))) =
+                self.watching.opened.get(&key)
+            else {
+                continue;
+            };
+            let (made, age) = (post.made.at(cx.now), post.fresh.at(cx.now));
+            let summary = summary.as_ref().filter(|_| !cx.peer.notices().revokes(poster));
+            parts.entry(channel).or_default().extend(summary.map(|summary| Part {
+                summary,
+                made,
+                age,
+            }));
+        }
+        let cards = |channel| teams.and_then(|it| it.get(channel).copied());
+        let mut rows = Vec::from_iter(
+            parts.into_iter().map(|(channel, parts)| row(channel, cards(channel), parts)),
+        );
+        crate::names::sort(&mut rows, |it| &it.channel);
+        rows.sort_by_key(|it| it.state);
+        Ok(BoardReport { is_new, knows_teams: teams.is_some(), teams: rows })
+    }
+
+    /// The names of those who watch this device's teams.
+    pub(super) fn watchers(&self, cx: &Context) -> Vec<String> {
+        let others = cx.peer.watches().filter(|it| it.sender() != self.device);
+        others.map(|it| format!("{} ({})", it.warrant.name, it.warrant.callsign)).collect()
+    }
+
+    /// Opens those that have come since the last time. It is done as they come, so that no look holds audio up.
+    fn open_summaries(&mut self, cx: &mut Context) {
+        let Some(watch) = cx.peer.orders().own_watch() else { return };
+        let is_new = |key: &PostKey, sealed| {
+            self.watching.opened.get(key).is_none_or(|it| !Arc::ptr_eq(&it.0, sealed))
+        };
+        let new = watch.posts.iter().filter(|(key, post)| is_new(key, &post.sealed));
+        let (id, new) =
+            (watch.order.id(), Vec::from_iter(new.map(|(key, post)| (key, post.sealed.clone()))));
+        for (key, sealed) in new {
+            let opened = cx.peer.open_summary(id, key, &sealed).and_then(|it| {
+                Some(Opened {
+                    poster: it.poster,
+                    channel: it.channel,
+                    summary: Summary::read(&it.bytes)?,
+                })
+            });
+            self.watching.opened.insert(key, (sealed, opened));
+        }
+    }
+}
+
+fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow {
+    parts.sort_by_key(|it| (it.age >= SILENT_AFTER, std::cmp::Reverse(it.summary.present), it.age));
+    let heard = parts.partition_point(|it| it.age < SILENT_AFTER);
+    let mut silent = parts.split_off(heard);
+    silent.sort_by_key(|it| it.age);
+    // Whoever sums up that call now, or its successor, also says who is missing from it.
+    let is_apart = |it: &Part| {
+        it.age < APART_FOR && !parts.iter().any(|live| live.summary.follows(it.summary))
+    };
+    let (has_silent_part, is_heard) = (silent.iter().any(is_apart), !parts.is_empty());
+    let shown = if is_heard { &parts[..] } else { &silent[..silent.len().min(1)] };
+    let mut alerts = Vec::<BoardAlert>::new();
+    for (name, text) in shown
+        .iter()
+        .chain(silent.iter().filter(|it| is_apart(it)))
+        .flat_map(|it| &it.summary.alerts)
+    {
+        let alert = BoardAlert { name: name.clone(), text: text.clone() };
+        alerts.extend((!alerts.contains(&alert)).then_some(alert));
+    }
+    let mut row = BoardRow { channel: channel.to_string(), cards, alerts, ..BoardRow::default() };
+    let Some(Part { summary, made, age }) = shown.first() else { return row };
+    let since = |it: &(String, Option<u32>)| MissingPerson {
+        name: it.0.clone(),
+        seconds: it.1.map(|seconds| u64::from(seconds) + made.as_secs()),
+    };
+    let worst = shown.iter().map(|it| (it.summary.loss_percent, it.summary.round_trip_ms));
+    (row.loss_percent, row.round_trip_ms) = worst.fold((0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+    (row.present, row.expected) = (summary.present, summary.present + summary.lost);
+    (row.missing, row.age_seconds) =
+        (summary.missing.iter().map(since).collect(), Some(age.as_secs()));
+    (row.release, row.other_release) = (Some(summary.release.clone()), summary.other_release);
+    row.alert_count = shown
+        .iter()
+        .map(|it| it.summary.alert_count)
+        .max()
+        .unwrap_or_default()
+        .max(row.alerts.len() as u32);
+    (row.frozen, row.has_call) = (summary.is_frozen, !summary.calls.is_empty());
+    row.is_silent = !is_heard;
+    row.apart =
+        is_heard && (has_silent_part || parts.iter().any(|it| !summary.follows(it.summary)));
+    let is_poor = row.loss_percent >= POOR.0 || row.round_trip_ms >= POOR.1;
+    let is_missed = shown.iter().any(|it| it.summary.lost > 0 || it.summary.is_frozen);
+    row.state = match () {
+        _ if row.alert_count > 0 => BoardState::Alert,
+        _ if !is_heard => BoardState::Silent,
+        _ if is_missed || row.apart => BoardState::Missing,
+        _ if is_poor || row.other_release => BoardState::Poor,
+        _ if row.present <= 1 && cards.is_none_or(|it| it > 1) => BoardState::Alone,
+        _ => BoardState::Good,
+    };
+    row
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_call_keeps_its_row_amber_until_another_poster_speaks_for_it() {
+        let of = |calls: &[u8]| Summary {
+            present: 4,
+            calls: calls.iter().map(|it| [*it; 3]).collect(),
+            ..Summary::default()
+        };
+        let state = |parts: &[(&Summary, u64)]| {
+            let part = |&(summary, age)| Part {
+                summary,
+                made: Duration::ZERO,
+                age: Duration::from_secs(age),
+            };
+            row(&"MED".parse().unwrap(), Some(8), parts.iter().map(part).collect()).state
+        };
+        let (first, successor, stranger) = (of(&[1]), of(&[2, 1]), of(&[3]));
+        assert_eq!(state(&[]), BoardState::Unheard);
+        assert_eq!(state(&[(&first, 8)]), BoardState::Good);
+        assert_eq!(state(&[(&first, 9)]), BoardState::Silent);
+        assert_eq!(state(&[(&first, 60), (&first, 1)]), BoardState::Good);
+        assert_eq!(state(&[(&first, 60), (&successor, 1)]), BoardState::Good);
+        assert_eq!(state(&[(&first, 60), (&stranger, 1)]), BoardState::Missing);
+        assert_eq!(state(&[(&first, 2), (&stranger, 1)]), BoardState::Missing);
+        let alarmed = Summary { alert_count: 1, ..of(&[1]) };
+        assert_eq!(state(&[(&alarmed, 600)]), BoardState::Alert);
+    }
+}

@@ -1,0 +1,64 @@
+//! The board, from the command line and for Prometheus.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use muster_node::{Home, Person, Teams};
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Device, authority, eventually};
+
+/// Waits until the first row passes the `test`, and gives that.
+fn first(post: &Device, test: impl Fn(&Value) -> bool) -> Value {
+    eventually(|| Some(post.ask(&["board"])["teams"][0].take()).filter(&test))
+}
+
+#[test]
+fn a_post_with_no_seat_sees_who_is_missing_and_takes_no_silence_for_good_news() {
+    let (post, name) = (Device::new("Post"), "Post".parse().unwrap());
+    let card =
+        authority().card(&Person { name, callsign: "P1".parse().unwrap(), channels: vec![] }, 0);
+    let teams = Teams::from([("MED".parse().unwrap(), 3)]);
+    Home::enrol(&post.home, &authority().warrant(card, "watch".parse().unwrap(), &teams)).unwrap();
+    let (_post, address) = post.up(&[]);
+    let team =
+        [("Ann", "A1"), ("Bo", "B1"), ("Cy", "C1")].map(|it| Device::enrolled(it.0, it.1, "MED"));
+    let [ann, bo, cy] = team.each_ref().map(|it| it.up(&["--via", &address]).0);
+    assert!(team[0].run(&["board"]).fails(3, "not_possible").contains("right `watch`"));
+    post.run(&["order", "Go"]).fails(3, "not_possible");
+
+    first(&post, |it| it["state"] == "good" && it["present"] == 3);
+    eventually(|| (team[1].ask(&["status"])["watched_by"] == json!(["Post (P1)"])).then_some(()));
+    assert_eq!(team[1].ask(&["status"])["calls"][0]["members"].as_array().unwrap().len(), 3);
+    drop(cy);
+    let row = first(&post, |it| {
+        it["state"] == "missing"
+            && it["missing"][0]["name"].as_str().is_some_and(|it| it.contains("Cy"))
+    });
+    assert_eq!([&row["present"], &row["expected"]], [2, 3]);
+
+    let mut server = post.run(&["board", "--metrics", "127.0.0.1:0"]);
+    let url = server.next("metrics")["address"].as_str().unwrap().to_owned();
+    let scrape = || {
+        let (mut stream, mut text) =
+            (TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap(), String::new());
+        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+        stream.read_to_string(&mut text).unwrap();
+        text
+    };
+    eventually(|| scrape().contains("\nmuster_team_present{channel=\"MED\"} 2\n").then_some(()));
+
+    [&ann, &bo].into_iter().for_each(|it| it.signal(Signal::SIGSTOP));
+    first(&post, |it| it["state"] == "silent");
+    let text = scrape();
+    assert!(
+        text.contains("\"silent\"} 1") && !text.contains("present{") && text.ends_with("# EOF\n")
+    );
+    [&ann, &bo].into_iter().for_each(|it| it.signal(Signal::SIGCONT));
+    first(&post, |it| it["state"] == "missing");
+
+    drop(server);
+    assert_eq!(post.ask(&["board", "--stop"])["event"], "stopped_watching");
+    eventually(|| (team[1].ask(&["status"])["watched_by"] == json!([])).then_some(()));
+}
