@@ -133,7 +133,17 @@ def no_text_is_lost(history: History) -> Iterator[Finding]:
             for who in set.intersection(*audiences(history, writing)) - {writing.who}:
                 stays = history.ran(who, settled.at, settled.at)
                 if stays and not has_lost_its_disk(history, who, writing.at):
-                    yield Finding(who in shown, writing, f"{who} lacks {words}")
+                    held = who in shown or is_left_to_the_sender(history, writing, who)
+                    yield Finding(held, writing, f"{who} lacks {words}")
+
+
+def is_left_to_the_sender(history: History, writing: Entry, who: str) -> bool:
+    """A reader who had just lost its disk has lost its stay. The count must name it to the end."""
+    texts = history.all("text", writing.who)
+    ids = {text.data["id"] for text in texts if text.data["text"] == writing.data["text"]}
+    counts = [it.data for it in history.all("delivered", writing.who) if it.data["id"] in ids]
+    is_named = bool(counts) and any(who in name.split() for name in counts[-1]["dropped"])
+    return is_named and has_lost_its_disk(history, who, writing.at - PROGRESS_S)
 
 
 NOTE_JUDGES: dict[Judge, str] = {
