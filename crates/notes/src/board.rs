@@ -1,6 +1,7 @@
 //! The notes that a device holds, of all its calls, and who has yet to get each.
 
 mod cancels;
+mod changes;
 mod errands;
 mod lore;
 mod order;
@@ -20,6 +21,8 @@ use muster_consensus::{View, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 pub use self::cancels::{Cancel, Ending};
+pub(crate) use self::changes::Bookmark;
+use self::changes::Changes;
 pub(crate) use self::errands::Errand;
 use self::errands::Errands;
 pub(crate) use self::lore::Fact;
@@ -49,6 +52,10 @@ pub struct Board {
     /// By the order of their coming, which is each author's order.
     held: BTreeMap<u64, Held>,
     places: BTreeMap<NoteId, u64>,
+    /// The places of all that stand, and of few others.
+    raised: BTreeSet<u64>,
+    /// Whatever changes a held note adds it here.
+    changes: Changes,
     /// Oldest first.
     gone: VecDeque<NoteId>,
     /// Our own notes that members have just given back.
@@ -184,6 +191,8 @@ impl Board {
             me,
             held,
             places,
+            raised: BTreeSet::new(),
+            changes: Changes::default(),
             gone,
             given_back: Vec::new(),
             revisions,
@@ -207,6 +216,28 @@ impl Board {
     /// The notes of all calls, oldest first, with the texts that wait for the disk.
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &Held> + Clone {
         self.held.values()
+    }
+
+    /// The alerts and roll calls of all calls that have not been ended, oldest first.
+    pub fn all_standing(&self) -> impl DoubleEndedIterator<Item = &Held> + Clone {
+        self.raised.iter().filter_map(|place| self.held.get(place)).filter(|it| it.stands())
+    }
+
+    /// [`Self::all`], each with its place. Older notes have lower places.
+    pub(crate) fn placed(&self) -> impl Iterator<Item = (u64, &Held)> {
+        self.held.iter().map(|(place, held)| (*place, held))
+    }
+
+    pub(crate) fn place_of(&self, id: NoteId) -> Option<u64> {
+        self.places.get(&id).copied()
+    }
+
+    pub(crate) fn at(&self, place: u64) -> Option<&Held> {
+        self.held.get(&place)
+    }
+
+    pub(crate) fn changes(&self) -> &Changes {
+        &self.changes
     }
 
     /// Our own texts, alerts and cancels that nobody else is known to have saved, and the notes whose
@@ -281,7 +312,7 @@ impl Board {
 
     /// Keeps where the `author` of any standing alert of that call has been seen, and the date of that.
     pub fn set_last_seen(&mut self, now: Time, of: (Origin, DeviceId), seen: (Position, i64)) {
-        let alerts = self.all().filter(|it| it.stands() && it.is_like(of.0, of.1, &Body::ALERT));
+        let alerts = self.all_standing().filter(|it| it.is_like(of.0, of.1, &Body::ALERT));
         for id in Vec::from_iter(alerts.map(|it| it.note.id())) {
             if self.mark(now, id, |marks| marks.last_seen = Some(seen)) {
                 self.save_by(now, id);
@@ -359,6 +390,7 @@ impl Board {
 
     /// For what is not saved.
     pub(crate) fn get_mut(&mut self, id: NoteId) -> Option<&mut Held> {
+        self.changes.add(id);
         self.held.get_mut(self.places.get(&id)?)
     }
 
@@ -408,6 +440,7 @@ impl Board {
         let is_changed = before != held.marks;
         if is_changed {
             *self.revisions.entry(held.note.origin).or_default() += 1;
+            self.changes.add(id);
             self.save_soon(now, id);
         }
         is_changed
@@ -424,9 +457,7 @@ impl Board {
 
     /// Whether one of its kind stands in its call, by its author.
     pub fn has_standing_like(&self, note: &Note) -> bool {
-        self.held
-            .values()
-            .any(|held| held.stands() && held.is_like(note.origin, note.author, &note.body))
+        self.all_standing().any(|held| held.is_like(note.origin, note.author, &note.body))
     }
 
     fn is_unsent(&self, held: &Held) -> bool {
@@ -475,6 +506,11 @@ impl Board {
         let place = self.held.last_key_value().map_or(0, |(last, _)| last + 1);
         *self.revisions.entry(held.note.origin).or_default() += 1;
         self.places.insert(held.note.id(), place);
+        self.changes.add(held.note.id());
+        if held.stands() {
+            self.raised.retain(|place| self.held.get(place).is_some_and(Held::stands));
+            self.raised.insert(place);
+        }
         self.held.insert(place, held);
     }
 

@@ -13,6 +13,7 @@ mod moments;
 mod newcomers;
 mod pace;
 mod ring;
+mod shortlist;
 mod taking;
 mod tally;
 
@@ -28,6 +29,7 @@ use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 use self::giving::{Flight, Queue};
 use self::lore::Knowledge;
 use self::pace::Pace;
+use self::shortlist::Shortlist;
 use crate::board::{Errand, listed};
 use crate::envelope::{Audience, TAG, ViewKey, Word};
 use crate::note::Devices;
@@ -67,6 +69,10 @@ pub struct Courier {
     untallied: BTreeMap<NoteId, Time>,
     /// Those whom the newest view seats, or lists as dropped.
     listed: Devices,
+    /// See [`Self::open_notes`].
+    open: Shortlist,
+    /// Our own notes that may yet be given a moment.
+    untimed: Shortlist,
     /// Our latest position and when it was written, until it is sent.
     position: Option<(Arc<Note>, Time)>,
     /// Texts that a later one need not wait for.
@@ -187,6 +193,8 @@ impl Courier {
             recalled_at: Time::default(),
             untallied,
             listed: Devices::new(),
+            open: Shortlist::default(),
+            untimed: Shortlist::default(),
             position,
             waived: Lately::default(),
             refused: Lately::default(),
@@ -204,7 +212,10 @@ impl Courier {
         if view.number > self.newest() {
             self.newest = Some(view.clone());
             self.keys.iter_mut().for_each(|(_, until)| _ = until.get_or_insert(now + GRACE));
-            self.listed = listed(view).collect();
+            let before = std::mem::replace(&mut self.listed, listed(view).collect());
+            if !self.listed.is_subset(&before) {
+                self.open.reopen();
+            }
             self.contacts.retain(|it, _| self.listed.contains(it));
         }
         let seat = view.seat_of(self.me).and_then(|_| view.index(&self.me.0));
@@ -303,17 +314,19 @@ impl Courier {
         for contact in self.contacts.values_mut() {
             contact.said_to_hold.retain(stands);
             contact.wants.retain(|id| cx.board.get(*id).is_some());
-            wanted.extend(contact.wants.iter().copied());
+            wanted.extend(contact.wants.iter().filter_map(|id| cx.board.place_of(*id)));
         }
-        let is_open = |it: &&Held| {
+        let is_open = |it: &Held| {
             it.stands()
                 || it.has_doubts() && it.note.author == self.me.0
                 || it.owed().iter().any(|it| self.listed.contains(it))
                 || it.vouched_in.is_some() && !it.marks.more.predates_bar
                 || it.errands(self.me.0).any(|it| it.1 != Errand::Done)
-                || wanted.contains(&it.note.id())
         };
-        cx.board.notes(cx.origin).filter(is_open).map(|it| it.note.id()).collect()
+        let is_here = |it: &Held| it.note.origin == cx.origin && it.is_told;
+        let open = self.open.review(cx.board, |it| is_here(it) && is_open(it));
+        let notes = open.union(&wanted).filter_map(|place| cx.board.at(*place));
+        notes.filter(|it| is_here(it)).map(|it| it.note.id()).collect()
     }
 
     fn newest(&self) -> ViewNumber {

@@ -93,7 +93,7 @@ impl Board {
     pub(crate) fn may_tell_over(&self, held: &Held, shows: &BTreeSet<NoteId>) -> bool {
         let Held { note, .. } = held;
         let mut later =
-            self.all().filter(|it| it.stands() && it.is_like(note.origin, note.author, &note.body));
+            self.all_standing().filter(|it| it.is_like(note.origin, note.author, &note.body));
         self.cancel_of(note.id()).is_some() || later.all(|it| shows.contains(&it.note.id()))
     }
 

@@ -107,6 +107,7 @@ impl Board {
                 .values_mut()
                 .filter(|it| it.note.origin == origin && is_new(&it.note.author));
             theirs.for_each(|held| held.vouched_in = seat);
+            self.changes.add_all();
         }
     }
 

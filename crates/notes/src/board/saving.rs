@@ -160,6 +160,7 @@ impl Board {
                 held.doubt_all();
             }
         }
+        self.changes.add_all();
         if !saved && !self.held.is_empty() {
             self.saving.due_at = Some(now);
         }
@@ -246,6 +247,7 @@ impl Board {
             let (origin, id) = (held.note.origin, held.note.id());
             (held.saved, held.is_refused) = (held.saved || saved, !saved);
             *self.revisions.entry(origin).or_default() += 1;
+            self.changes.add(id);
             // A full disk must not keep a text from its reader. It only is not counted.
             if !std::mem::replace(&mut held.is_told, true) {
                 self.news.push_back((origin, News::Came(held.note.clone())));

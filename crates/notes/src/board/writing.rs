@@ -209,7 +209,7 @@ impl Board {
     }
 
     pub(super) fn standing(&self, origin: Origin, like: &Body) -> impl Iterator<Item = &Held> {
-        self.held.values().filter(move |held| held.stands() && held.is_like(origin, self.me, like))
+        self.all_standing().filter(move |held| held.is_like(origin, self.me, like))
     }
 
     /// What stands, and what that has replaced: some may have only the latter.

@@ -103,7 +103,7 @@ impl Courier {
 /// Those whose ending came while this reader of it was in touch. That bears the fact too.
 fn on_their_way(cx: &Scope, reader: &DeviceId, since: Time) -> BTreeSet<NoteId> {
     let ends = cx.board.notes(cx.origin).filter(|it| it.note.body == Body::End);
-    let ends = ends.filter(|it| since <= it.came_at && it.is_for(reader));
+    let ends = ends.rev().take_while(|it| since <= it.came_at).filter(|it| it.is_for(reader));
     ends.filter_map(|it| it.note.ends.first().copied()).collect()
 }
 

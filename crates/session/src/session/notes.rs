@@ -128,8 +128,8 @@ impl Session {
             }
         };
         let open = board
-            .all()
-            .filter(|it| it.stands() && !it.is_answered() && it.note.author != self.device)
+            .all_standing()
+            .filter(|it| !it.is_answered() && it.note.author != self.device)
             .filter(sounds);
         let (alerts, rolls): (Vec<_>, Vec<_>) =
             open.partition(|it| matches!(it.note.body, Body::Alert(_)));

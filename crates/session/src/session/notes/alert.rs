@@ -122,7 +122,9 @@ impl Session {
 
     fn own_alerts<'a>(&self, cx: &'a Context) -> Vec<&'a Held> {
         let board = cx.peer.board();
-        let own = board.all().filter(|it| it.is_standing_alert() && it.note.author == self.device);
+        let own = board
+            .all_standing()
+            .filter(|it| it.is_standing_alert() && it.note.author == self.device);
         own.filter(|it| board.title(it.note.origin).is_some()).collect()
     }
 

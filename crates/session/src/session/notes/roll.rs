@@ -12,7 +12,7 @@ use crate::session::positions::aged_since;
 impl Session {
     /// Keeps with each roll what is known of its missing, so that it outlasts a restart.
     pub(super) fn review_rolls(&self, cx: &mut Context) {
-        let rolls = cx.peer.board().all().filter(|it| it.stands() && it.note.author == self.device);
+        let rolls = cx.peer.board().all_standing().filter(|it| it.note.author == self.device);
         let sightings = |held: &Held| {
             let sight = |(device, line): (&DeviceId, _)| {
                 (*device, self.sighting(held.note.origin, device, Some(line)))
