@@ -122,7 +122,11 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     if votes && row.name.is_some() && !row.members.is_empty() {
         what += &format!("; certified by {members}");
     }
-    format!("{}  {}  {what}", time(row.time, zone), tag(quoted(&row.call_name), &row.call))
+    let place = match row.event {
+        Happening::Plan => "The plan".to_owned(),
+        _ => tag(quoted(&row.call_name), &row.call),
+    };
+    format!("{}  {place}  {what}", time(row.time, zone))
 }
 
 /// What was verified of one call, and what had to be taken on trust.

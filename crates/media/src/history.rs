@@ -55,6 +55,11 @@ impl RecentFrames {
         });
     }
 
+    /// Companions get none of the frames so far: they count as older than any seat.
+    pub fn withhold_from_companions(&mut self) {
+        self.0.iter_mut().for_each(|it| it.view = ViewNumber::default());
+    }
+
     /// Forgets the frames that no listener would still play.
     pub fn expire(&mut self, now: Time) {
         while self.0.pop_front_if(|oldest| now >= oldest.at + KEEP).is_some() {}

@@ -83,6 +83,11 @@ impl Keychain {
         &self.shut_out
     }
 
+    /// Whether anybody who was last noted as shut out no longer passes `test`.
+    pub fn lets_back(&self, test: impl Fn(&DeviceId) -> bool) -> bool {
+        !self.shut_out.iter().all(test)
+    }
+
     /// Takes the key of a proposed view.
     pub fn stage(&mut self, view: Arc<View>, secret: &EpochSecret) {
         let number = self.certified_number();

@@ -41,9 +41,13 @@ impl Exclusions {
         (self.plan, self.found) = (plan.clone(), RefCell::default());
     }
 
+    pub fn has_deeds(&self) -> bool {
+        !self.plan.is_empty()
+    }
+
     /// Whether the plan has anything to say.
     pub fn are_possible(&self, notices: &Notices) -> bool {
-        !self.plan.is_empty() || notices.summary().count > 0
+        self.has_deeds() || notices.summary().count > 0
     }
 
     /// Whether `device` is excluded. A member is judged by its line too.

@@ -35,6 +35,8 @@ pub enum Act {
         off: Vec<Channel>,
         /// Where it goes.
         on: Option<Assignment>,
+        /// A bit for each of those channels that is on the subject's card, by the deputy's roster. Only counts go by that.
+        carded: u16,
         /// The period in which it was signed. Only the office's roster goes by that.
         during: Period,
         /// Tells it from an earlier move that said the same.
@@ -160,6 +162,13 @@ impl Act {
     /// The channels that it takes its subject off.
     pub fn off(&self) -> &[Channel] {
         if let Self::Move { off, .. } = self { off } else { &[] }
+    }
+
+    /// The channels that it names, and that its deputy took to be on the subject's card.
+    pub(crate) fn carded(&self) -> impl Iterator<Item = &Channel> {
+        let bits = if let Self::Move { carded, .. } = self { *carded } else { 0 };
+        let named = self.off().iter().chain(self.assignment().map(|(_, on)| &on.channel));
+        named.zip(0..u16::BITS).filter(move |(_, at)| bits >> at & 1 == 1).map(|(it, _)| it)
     }
 
     fn print(&self) -> [u8; 16] {

@@ -218,6 +218,20 @@ fn the_office_voids_a_lost_deputy_s_deeds_but_brings_nobody_back_from_a_closed_p
 }
 
 #[test]
+fn head_counts_follow_the_moves() {
+    let (mut it, mut plan) = (Relief::new(1, 3), Plan::default());
+    it.sign(0, &mut plan, place(3, &["DIV C"], &["A"]));
+    it.sign(0, &mut plan, place(4, &["DIV C", "A"], &["B"]));
+    it.sign(0, &mut plan, place(5, &["B"], &[]));
+    let office = channels(&["A", "B"]).into_iter().zip([7, 2]).collect();
+    let counts =
+        |plan: &Plan| Vec::from_iter(plan.read(&Notices::default()).teams(&office).into_values());
+    assert_eq!(counts(&plan), [6, 3, 2]);
+    it.sign(0, &mut plan, PlanEdit::Close(vec![]));
+    assert_eq!(counts(&plan), [7, 2]);
+}
+
+#[test]
 fn no_deputy_revokes_another() {
     let (mut it, mut plan) = (Relief::new(1, 2), Plan::default());
     assert!(it.try_sign(0, &mut plan, PlanEdit::Revoke("K1".into())).is_err());

@@ -89,6 +89,22 @@ fn a_deputy_moves_people_closes_the_period_and_the_office_takes_it_back() {
 }
 
 #[test]
+fn a_move_leaves_no_answer_untrue() {
+    let office = Office::new(&ROSTER.replace("MED-1,deputy", "MED-1,deputy orders"));
+    let [(dee, _deputy), (ann, mut anns), _bo] = gather(&office, ["D1", "A1", "B1"]);
+    assert_eq!(
+        dee.ask(&["assign", "MED-1", "C1", "E1", "--off"])["were_not_on"],
+        json!([["E1", "MED-1"]])
+    );
+    ann.ask(&["alert"]);
+    dee.ask(&["assign", "DIV C", "A1", "--only"]);
+    anns.until("ended", |it| it["call_name"] == "MED-1");
+    assert!(ann.words(&["alert", "--cancel"]).contains("MED-1 may not hear of the cancel"));
+    dee.ask(&["order", "Hold", "--to", "DIV C"]);
+    wait(|| ann.words(&["order"]).contains("Hold"));
+}
+
+#[test]
 fn sheets_are_read_as_spreadsheets_save_them() {
     let office = Office::new(ROSTER);
     let dee = office.member("D1");

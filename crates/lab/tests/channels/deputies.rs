@@ -122,6 +122,17 @@ fn an_assignment_waits_at_an_introducer_though_its_deputy_is_gone() {
 }
 
 #[test]
+fn a_device_that_comes_back_on_a_disk_from_before_its_move_is_soon_where_it_belongs() {
+    for off in [0, 3_000, 9_000, 20_000, 40_000] {
+        let mut site = site(3, off, &[]);
+        site.make("2", "snapshot").assign(0, "2", &[DIV], &[MED]).advance(10_000);
+        site.make("2", "kill").advance(off);
+        site.restart("2", "old").show_lan("2", 0).go_up("2");
+        site.within(SOON, |it| deeds(it, 2) > 0);
+    }
+}
+
+#[test]
 fn an_assignment_lifts_no_bar() {
     let mut site = site(4, 0, &[]);
     expel(&mut site, &[0, 1, 2], 3);
@@ -206,7 +217,10 @@ fn six_thousand_assignments_cross_a_thin_link_and_nobody_has_a_gap() {
 fn nobody_hears_whom_the_speaker_s_plan_excludes_in_random_shifts() {
     for_seeds(0..24, |seed| {
         let failures = play(seed, Options::default()).failures;
-        assert!(failures.values().all(|it| !it.kinds.contains("secrecy")), "{failures:?}");
+        assert!(
+            failures.values().all(|it| it.kinds.iter().all(|it| it == "progress")),
+            "{failures:?}"
+        );
     });
 }
 

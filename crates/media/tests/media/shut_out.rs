@@ -68,6 +68,21 @@ fn nobody_has_a_key_that_was_in_use_while_they_were_shut_out() {
 }
 
 #[test]
+fn frames_that_wait_for_a_key_do_not_reach_whoever_is_let_back_meanwhile() {
+    let mut call = multicasting();
+    shut_out(&mut call, &[OUT]);
+    let view = call.decide([]);
+    call.install(1..=OUT, &view);
+    call.tell(0, KeyEvent::Certified(view.0.clone()));
+    let waiting = call.run(40);
+    call.peers[0].media.withhold_the_past(|_| false);
+    shut_out(&mut call, &[]);
+    call.install([0], &view);
+    let later = call.listen(500);
+    assert_eq!((call.heard(0, OUT, &waiting), call.gap_ms(0..OUT + 1, &later)), (0, 0));
+}
+
+#[test]
 fn frames_that_wait_for_a_key_reach_all_but_whoever_is_shut_out_meanwhile() {
     let mut call = multicasting();
     let view = call.decide([]);

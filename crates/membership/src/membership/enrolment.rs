@@ -79,6 +79,11 @@ impl Membership {
         (self.enrolment.due, self.stirred) = (Time::default(), true);
     }
 
+    /// Whether the device holds any deed. Only then can an exclusion end.
+    pub fn has_deeds(&self) -> bool {
+        self.enrolment.exclusions.has_deeds()
+    }
+
     /// What to read the plan with, unless it can exclude nobody.
     fn plan_setting(&self) -> Option<Setting<'_>> {
         let Enrolment { notices, exclusions, .. } = &self.enrolment;

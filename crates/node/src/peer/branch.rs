@@ -221,7 +221,11 @@ impl Branch {
 
     /// Call before media seals any frame.
     fn shut_out(&mut self, now: Time) {
-        self.media.shut_out(now, |device| !self.membership.may_hear(device));
+        let is_shut_out = |device: &DeviceId| !self.membership.may_hear(device);
+        if self.membership.has_deeds() {
+            self.media.withhold_the_past(is_shut_out);
+        }
+        self.media.shut_out(now, is_shut_out);
     }
 
     pub fn handle_saved(&mut self, now: Time, saved: bool) {

@@ -5,11 +5,12 @@
 mod exchange;
 mod walk_ins;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use muster_base::{Time, ms, wire};
-use muster_org::{Act, Deed, Desk, DeskError, Plan, PlanEdit, Reading, Scope};
+use muster_org::{Act, Deed, Desk, DeskError, Plan, PlanEdit, Reading, Scope, Teams};
 
 use self::exchange::{Exchange, Terms};
 pub use self::walk_ins::{Offered, WalkIns};
@@ -40,6 +41,8 @@ pub(super) struct Planning {
     /// The deeds that the calls and the person have yet to be told of. `Some` if anything has changed.
     untold: Option<Vec<Deed>>,
     reviews_at: Time,
+    /// See [`Peer::teams`].
+    teams: OnceCell<Option<Teams>>,
 }
 
 /// What has changed in the plan, or in what follows from it.
@@ -87,6 +90,12 @@ impl Peer {
     /// The deputies' deeds that this device holds, with the office's notices.
     pub fn plan(&self) -> Reading<'_> {
         self.planning.plan.read(&self.notices)
+    }
+
+    /// The teams on the card, with the head counts that the plan gives them.
+    pub fn teams(&self) -> Option<&Teams> {
+        let under_the_plan = || Some(self.plan().teams(self.card()?.teams()?));
+        self.planning.teams.get_or_init(under_the_plan).as_ref()
     }
 
     /// What a deputy's device can name, and sign.
@@ -240,7 +249,7 @@ impl Peer {
         let change = (only(&card, &old), only(&old, &card));
         self.calls.branches_mut().for_each(|it| it.membership.set_plan(&self.planning.plan, &card));
         self.introducing.iter_mut().for_each(|it| it.set_card(&card));
-        self.who.card = Some(card);
+        (self.who.card, self.planning.teams) = (Some(card), OnceCell::new());
         change
     }
 
@@ -250,8 +259,10 @@ impl Peer {
         self.plan().disowns(&contact.device, given_by)
     }
 
+    /// Whoever counts the teams must know of every move.
     fn keeps_all_deeds(&self) -> bool {
-        self.planning.keeps_all || self.card().is_some_and(crate::Card::is_deputy)
+        self.planning.keeps_all
+            || self.card().is_some_and(|it| it.is_deputy() || it.teams().is_some())
     }
 
     fn review_partners(&mut self, now: Time) {

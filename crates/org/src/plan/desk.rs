@@ -253,13 +253,13 @@ impl<'a> Desk<'a> {
         let mut off = off.chunks(AT_ONCE);
         let next = || match (off.next(), on.next()) {
             (None, None) => None,
-            (off, on) => Some(Act::Move {
-                subject: subject(who),
-                off: off.unwrap_or_default().to_vec(),
-                on,
-                during,
-                occasion: random.bytes(),
-            }),
+            (off, on) => {
+                let off = off.unwrap_or_default().to_vec();
+                let named = off.iter().chain(on.as_ref().map(|it| &it.channel)).zip(0..);
+                let carded = named.map(|(it, at)| u16::from(who.channels.contains(it)) << at).sum();
+                let (subject, occasion) = (subject(who), random.bytes());
+                Some(Act::Move { subject, off, on, carded, during, occasion })
+            }
         };
         std::iter::from_fn(next).collect()
     }

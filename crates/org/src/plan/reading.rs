@@ -1,11 +1,11 @@
 //! What follows from a plan. It remembers nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use muster_base::DeviceId;
 
 use super::{Allowance, Plan, Topic, alias};
-use crate::{Act, Channel, Deed, DeedId, MAX_CHANNELS, Notices, Period};
+use crate::{Act, Channel, Deed, DeedId, MAX_CHANNELS, Notices, Period, Teams};
 
 /// A plan, and the office's notices.
 #[derive(Clone, Copy)]
@@ -31,6 +31,11 @@ impl<'a> Reading<'a> {
     /// The current period.
     pub fn period(self) -> Period {
         self.plan.0.period
+    }
+
+    /// The plan as it is now.
+    pub fn to_plan(self) -> Plan {
+        self.plan.clone()
     }
 
     /// Every deed, void or not.
@@ -110,6 +115,31 @@ impl<'a> Reading<'a> {
         );
         all.sort_by_key(|(channel, _)| *channel);
         all
+    }
+
+    /// Whether `act`, which is yet to be signed, takes its subject off `channel` though they are not on it.
+    pub fn is_idle(self, act: &Act, channel: &Channel) -> bool {
+        act.carded().all(|it| it != channel)
+            && act.subject().is_some_and(|it| !self.assigns(&it.device, channel))
+    }
+
+    /// The office's `teams`, with each head count as the moves have left it.
+    pub fn teams(self, teams: &Teams) -> Teams {
+        let mut cards = BTreeMap::<DeviceId, BTreeSet<Channel>>::new();
+        for act in self.deeds().filter(|deed| !self.is_void(deed)).map(|deed| &deed.act) {
+            if let Act::Move { subject, .. } = act {
+                cards.entry(subject.device).or_default().extend(act.carded().cloned());
+            }
+        }
+        let mut teams = teams.clone();
+        for (device, own) in cards.into_iter().filter(|(it, _)| !self.notices.revokes(it)) {
+            let own = Vec::from_iter(own);
+            let now = self.channels_of(&device, &own);
+            now.iter().for_each(|(it, _)| *teams.entry((*it).clone()).or_default() += 1);
+            own.iter().for_each(|it| _ = teams.get_mut(it).map(|n| *n = n.saturating_sub(1)));
+        }
+        teams.retain(|_, people| *people > 0);
+        teams
     }
 
     /// Whether a deed that counts puts `device` on `channel`, whatever its card says.

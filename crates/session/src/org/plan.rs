@@ -22,6 +22,8 @@ pub enum PlanReport {
     Changed(Change),
     /// This device's channels have changed.
     Reassigned { on: Vec<Channel>, off: Vec<Channel> },
+    /// This device has cancelled its alert, and cannot tell a call that the plan has taken it out of.
+    Uncancelled { call_name: String },
     /// The office has revoked a deputy.
     Voided(Voided),
     /// The reply to `plan`.
@@ -90,6 +92,8 @@ pub struct Signed {
     /// The first few.
     pub changes: Vec<Change>,
     pub new_channels: Vec<Channel>,
+    /// Callsigns, each with a channel that they were taken off, and were not on.
+    pub were_not_on: Vec<(String, Channel)>,
     /// How many devices in direct touch have said that they have all that concerns them.
     pub told: usize,
     /// The callsigns of those who were moved, and have not.
@@ -248,6 +252,12 @@ impl fmt::Display for Signed {
         if self.deeds > self.changes.len() {
             writeln!(f, "And {} more.", self.deeds - self.changes.len())?;
         }
+        for (who, channel) in self.were_not_on.iter().take(MAX_LINES) {
+            writeln!(
+                f,
+                "{who} was NOT on {channel}, as far as this device knows. Is that the right channel?"
+            )?;
+        }
         if !self.new_channels.is_empty() {
             writeln!(f, "New: {}.", all(&self.new_channels))?;
         }
@@ -326,6 +336,10 @@ impl fmt::Display for PlanReport {
             Self::Reassigned { on, off } => {
                 write!(f, "You are now on {}, and off {}.", all(on), all(off))
             }
+            Self::Uncancelled { call_name } => write!(
+                f,
+                "{call_name} may not hear of the cancel, since you are off it. Have somebody there told, so that they clear your alert."
+            ),
             Self::Voided(it) => it.fmt(f),
             Self::Overview(it) => it.fmt(f),
             Self::Saved { deeds, file } => {

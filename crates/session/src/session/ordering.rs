@@ -131,10 +131,7 @@ impl Session {
 }
 
 fn count(cx: &Context, held: &HeldOrder) -> Arc<OrderCountReport> {
-    Arc::new(
-        OrderCount::of(held, cx.peer.card().and_then(|card| card.teams()), cx.peer.notices())
-            .into(),
-    )
+    Arc::new(OrderCount::of(held, cx.peer.teams(), cx.peer.notices()).into())
 }
 
 fn event(state: OrderChange, order: &Order, by: Option<&Order>) -> Report {

@@ -59,6 +59,7 @@ impl Session {
         if self.is_shut(cx) {
             return Err(Refusal::Revoked.into());
         }
+        let before = cx.peer.plan().to_plan();
         let acts = cx.peer.change_plan(cx.now, edit).map_err(refused)?;
         let named = acts.iter().filter_map(|act| Some(act.assignment()?.1.channel.clone()));
         let new = Vec::from_iter(&BTreeSet::from_iter(named) - &known);
@@ -66,10 +67,16 @@ impl Session {
         let moved = moves.filter_map(Act::subject).filter(|it| it.device != self.device);
         let moved = moved.map(|it| (it.device, it.callsign.to_string())).collect();
         let by = cx.peer.card().map_or("", |card| card.credential().callsign.as_str());
+        let before = before.read(cx.peer.notices());
+        let off = acts.iter().flat_map(|act| act.off().iter().map(move |channel| (act, channel)));
+        let idle = off.filter(|(act, channel)| before.is_idle(act, channel));
+        let idle =
+            idle.filter_map(|(act, it)| Some((act.subject()?.callsign.to_string(), it.clone())));
+        let were_not_on = idle.collect();
         let is_enrolment = matches!(edit, PlanEdit::Enrol(_));
         let until = cx.now + HANDING_OVER * u32::from(!acts.is_empty() && !is_enrolment);
         self.plan.commands.push(PlanCommand {
-            signed: Signed::new(by, &acts, new),
+            signed: Signed { were_not_on, ..Signed::new(by, &acts, new) },
             moved,
             is_enrolment,
             until,
@@ -166,6 +173,26 @@ impl Session {
         if let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_open()) {
             call.stage = if call.is_shown() { CallStage::Leaving(cx.now) } else { CallStage::Over };
             call.put_out = (!has_another).then_some(why);
+        }
+    }
+
+    /// Tells the person if the plan keeps the cancel of their alert from reaching `call`.
+    pub(super) fn warn_of_cancel(&mut self, cx: &Context, call: CallId, sink: &Subscriber) {
+        let title = cx.peer.board().title(call.origin()).map(|(_, title)| title.clone());
+        let is_lost = |title: &String| {
+            let is_it = |it: &muster_node::Channel| it.name().as_str() == title;
+            let mut moves = cx.peer.plan().deeds().map(|deed| &deed.act);
+            let named = |act: &Act| {
+                act.subject().is_some_and(|it| it.device == self.device)
+                    && act.off().iter().chain(act.assignment().map(|it| &it.1.channel)).any(is_it)
+            };
+            !cx.peer.card().iter().flat_map(|it| it.channels()).any(is_it)
+                && (moves.any(named) || self.has_no_way_in(cx))
+        };
+        if let Some(call_name) = title.filter(is_lost) {
+            let report = Report::Plan(PlanReport::Uncancelled { call_name });
+            sink.clone().send(report.clone());
+            self.audience.announce(report);
         }
     }
 

@@ -28,7 +28,7 @@ const AT_A_DOOR: Duration = ms(10_000);
 const MAX_TURNED_AWAY: usize = 1_024;
 
 /// Who asks.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Beckon {
     Deputy,
     Door,
@@ -37,7 +37,8 @@ pub enum Beckon {
 #[derive(Default)]
 pub struct Beckoning {
     turned_away: BTreeSet<SocketAddr>,
-    asked: BTreeMap<SocketAddr, Retry>,
+    /// A door does not wait out the pause of a deputy that has been calling a dead address.
+    asked: BTreeMap<(SocketAddr, Beckon), Retry>,
     round_at: Time,
 }
 
@@ -88,16 +89,17 @@ impl Peer {
         let Beckoning { turned_away, asked, round_at } = &mut it.beckoning;
         let answering = it.clients.iter().filter(|it| it.is_working()).map(|it| it.address);
         let in_session = BTreeSet::from_iter(it.directory.askers(now).chain(answering));
-        asked.retain(|at, retry| !in_session.contains(at) && now < retry.due_at() + AGAIN[1]);
+        asked.retain(|(at, _), retry| !in_session.contains(at) && now < retry.due_at() + AGAIN[1]);
         let neighbours = self.neighbours.ranked().iter().filter(|_| it.card.is_deputy());
         let all = std::mem::take(turned_away).into_iter().map(|at| (at, Beckon::Door));
         let all = all.chain(neighbours.map(|at| (*at, Beckon::Deputy)));
         let is_direct = |at: SocketAddr| Alias::at(at).is_none() && StreamAddress::at(at).is_none();
-        let mut all =
-            Vec::from_iter(all.filter(|(at, _)| is_direct(*at) && !in_session.contains(at)));
-        all.sort_by_key(|(at, by)| (*by != Beckon::Door, asked.get(at).map_or(0, Retry::tries)));
-        let is_due = |(at, _): &(SocketAddr, _)| {
-            asked.entry(*at).or_default().poll(now, AGAIN[0], AGAIN[1], &mut it.random)
+        // Whoever is turned away may have restarted since its session began.
+        let needs_it = |at, by| by == Beckon::Door || !in_session.contains(&at);
+        let mut all = Vec::from_iter(all.filter(|&(at, by)| is_direct(at) && needs_it(at, by)));
+        all.sort_by_key(|it| (it.1 != Beckon::Door, asked.get(it).map_or(0, Retry::tries)));
+        let is_due = |whom: &(SocketAddr, Beckon)| {
+            asked.entry(*whom).or_default().poll(now, AGAIN[0], AGAIN[1], &mut it.random)
         };
         for (at, beckon) in all.into_iter().filter(is_due).take(ROUND.0) {
             it.links.knock(now, it.gate, at, &wire::encode(&beckon));

@@ -223,6 +223,9 @@ impl Session {
             Some((self.shown_call(twin.origin).or(last)?, twin))
         }) {
             let end = self.withdraw_in(cx, call, &like)?;
+            if matches!(like, Body::Alert(_)) {
+                self.warn_of_cancel(cx, call, sink);
+            }
             self.wait_for(call, &note, end.id(), Change::Over, sink);
         }
         Ok(())
