@@ -5,7 +5,7 @@
 
 mod rules;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use muster_node::{Channel, DeviceId, Frame, Peer, Placing, PlanEdit};
 use rand::RngExt;
@@ -23,6 +23,8 @@ const TICK: u64 = 100;
 /// So many pass before the first step, and at most after the last before all is to be well.
 const FORMING: u64 = 30;
 const SETTLING: u64 = 450;
+/// A deed that a device has held for so many is on its disk.
+const SAVED_AFTER: usize = 12;
 const DEPUTIES: usize = 3;
 /// The first two are the office's.
 const CHANNELS: [&str; 4] = ["A", "B", "DIV C", "DIV D"];
@@ -49,6 +51,9 @@ struct Shift {
     ticks: u64,
     counts: BTreeMap<&'static str, u64>,
     leak: Option<String>,
+    /// What each device held in each of the last ticks since its start, oldest first.
+    held: BTreeMap<PeerIndex, VecDeque<Knowledge>>,
+    loss: Option<String>,
 }
 
 /// Plays the shift of `seed`.
@@ -70,6 +75,7 @@ pub fn play(seed: u64, options: Options) -> SearchResults {
         .take()
         .map(|it| ("secrecy", it))
         .into_iter()
+        .chain(shift.loss.take().map(|it| ("disk", it)))
         .chain(stall.map(|it| ("progress", it)));
     let wrong = Vec::from_iter(wrong.map(|(kind, detail)| (kind.to_owned(), detail)));
     let (kinds, peers) = (wrong.iter().map(|it| it.0.clone()).collect(), shift.peers);
@@ -130,6 +136,8 @@ impl Shift {
             ticks,
             counts,
             leak,
+            held: BTreeMap::new(),
+            loss: None,
         };
         (0..peers).for_each(|peer| shift.switch_on(peer));
         shift.site.make(&format!("0-{}", peers - 1), "snapshot");
@@ -180,6 +188,7 @@ impl Shift {
                     return "refused";
                 }
                 self.site.make(&walk_in.to_string(), "snapshot");
+                self.held.remove(&walk_in);
                 self.switch_on(walk_in);
                 return "walk-in";
             }
@@ -200,6 +209,14 @@ impl Shift {
                 let disk =
                     *["intact", "old", "empty"].choose(&mut self.dice).expect("there are some");
                 self.site.restart(&who, disk).make(&deputy.to_string(), "snapshot");
+                let held =
+                    self.held.remove(&peer).filter(|it| it.len() > SAVED_AFTER && disk == "intact");
+                if held.is_some_and(|it| !self.knowledge(peer).includes(&it[0])) {
+                    self.loss = Some(format!(
+                        "at tick {}, {peer} has lost a deed in a restart",
+                        self.ticks
+                    ));
+                }
                 self.switch_on(peer);
                 return disk;
             }
@@ -220,6 +237,11 @@ impl Shift {
             held.iter().for_each(|it| self.signed.add(it));
             let people = self.people();
             (0..self.peers).for_each(|peer| self.talk(peer, &held[peer], &people));
+            for (peer, now) in held.into_iter().enumerate() {
+                let all = self.held.entry(peer).or_default();
+                all.drain(..all.len().saturating_sub(SAVED_AFTER));
+                all.push_back(now);
+            }
             for (listener, frame) in self.site.advance(TICK).take_plays() {
                 let Some(number) = frame.payload.first_chunk().map(|it| u32::from_le_bytes(*it))
                 else {
@@ -275,6 +297,11 @@ impl Shift {
         self.site.heal();
         let notices = Vec::from_iter(self.lost.map(|it| cards::notice(self.seed, it)));
         self.site.operate(0, |it, _| it.take_notices(notices));
+        // People whose only introducer has been revoked are given another's address.
+        if self.introducer.is_some_and(|it| self.signed.revokes(&self.site.device(it))) {
+            let address = self.site.address(0);
+            (1..self.peers).for_each(|peer| self.site.operate(peer, |it, _| it.add_typed(address)));
+        }
         let mut amiss = None;
         for _ in 0..SETTLING / 10 {
             self.pass(10);

@@ -37,6 +37,16 @@ impl Knowledge {
         self.deeds.extend(new);
     }
 
+    pub fn includes(&self, other: &Self) -> bool {
+        other.deeds.iter().all(|it| self.deeds.contains(it))
+    }
+
+    pub fn revokes(&self, device: &DeviceId) -> bool {
+        self.deeds
+            .iter()
+            .any(|it| matches!(&it.act, Act::Revocation(lost) if lost.device == *device))
+    }
+
     /// Whether `person` may be on `channel`, for all that is known here. Their assignment may be any that is `signed`.
     pub fn may_be_on(&self, person: &Person, channel: &Channel, signed: &Self) -> bool {
         let assigns = |deed: &Deed| {
