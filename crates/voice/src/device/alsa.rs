@@ -57,11 +57,9 @@ impl Playback for DeviceStream {
 
     fn room_for_two_in(&mut self) -> Option<Duration> {
         // One at a time leaves it 30 ms in hand, and not 20.
-        if self.has_run_dry {
-            return None;
-        }
+        let room = self.room.filter(|_| !self.has_run_dry)?;
         // SAFETY: the stream is open.
-        let room = unsafe { (self.room)(self.pcm) };
+        let room = unsafe { room(self.pcm) };
         // An error is for the next write to meet.
         let lacking = u64::try_from(room).map_or(0, |room| (2 * BLOCK as u64).saturating_sub(room));
         Some(Duration::from_secs(lacking) / RATE)
@@ -82,7 +80,8 @@ struct DeviceStream {
     start: unsafe extern "C" fn(Pcm) -> c_int,
     recover: unsafe extern "C" fn(Pcm, c_int, c_int) -> c_int,
     delay: unsafe extern "C" fn(Pcm, *mut c_long) -> c_int,
-    room: unsafe extern "C" fn(Pcm) -> c_long,
+    /// Only a loudspeaker's.
+    room: Option<unsafe extern "C" fn(Pcm) -> c_long>,
     close: unsafe extern "C" fn(Pcm) -> c_int,
 }
 
@@ -117,7 +116,8 @@ impl DeviceStream {
             let start = function(&library, c"snd_pcm_start")?;
             let recover = function(&library, c"snd_pcm_recover")?;
             let delay = function(&library, c"snd_pcm_delay")?;
-            let room = function(&library, c"snd_pcm_avail")?;
+            let room = (direction == PLAYBACK).then(|| function(&library, c"snd_pcm_avail"));
+            let room = room.transpose()?;
             let close = function(&library, c"snd_pcm_close")?;
             let mut pcm = ptr::null_mut();
             check(open(&mut pcm, c"default".as_ptr(), direction, 0))?;
