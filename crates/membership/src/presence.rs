@@ -35,7 +35,8 @@ use self::sites::Sites;
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
 use crate::tuning::{
-    BEAT, DROP_AFTER, FEW, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, computing, slack,
+    BEAT, DROP_AFTER, FEW, FRESH_QUORUM, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat,
+    computing, slack,
 };
 use crate::{SeatIndex, View, ViewNumber};
 
@@ -134,7 +135,9 @@ pub(crate) struct Reach {
     pub heard_at: Option<Time>,
     /// How long neither our link to it nor the hub's has worked both ways.
     pub silence: Duration,
-    /// How much of that counts against it. A site is lost and found as one.
+    /// The same, without the credit that a new seat of its or ours gets.
+    unheard_for: Duration,
+    /// How much of its silence counts against it. A site is lost and found as one.
     absence: Duration,
     /// The silence of our own link alone.
     own_silence: Duration,
@@ -379,6 +382,14 @@ impl Presence {
     /// Whether the members that can vote and pass `counts` are a quorum.
     pub fn has_quorum(&self, counts: impl Fn(&Reach) -> bool) -> bool {
         has_quorum(&self.seats, &self.doubted, counts)
+    }
+
+    /// Whether a quorum has itself shown that it is there, and so lately that it is worth acting on unasked.
+    /// Being in touch is more lenient: it begins with a seat, and lasts longer on slow links.
+    pub fn has_fresh_quorum(&self) -> bool {
+        // Our hub's word gives an entrant the same credit.
+        let is_met = |seat: &Reach| seat.has_taken_seat || seat.heard_at.is_some();
+        self.is_quorate() && self.has_quorum(|it| is_met(it) && it.unheard_for < FRESH_QUORUM)
     }
 
     /// Whether there would be a quorum if all the silent came back as they were.

@@ -17,6 +17,8 @@ pub const OVERDUE: Duration = ms(60);
 pub const UNWATCHED: Duration = ms(350);
 /// A member is out of touch this long and two round trips after its beat was due.
 pub const PATIENCE: Duration = ms(650);
+/// Nobody sets out for a relative on older signs of its own quorum, however slow the links are.
+pub const FRESH_QUORUM: Duration = ms(1_500);
 /// How much longer a member who is out of touch is still sent audio.
 pub const AUDIO_GRACE: Duration = ms(400);
 /// The least time between bulletins that bring news.

@@ -1,5 +1,6 @@
 //! Only a member of a quorum takes a seat in a relative unasked.
 
+use muster_lab::sim::Incident;
 use muster_node::{Peer, Trace};
 
 use crate::call_of;
@@ -20,5 +21,19 @@ fn seats_that_a_laggard_has_only_just_heard_of_are_no_quorum_to_scout_for() {
         let traces = call.advance(3_000).take_traces();
         assert_eq!(call.members(4).len(), 9);
         assert!(!traces.iter().any(|it| matches!(it, (4, Trace::Scouts(_)))), "after {offset} ms");
+    }
+}
+
+/// Persons 3 to 5 are in a regroup. On such links a silent member counts as in touch for over 2 s.
+#[test]
+fn nor_are_members_who_fell_silent_two_seconds_ago_on_slow_links() {
+    for seed in 0..4 {
+        let mut call = Incident::with_settings(7, &format!("seed = {seed}"));
+        call.split(&["0-2,6", "3-5"]).advance(4_000).make("3", "regroup");
+        call.becomes_call_of("3-5", 5_000).step("do = 'network', who = '4,5', delay_ms = 500");
+        call.advance(20_000).split(&["0-2,6", "3", "4,5"]).advance(2_000).take_traces();
+        let traces = call.split(&["0-3,6", "4,5"]).advance(3_000).take_traces();
+        assert!(!traces.iter().any(|it| matches!(it, (3, Trace::Scouts(_)))), "seed {seed}");
+        call.heal().becomes_call_of("0-6", 30_000);
     }
 }

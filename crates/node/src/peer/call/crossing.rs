@@ -144,7 +144,7 @@ impl Call {
     pub(super) fn try_next(&mut self, cx: &mut Context) -> bool {
         let Some((own, (next, _))) = self.own().zip(self.next.as_ref()) else { return false };
         // The branch may have frozen while this waited.
-        if !(own.membership.has_quorum() || own.membership.is_headed_for(next.call())) {
+        if !(own.membership.may_scout() || own.membership.is_headed_for(next.call())) {
             self.next = None;
             return false;
         }
