@@ -7,6 +7,7 @@ mod consent;
 mod quorum;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use self::consent::{Consents, held};
 pub use self::quorum::was_voted;
@@ -108,7 +109,22 @@ fn frozen_in_reach(case: &Case, who: CastIndex, at: Micros) -> Option<CastIndex>
             is_direct && epoch.peers[other].wanted && !epoch.peers[other].connected
         };
         !held(&notes).is_empty()
+            && has_an_address(case, who, other, window.clone())
             && ![who, other].iter().any(|&it| cast[it].rough.touches(window.clone()))
             && world.during(window.clone()).iter().all(is_frozen)
     })
+}
+
+/// Whether a search by `who` could find `other`. The lab says where card holders are, and not guests. So a guest
+/// must have shared a view with the seeker, or with a card holder whom that reached `during` this time.
+fn has_an_address(case: &Case, who: CastIndex, other: CastIndex, during: Range<Micros>) -> bool {
+    let Case { script, cast, chain, world, .. } = case;
+    let plan = &script.log.calls[cast.call];
+    let is_guest = |it: CastIndex| plan.channel && plan.guests.contains(&cast[it].peer);
+    let is_at_hand = |it: CastIndex| {
+        it == who || !is_guest(it) && world.time(during.clone(), |epoch| epoch.reach(who, it)) > 0
+    };
+    let earlier = chain.commits.iter().take_while(|it| it.at <= during.end);
+    let with_it = earlier.filter(|it| it.seats.contains_key(&other));
+    !is_guest(other) || with_it.flat_map(|it| it.seats.keys().copied()).any(is_at_hand)
 }

@@ -63,6 +63,25 @@ fn a_newcomer_may_open_no_call_unasked_beside_a_frozen_one() {
 }
 
 #[test]
+fn nor_beside_a_guest_unless_no_card_holder_in_reach_has_ever_met_it() {
+    let opened = |guests: &[PeerIndex]| {
+        let mut story = Story::new(5, 4000);
+        (story.log.calls[0].channel, story.log.calls[0].guests) = (true, guests.into());
+        story.deed(500, split(&[0, 1, 5], &[2, 3, 4]));
+        story.deed(500, Deed::Join(5, 0));
+        // Peer 1 holds no call, so that only what it knows of peer 0 counts.
+        story.act(600, 1, Action::Event(CALL, Event::Phase(Phase::Leaving)));
+        let view = found_relative(&mut story, &[5], &[]);
+        let key = Trace::Secret(view, EpochSecret([9; 32].into()));
+        story.act(3000, 5, Action::Trace(RELATIVE, key));
+        story
+    };
+    assert!(!opened(&[0, 1]).check().broke(Promise::Minority));
+    assert_breaks(opened(&[0]), Promise::Minority, "opened unasked beside peer 0");
+    assert_breaks(opened(&[1]), Promise::Minority, "opened unasked beside peer 0");
+}
+
+#[test]
 fn an_act_that_led_to_one_call_opens_no_other_after_a_hang_up() {
     let mut story = Story::new(5, 4000);
     story.deed(500, split(&[0, 1, 5], &[2, 3, 4]));
