@@ -145,9 +145,12 @@ impl Director {
         if self.cast.peers[subject].channels.is_empty() {
             return self.note(Deed::Other);
         }
-        self.attend(call, subject);
+        // Nobody stands by the barred, whose bar the noes would lift.
+        let is_barred = self.attend(call, subject).barred;
         self.note(Deed::Revoke(subject));
-        self.take_sides(call, subject, vote_no);
+        if !is_barred {
+            self.take_sides(call, subject, vote_no);
+        }
         let notice = crate::cards::notice(self.scenario.seed, subject);
         to.iter().for_each(|holder| self.order(call, holder, Chore::Notice(notice.clone())));
         for call in self.cast.peers[subject].calls.clone() {
