@@ -45,7 +45,7 @@ struct Written {
     long_gone: BTreeMap<CastIndex, Micros>,
     /// The readers whose stays in that view end, and when.
     outstayed: BTreeMap<CastIndex, Micros>,
-    /// Whether a majority of that view was counted while it was still the author's newest.
+    /// Whether a majority of that view was counted while it was still the author's newest, and before it hung up.
     is_sure: bool,
     /// Who was seated when it was sent again, and when.
     resent: Vec<(CastIndex, Micros)>,
@@ -200,11 +200,18 @@ impl<'a> Post<'a> {
         let own = usize::from(known.seats.contains_key(&who));
         let has_moved =
             |time| others.clone().any(|it| it.at <= time && it.seats.contains_key(&who));
+        let has_hung_up = |time| {
+            self.case.cast[who].part.deeds.iter().any(|(at, deed)| {
+                (memo.at..=time).contains(at)
+                    && matches!(deed, Deed::Leave(_, it) if *it == self.case.cast.call)
+            })
+        };
         !self.has_forgotten(who, NEVER - 1)
             && counts.any(|it| {
                 matches!(it.memo, Memo::Counted(got, _) if got + own >= known.view.majority())
                     && self.newest(who, it, call).is_some_and(|it| it.id == known.id)
                     && !has_moved(it.at)
+                    && !has_hung_up(it.at)
             })
     }
 

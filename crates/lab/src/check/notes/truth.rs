@@ -115,6 +115,7 @@ fn check_order(post: &Post, who: CastIndex, findings: &mut Findings) {
         let is_due = |it: &&Written| it.wording.is_text && it.readers.contains(&who);
         let Some(written) = post.written.get(&it.id).filter(is_due) else { continue };
         let is_excused = post.is_accused(who)
+            || post.offered(it.id, written, who).touches(it.at - 1..it.at)
             || [who, written.author].iter().any(|who| post.has_forgotten(*who, it.at));
         if latest.insert(written.author, written.place) > Some(written.place) && !is_excused {
             findings.violate(Promise::Integrity, post.tell(who, it, "showed", "after a later one"));
