@@ -125,6 +125,13 @@ impl Incident {
         self
     }
 
+    /// Has thieves lie to `peer` about its present call even once it has left that. They spare newcomers.
+    pub fn expose_to_thieves(&mut self, peer: PeerIndex) -> &mut Self {
+        let view = self.status(peer).and_then(|it| it.view).expect("it is in a call");
+        self.sim.thieves.once_held.push((peer, view));
+        self
+    }
+
     /// Lets this many milliseconds pass.
     pub fn advance(&mut self, millis: u64) -> &mut Self {
         self.run_for(Duration::from_millis(millis));

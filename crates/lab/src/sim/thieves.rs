@@ -31,6 +31,8 @@ pub(super) struct Thieves {
     tapes: Vec<Vec<(SocketAddr, Transmit)>>,
     /// Each peer's keys, likewise.
     keys: Vec<Vec<(Arc<View>, EpochSecret)>>,
+    /// Views that a peer no longer holds, and by which it is taken for no newcomer all the same.
+    pub once_held: Vec<(PeerIndex, Arc<View>)>,
     /// With the position of its thief.
     hecklers: Vec<(usize, Heckler)>,
     dice: Dice,
@@ -41,8 +43,15 @@ impl Thieves {
         let steals = scenario.steps.iter().any(|step| step.deed == StepAction::Steal);
         let watched = (0..scenario.peers).filter(|_| steals);
         let (tapes, keys) = watched.map(|_| (Vec::new(), Vec::new())).unzip();
-        let (gang, hecklers) = Default::default();
-        Self { gang, tapes, keys, hecklers, dice: dice::new(scenario.seed, "thieves", 0) }
+        let (gang, once_held, hecklers) = Default::default();
+        Self {
+            gang,
+            tapes,
+            keys,
+            once_held,
+            hecklers,
+            dice: dice::new(scenario.seed, "thieves", 0),
+        }
     }
 
     /// Keeps each key that a peer comes by.
@@ -58,11 +67,13 @@ impl Thieves {
 impl Sim {
     /// Sees a datagram as it arrives, and takes it if it is for a thief.
     pub(super) fn overhear(&mut self, from: SocketAddr, to: SocketAddr, bytes: &mut [u8]) {
-        let (Thieves { gang, tapes, dice, .. }, now) = (&mut self.thieves, self.now);
+        let (Thieves { gang, tapes, once_held, dice, .. }, now) = (&mut self.thieves, self.now);
         if let Some((_, forgers)) = thief_at(to).and_then(|at| gang.get_mut(at)) {
             let sender = super::peer_at(from).and_then(|at| self.hosts[at].peer());
             let calls = sender.into_iter().flat_map(|peer| peer.status(now));
-            let views = Vec::from_iter(calls.filter_map(|call| call.view));
+            let earlier = once_held.iter().filter(|(peer, _)| super::peer_at(from) == Some(*peer));
+            let earlier = earlier.map(|(_, view)| view.clone());
+            let views = Vec::from_iter(calls.filter_map(|call| call.view).chain(earlier));
             return forgers.iter_mut().for_each(|it| it.handle_datagram(now, from, &views, bytes));
         }
         for end in [from, to].into_iter().filter_map(super::peer_at) {

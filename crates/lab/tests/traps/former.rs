@@ -143,3 +143,25 @@ fn a_thief_who_answers_for_a_closed_call_takes_nobody_s_regroup_away() {
     assert!(!events.iter().any(|it| matches!(it, (0, Event::Moved { .. }))));
     assert_eq!(call.calls(0), frozen);
 }
+
+/// Peer 2 has been in a regroup, has hung up, and is now cut off in the original, which still lists peer 3.
+#[test]
+fn a_thief_cannot_offer_a_branch_that_its_follower_has_hung_up() {
+    for restarts in [false, true] {
+        let mut call = Incident::with_settings(7, TAPED);
+        call.split(&["0,1,5,6", "2-4"]).advance(4_000).make("2", "regroup");
+        call.becomes_call_of("2-4", 3_000).advance(4_000).make("3", "snapshot");
+        let left = call.expose_to_thieves(2).status(2).unwrap().call;
+        call.make("3", "kill").advance(4_000).make("2", "leave").advance(4_000).make("4", "kill");
+        restarts.then(|| call.restart("2", "intact"));
+        call.heal().make("2", "join").becomes_call_of("0-2,5,6", 5_000).make("3", "steal");
+        call.advance(2_000).split(&["0,1,5,6", "2"]).take_traces();
+        let events = call.advance(10_000).take_events();
+        let offer =
+            |it: &_| matches!(it, (2, Event::RegroupOffered { successor }) if *successor == left);
+        assert!(events.iter().any(offer), "no scene");
+        let mut violations = call.report().violations;
+        violations.retain(|it| it.promise == Promise::OneView);
+        assert!(violations.is_empty(), "{violations:?}");
+    }
+}

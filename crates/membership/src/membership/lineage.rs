@@ -8,7 +8,7 @@ use super::Membership;
 use crate::message::Message;
 use crate::ticket::ticket_gate;
 use crate::tuning::DROP_AFTER;
-use crate::{Listing, View};
+use crate::{Listing, Memento, View};
 
 /// How many relatives a record names, and for how many of those a member answers knocks.
 const MAX_RELATIVES: usize = 64;
@@ -18,6 +18,22 @@ impl Membership {
     pub(super) fn ancestors(&self) -> impl Iterator<Item = &(CallId, Parting)> {
         let listed = self.view().into_iter().flat_map(|view| &view.charter.ancestors);
         listed.chain(&self.notes.remote_ancestors)
+    }
+
+    /// What the device must keep of this branch and its ancestors as their record goes, so that nobody can give it
+    /// another past of one. The branch that goes on `next` may know that already, and all know the original.
+    pub fn partings(&self, next: Option<&Self>) -> Vec<(DeviceId, Memento)> {
+        let own = self.view().map(|view| (self.call, Parting::at(view)));
+        let is_known = |call: CallId, number| {
+            let mut known = next.into_iter().flat_map(Self::ancestors);
+            call == self.family()
+                || next.is_some_and(|it| it.call == call)
+                || known.any(|(it, at)| *it == call && at.number >= number)
+        };
+        let all = own.into_iter().chain(self.ancestors().copied());
+        all.filter(|(call, at)| !is_known(*call, at.number))
+            .filter_map(|(call, at)| Some((self.me.0, Memento::Left(call, at.number, at.print?))))
+            .collect()
     }
 
     /// Whether `ancestor` is among those that the charter lists.

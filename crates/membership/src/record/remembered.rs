@@ -38,11 +38,16 @@ pub struct Remembered {
     /// From homes of formats 7 and 8: guests whom a bar covers, each with its subject. In format 7 each has
     /// its own host instead, and this device may be among them.
     pub hosts: Vec<(DeviceId, DeviceId)>,
-    /// The calls in which this device has left guests, each with the last view that it had there.
-    pub left_guests: Vec<(CallId, ViewNumber, Print)>,
+    /// The branches that this device has left, each with the last view that it had there.
+    pub left: Vec<(CallId, ViewNumber, Print)>,
 }
 
 impl Remembered {
+    /// The last view that this device had of a `branch` that it has left.
+    pub fn last_view_of(&self, branch: CallId) -> Option<(ViewNumber, Print)> {
+        self.left.iter().find(|it| it.0 == branch).map(|&(_, number, print)| (number, print))
+    }
+
     /// Who invited `guest`, if it is among the [`Self::hosts`].
     pub fn host_of(&self, guest: &DeviceId) -> Option<DeviceId> {
         self.hosts.iter().find(|it| it.0 == *guest).map(|(_, host)| *host)
@@ -105,8 +110,8 @@ pub enum Memento {
     Invited(OldLine),
     /// The same.
     ExpelledFrom(CallId),
-    /// See [`Remembered::left_guests`].
-    LeftGuests(CallId, ViewNumber, Print),
+    /// See [`Remembered::left`].
+    Left(CallId, ViewNumber, Print),
     /// These tickets are cancelled. It is about this device itself.
     Cut(Vec<TicketPrint>),
     /// The first are spared from now on, and the second no longer. It is about no device.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_base::{CallId, DeviceId, Time};
-use muster_membership::{Ending, Memento, Motion, Name, View};
+use muster_membership::{Ending, Membership, Memento, Motion, Name, View};
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Branch, Call, Kept, Peer};
@@ -68,7 +68,8 @@ impl Peer {
             let missed = self.missed(now, branch).flat_map(|(device, name)| {
                 first.clone().into_iter().chain([Memento::Missed(name)]).map(move |it| (device, it))
             });
-            (branch.membership.family(), Vec::from_iter(missed.chain(branch.membership.way_back())))
+            let partings = branch.membership.partings(self.going_on(branch));
+            (branch.membership.family(), Vec::from_iter(missed.chain(partings)))
         });
         for (gate, mementos) in Vec::from_iter(estates) {
             self.remember_mementos(gate, mementos);
@@ -76,10 +77,15 @@ impl Peer {
         self.calls.sweep(&mut self.actions, &mut self.keepsakes)
     }
 
+    /// The branch that the person is in, now that a relative has `ended`.
+    fn going_on(&self, ended: &Branch) -> Option<&Membership> {
+        let own = self.calls.of(ended.id()).and_then(Call::own).filter(|it| !it.is_over());
+        own.map(|it| &it.membership)
+    }
+
     /// Whom a branch that has `ended` lists, and the person may yet want to expel from another.
     fn missed(&self, now: Time, ended: &Branch) -> impl Iterator<Item = (DeviceId, Name)> {
-        let own = self.calls.of(ended.id()).and_then(Call::own).filter(|it| !it.is_over());
-        let next = own.and_then(|it| it.membership.view());
+        let next = self.going_on(ended).and_then(Membership::view);
         let (in_touch, me) = (ended.membership.status(now).in_touch, self.who.identity.device());
         let is_missed = |view: &View, device: &DeviceId| match next {
             Some(next) => {
@@ -191,9 +197,7 @@ impl Peer {
             | Memento::Invited(_)
             | Memento::ExpelledFrom(_) => true,
             Memento::GuestOf(host) => held.host_of(device) == *host,
-            Memento::LeftGuests(call, at, print) => {
-                held.left_guests.contains(&(*call, *at, *print))
-            }
+            Memento::Left(call, at, _) => held.last_view_of(*call).is_some_and(|it| it.0 >= *at),
             Memento::Holds(ticket) => held.holders.contains(&(*ticket, *device)),
             Memento::Lacks(ticket) => held.withheld.contains(&(*ticket, *device)),
         };
@@ -226,9 +230,9 @@ impl Peer {
                 held.hosts.retain(|(guest, _)| guest != device);
                 host.iter().for_each(|host| add(&mut held.hosts, (*device, *host)));
             }
-            Memento::LeftGuests(call, at, print) => {
-                held.left_guests.retain(|it| it.0 != *call);
-                add(&mut held.left_guests, (*call, *at, *print));
+            Memento::Left(call, at, print) => {
+                held.left.retain(|it| it.0 != *call);
+                add(&mut held.left, (*call, *at, *print));
             }
             Memento::Holds(ticket) => add(&mut held.holders, (*ticket, *device)),
             Memento::Lacks(ticket) => add(&mut held.withheld, (*ticket, *device)),

@@ -4,24 +4,15 @@
 
 use std::net::SocketAddr;
 
-use muster_base::{DeviceId, Incarnation, Time, wire};
+use muster_base::{Incarnation, Time, wire};
 use muster_net::{Door, Knock, Net};
 
 use super::Membership;
 use crate::endorsement::Endorsement;
 use crate::message::{Answer, Flag, Message};
-use crate::{Lead, Memento, Output, View};
+use crate::{Lead, Output, View};
 
 impl Membership {
-    /// What the device needs to find this call again, if it may have left guests in it.
-    pub fn way_back(&self) -> Option<(DeviceId, Memento)> {
-        let view = self.post.as_ref().and(self.view())?;
-        let mut others = view.seats.iter().filter(|it| it.device != self.me.0);
-        let has_guests = others.any(|it| !view.lines.of((&it.device).into()).is_empty())
-            || self.others_in_touch().any(|it| it.status.is(Flag::Guest));
-        has_guests.then(|| (self.me.0, Memento::LeftGuests(self.call, view.number, view.print())))
-    }
-
     /// Takes an answer at the gate that bears no pass.
     pub(in crate::membership) fn handle_guests_answer(
         &mut self,
@@ -38,7 +29,7 @@ impl Membership {
         if !answer.quorate {
             return;
         }
-        let left = self.remembered(|it| &it.left_guests).iter();
+        let left = self.remembered(|it| &it.left).iter();
         let mut believed = left.chain(self.endorsed.get().map(|it| &it.view));
         if let Some(&(call, number, print)) = believed.find(|it| it.0 == answer.call) {
             let ticket = self.ticket_to(from, answer).proven_from(number, print);
