@@ -188,3 +188,28 @@ fn nor_do_many_such_members_keep_the_one_who_can_found_it_waiting() {
         call.advance(3_000).drop_nothing().becomes_call_of("0-11", 8_000);
     });
 }
+
+#[test]
+fn a_revoked_member_who_has_lost_its_disk_signs_and_gets_no_seat() {
+    let mut call = Incident::by_hand(3);
+    let ticket = call.issue_cards("0-2", &["MED"]).start(0, false);
+    call.join("1,2", &ticket).becomes_call_of("0-2", 2_000);
+    let card = call.advance(3_000).operate(2, |peer, _| peer.card().cloned()).unwrap();
+    let notice = call.authority().revoke(card.credential());
+    call.make("0-2", "kill").restart("0,1", "intact");
+    (0..2).for_each(|it| call.operate(it, |peer, _| peer.take_notices([notice.clone()])));
+    call.advance(1_000).restart("2", "empty").join("2", &ticket).becomes_call_of("0,1", 5_000);
+    assert!(call.advance(3_000).are_apart("0,1", "2") && call.members(0) == [0, 1]);
+}
+
+/// Nobody can make a ticket after the blackout, so the newcomer asks with an older one.
+#[test]
+fn the_newcomer_of_an_unfinished_vote_signs_though_it_asks_with_a_cancelled_ticket() {
+    let (mut call, cancelled) = crate::disks::call_of(2, 1);
+    call.command(0, Peer::cancel_tickets).unwrap();
+    let ticket = call.advance(2_000).invite(0);
+    call.split(&["0,2", "1"]).join("2", &ticket).advance(200).make("0-2", "kill").heal();
+    assert!(!call.restart("0-2", "intact").advance(3_000).is_call_of("0,1"), "no scene");
+    call.join("2", &cancelled).becomes_call_of("0,1", 5_000);
+    assert!(call.advance(3_000).are_apart("0,1", "2"));
+}
