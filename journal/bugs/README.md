@@ -15,7 +15,6 @@ These files have the causes and the failed tries for each of the README's [known
 | Two who move together lose each other | [movers-lose-each-other](movers-lose-each-other.md), [retired-call-seats-the-barred](retired-call-seats-the-barred.md) |
 | A radio can fill itself | [faults-that-keep-a-radio-full](faults-that-keep-a-radio-full.md), [full-radio-looks-empty](full-radio-looks-empty.md), [camp-returns](camp-returns.md), [multicast-stops-after-a-stall](multicast-stops-after-a-stall.md), [channel-blackout-fills-a-radio](channel-blackout-fills-a-radio.md), [unseen-queues](unseen-queues.md), [tries-without-a-budget](tries-without-a-budget.md), [quiet-call-fills-a-radio](quiet-call-fills-a-radio.md) |
 | A leaver's old record can take a text | [who-had-a-seat](../who-had-a-seat.md#what-it-costs) |
-| An alert can miss a channel's old call | [alert-misses-an-old-call](alert-misses-an-old-call.md) |
 | Old disks forget a bar | [bar-lost-with-old-disks](bar-lost-with-old-disks.md) |
 | Altered code can use a revoked device's ticket | [revoked-device-invites-a-listener](revoked-device-invites-a-listener.md) |
 | A revoked newcomer can hear guests | [revocation-told-once](revocation-told-once.md) |

@@ -117,6 +117,10 @@ impl OwnBook {
         self.left_behind.iter().map(|(name, _)| name).filter(|it| !self.book.is_cut(it.stay))
     }
 
+    pub fn has_ended(&self, stay: Stay) -> bool {
+        self.book.is_cut(stay)
+    }
+
     /// Whether `device` has hung up, and is on no roll since: neither that of `view`, nor one that we have left.
     pub fn has_left(&self, view: &View, device: &DeviceId) -> bool {
         view.stay_of(device).is_none()

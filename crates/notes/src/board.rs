@@ -407,10 +407,13 @@ impl Board {
     /// Notes that `device` has saved a note.
     pub(crate) fn credit(&mut self, now: Time, id: NoteId, device: DeviceId) {
         let is_ours = self.get(id).is_some_and(|held| held.note.author == self.me);
+        // Another holder may have given it to a reader whom we have struck.
+        let is_reader = |it: &Held| it.note.body.length() > 0 && it.note.is_for(&device);
+        let is_reader = self.get(id).is_some_and(is_reader);
         let is_news = self.mark(now, id, |marks| {
             marks.memory.shown.remove(&device);
             marks.doubts.stays.remove(&device);
-            if marks.owed.remove(&device) && is_ours {
+            if (marks.owed.remove(&device) || is_reader) && is_ours {
                 marks.got.insert(device);
             }
         });

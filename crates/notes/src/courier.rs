@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{DeviceId, Incarnation, Origin, Time, ms};
-use muster_consensus::{Seat, Seats, View, ViewNumber};
+use muster_consensus::{Seat, Seats, Stay, View, ViewNumber};
 use muster_keys::EpochSecret;
 use muster_net::{Delivery, LinkEvent, MAX_POST, Net};
 
@@ -104,6 +104,8 @@ pub struct Scope<'a> {
     pub may_hear: &'a dyn Fn(&DeviceId) -> bool,
     /// Whether the person would be played this device's voice. No note by or from any other is taken.
     pub is_heard: &'a dyn Fn(&DeviceId) -> bool,
+    /// Whether this device has seen the hang-up of a stay.
+    pub has_ended: &'a dyn Fn(Stay) -> bool,
     /// Whether this is the person's call. In a relative we only take notes, and say that we have.
     pub gives: bool,
     /// Whether this is a relative in which we give our own alerts and answers all the same.

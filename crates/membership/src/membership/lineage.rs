@@ -1,7 +1,7 @@
 //! The branches that this device has come through, what it brings from them, and for which it answers knocks.
 
 use muster_base::{CallId, DeviceId, Time};
-use muster_consensus::{MAX_ANCESTORS, Parting};
+use muster_consensus::{MAX_ANCESTORS, Parting, Stay};
 use muster_net::{Fact, Jam, Net, Work};
 
 use super::Membership;
@@ -116,6 +116,11 @@ impl Membership {
     /// Whether `device` is known to have hung up, here or in a relative, and not to have joined again.
     pub fn has_left(&self, device: &DeviceId) -> bool {
         self.view().is_some_and(|view| self.book.has_left(view, device))
+    }
+
+    /// Whether `stay` is known to have ended, here or in a relative.
+    pub fn has_ended(&self, stay: Stay) -> bool {
+        self.book.has_ended(stay)
     }
 
     /// Finds what `view` has to learn from our book, and fetches what that lacks.

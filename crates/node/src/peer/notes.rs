@@ -125,6 +125,7 @@ impl Peer {
                     origin,
                     may_hear: &|device| call.membership.may_hear(device),
                     is_heard: &|device| line.heard_in(device).is_some(),
+                    has_ended: &|stay| call.membership.has_ended(stay),
                     gives,
                     repeats: line.is_open() || line.awaits_only_bars(),
                     scouts: line.awaits_only_bars(),
@@ -186,7 +187,8 @@ impl Branch {
         match self.membership.view() {
             _ if !self.membership.is_off_hook() => board.part(self.id()),
             Some(view) if view.seat(&me).is_some() || view.dropped(&me) => {
-                board.follow(now, view, self.membership.left_behind())
+                board.follow(now, view, self.membership.left_behind());
+                board.miss(now, self.id().origin(), &self.membership.cut_off_nearby(now));
             }
             _ => {}
         }

@@ -163,6 +163,22 @@ impl Board {
         }
     }
 
+    /// Puts `people` on the roll of our alert, who are in reach and can get nothing from its call.
+    pub fn miss(&mut self, now: Time, origin: Origin, people: &[(DeviceId, Option<&Name>)]) {
+        for &(device, name) in people {
+            let Some(name) = name.cloned().or(format!("{device:.8}").parse().ok()) else {
+                continue;
+            };
+            let lacks = |it: &Held| (!it.roll().contains_key(&device)).then(|| it.note.id());
+            for id in Vec::from_iter(self.standing(origin, &Body::ALERT).filter_map(lacks)) {
+                self.mark(now, id, |marks| {
+                    _ = marks.more.roll.insert(device, RollLine::new(&name))
+                });
+                self.tell_count(id);
+            }
+        }
+    }
+
     /// Keeps what is known of somebody on the roll of our note.
     pub fn sight(&mut self, now: Time, id: NoteId, sightings: BTreeMap<DeviceId, Sighting>) {
         self.mark(now, id, |marks| {

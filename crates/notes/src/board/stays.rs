@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use muster_base::{CallId, DeviceId, Time};
-use muster_consensus::{StayId, View};
+use muster_consensus::{Stay, StayId, View};
 use serde::{Deserialize, Serialize};
 
 use super::{Board, Held};
@@ -46,11 +46,21 @@ impl Doubts {
 
 impl Board {
     /// Takes the readers off our text who have hung up, or may have. Its count goes on naming them.
-    pub(crate) fn strike_leavers(&mut self, now: Time, id: NoteId, view: &View) {
+    pub(crate) fn strike_leavers(
+        &mut self,
+        now: Time,
+        id: NoteId,
+        view: &View,
+        has_ended: &dyn Fn(Stay) -> bool,
+    ) {
         let Some(held) = self.get(id) else { return };
-        let has_left = |(device, stay): &(&DeviceId, &Option<StayId>)| match view.stay_of(device) {
-            Some(present) => Some(present) != **stay,
-            None => view.absentee(device).is_some(),
+        let has_left = |&(&device, &stay): &(&DeviceId, &Option<StayId>)| {
+            let has_ended = |id| has_ended(Stay { device, id });
+            let (present, gone) = (view.stay_of(&device), view.absentee(&device).map(|it| it.stay));
+            // A relative may know only of the stay before the text's.
+            let is_behind =
+                present.or(gone).is_some_and(has_ended) && stay.is_some_and(|it| !has_ended(it));
+            !is_behind && present.map_or(gone.is_some(), |it| Some(it) != stay)
         };
         let owed = held.marks.doubts.stays.iter().filter(|it| held.owed().contains(it.0));
         let left = Devices::from_iter(owed.filter(has_left).map(|it| *it.0));
@@ -96,4 +106,27 @@ impl Held {
 
 fn seats(view: &View, device: &DeviceId, stay: Option<StayId>) -> bool {
     view.seat(device).is_some_and(|it| Some(it.stay) == stay)
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_base::{Identity, Incarnation};
+
+    use super::*;
+    use crate::{Body, Writer};
+
+    /// Another holder may find that reader in its old stay, where a relative still lists that.
+    #[test]
+    fn a_struck_reader_who_has_the_text_after_all_is_counted() {
+        let (identity, name) = (&Identity::from_seed(&[1; 32]), &"Ann".parse().unwrap());
+        let (reader, now, origin) = (DeviceId([2; 32]), Time::default(), CallId([3; 16]).origin());
+        let (incarnation, readers, withheld) = (Incarnation([4; 32]), [reader].into(), [].into());
+        let writer =
+            Writer { identity, name, incarnation, origin, view: None, readers, withheld, stamp: 0 };
+        let mut board = Board::new(identity.device());
+        let id = board.write(now, writer, Body::Text("road".into())).unwrap().id();
+        board.strike(now, id, &[reader].into());
+        [reader, DeviceId([5; 32])].into_iter().for_each(|it| board.credit(now, id, it));
+        assert_eq!(*board.get(id).unwrap().got(), [reader].into());
+    }
 }

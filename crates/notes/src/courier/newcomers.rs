@@ -36,7 +36,7 @@ impl Courier {
         let own = own.filter(|it| current.or(it.inquiry.written_in) == Some(view.call()));
         let own = Vec::from_iter(own.map(|it| it.note.id()));
         for &id in &own {
-            cx.board.strike_leavers(cx.now, id, view);
+            cx.board.strike_leavers(cx.now, id, view, cx.has_ended);
             self.find_newcomers(cx, id, view, members);
             if cx.board.get(id).is_some_and(|it| self.is_answered(it, view)) {
                 cx.board.settle(cx.now, id, view);

@@ -620,3 +620,16 @@ fn a_text_that_is_given_back_to_its_author_still_counts_the_reader_who_hung_up()
     let is_counted = |it: &muster_node::Held| Some(it.absent().any(|it| *it.0 == leaver));
     assert_eq!(held(&mut call, 3, is_counted), [true]);
 }
+
+/// The original has been frozen, and so still seats peer 6 in the stay that it has ended in the regroup.
+#[test]
+fn a_text_waits_for_a_reader_whom_a_relative_lists_in_an_earlier_stay() {
+    let mut call = Incident::with_members(7);
+    call.split(&["0,1", "2,3", "4-6"]).advance(4_000).make("4", "regroup");
+    call.becomes_call_of("4-6", 5_000).make("6", "leave").advance(2_000).make("6", "join");
+    call.becomes_call_of("4-6", 5_000).split(&["0,1", "2,3", "4", "5,6"]).make("4", "text");
+    call.advance(4_000).split(&["0-4", "5,6"]).becomes_call_of("0-4", 10_000);
+    call.advance(5_000).heal().becomes_call_of("0-6", 10_000);
+    call.within(9_000, |call| texts(call, 6).len() == 1);
+    call.finish();
+}

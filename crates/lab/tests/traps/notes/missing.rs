@@ -211,25 +211,23 @@ fn a_returner_knows_who_hung_up_before_a_closing_and_who_did_not() {
 
 #[test]
 fn an_alert_reaches_or_names_a_sleeper_whose_channel_has_been_opened_afresh() {
-    muster_known::issue("An alert can miss a channel's old call", "nobody knows", || {
-        let mut site = Incident::by_hand(3);
-        site.issue_cards("0-2", &["MED"]).show_lan("0-2", 0);
-        site.join_channel("0-2", "MED", Opening::WithCompany).becomes_call_of("0-2", 5_000);
-        let sleeper = site.make("2", "pause").device(2);
-        [0, 1].into_iter().for_each(|it| site.command(it, Peer::leave).unwrap());
-        // A peer that exits forgets the call, though nobody has recorded its hang-up.
-        site.advance(3_000).restart("0-1", "empty").issue_cards("0-1", &["MED"]).show_lan("0-2", 0);
-        site.join_channel("0-1", "MED", Opening::WithCompany).advance(9_000);
-        let id = site.operate(0, |peer, now| {
-            let calls = peer.status(now);
-            let is_new = |it: &&CallStatus| it.view.as_ref().is_some_and(|it| it.seats.len() == 2);
-            let call = calls.iter().find(is_new).expect("no scene").call;
-            peer.write_note(now, call, (Body::ALERT, 0), None).unwrap().id()
-        });
-        site.make("2", "resume").advance(15_000);
-        let is_named =
-            site.operate(0, |peer, _| peer.board().get(id).unwrap().roll().contains_key(&sleeper));
-        let has_it = site.operate(2, |peer, _| peer.board().get(id).is_some());
-        assert!(is_named || has_it, "nobody knows that he lacks it");
+    let mut site = Incident::by_hand(3);
+    site.issue_cards("0-2", &["MED"]).show_lan("0-2", 0);
+    site.join_channel("0-2", "MED", Opening::WithCompany).becomes_call_of("0-2", 5_000);
+    let sleeper = site.make("2", "pause").device(2);
+    [0, 1].into_iter().for_each(|it| site.command(it, Peer::leave).unwrap());
+    // A peer that exits forgets the call, though nobody has recorded its hang-up.
+    site.advance(3_000).restart("0-1", "empty").issue_cards("0-1", &["MED"]).show_lan("0-2", 0);
+    site.join_channel("0-1", "MED", Opening::WithCompany).advance(9_000);
+    let id = site.operate(0, |peer, now| {
+        let calls = peer.status(now);
+        let is_new = |it: &&CallStatus| it.view.as_ref().is_some_and(|it| it.seats.len() == 2);
+        let call = calls.iter().find(is_new).expect("no scene").call;
+        peer.write_note(now, call, (Body::ALERT, 0), None).unwrap().id()
     });
+    site.make("2", "resume").advance(15_000);
+    let is_named =
+        site.operate(0, |peer, _| peer.board().get(id).unwrap().roll().contains_key(&sleeper));
+    let has_it = site.operate(2, |peer, _| peer.board().get(id).is_some());
+    assert!(is_named || has_it, "nobody knows that he lacks it");
 }
