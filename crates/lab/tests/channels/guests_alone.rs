@@ -145,3 +145,21 @@ fn a_revoked_card_that_finds_them_hears_nothing_if_their_host_had_the_notice() {
     hang_up(site.advance(4_000), 0).join_channel("3", MED, WithCompany).advance(10_000);
     assert_eq!([1, 2].map(|guest| site.last_played_if_any(3, guest)), [None; 2]);
 }
+
+#[test]
+fn an_invitation_opens_a_channel_that_nobody_is_on() {
+    let mut site = Incident::by_hand(2);
+    site.issue_cards("0", &[MED]).show_lan("0,1", 0).join_channel("0", MED, WithCompany);
+    assert_eq!(refusal(site.advance(3_000), 0), Some(Refusal::NoCall));
+    let ticket = site.invite(0);
+    site.join("1", &ticket).becomes_call_of("0,1", 1_000);
+}
+
+#[test]
+fn but_not_beside_a_frozen_call_nor_before_the_search_has_ended() {
+    let mut site = with_two_guests(1);
+    site.split(&["0,2", "1,3,4"]).advance(5_000).join_channel("3", MED, WithCompany);
+    for wait in [0, 5_000] {
+        assert!(site.advance(wait).command(3, |peer, now, call| peer.invite(now, call)).is_err());
+    }
+}

@@ -219,8 +219,8 @@ impl Session {
 }
 
 pub(super) fn ticket(cx: &mut Context, call: CallId) -> Result<Report, CommandError> {
-    let ticket = cx.peer.invite(cx.now, call)?.to_string();
-    Ok(Report::Ticket { ticket, call: call.to_string() })
+    let ticket = cx.peer.invite(cx.now, call)?;
+    Ok(Report::Ticket { ticket: ticket.to_string(), call: ticket.call().to_string() })
 }
 
 /// Whether the call has asked the person for such an order.
