@@ -46,6 +46,20 @@ impl Membership {
         self.view().is_some_and(|view| self.merger.leads_to(&view.course, relative))
     }
 
+    /// If this branch and `relative` have each voted to go into the other, voids the vote of the one that ranks
+    /// first. Else their people would change places. True if that is this one.
+    pub fn break_tie_with(&mut self, relative: &mut Self) -> bool {
+        let voted = |it: &Self| Some(it.view()?.course.heading?.to);
+        if (voted(self), voted(relative)) != (Some(relative.call), Some(self.call)) {
+            return false;
+        }
+        let stays = relative.ranks_after(self);
+        let first = if stays { self } else { relative };
+        first.stirred |= first.heading().is_some();
+        first.void_heading();
+        stays
+    }
+
     /// Whether this branch has voted to go, or we have asked it to. That request cannot be recalled.
     pub fn may_be_headed(&self) -> bool {
         self.heading().is_some() || self.acts.any(|act| matches!(act, Act::Head(_, Some(_))))

@@ -301,10 +301,13 @@ impl Crossing {
         if let Some(outcome) = self.judge_refusal(cx, own, trial) {
             return outcome;
         }
+        let is_merge = matches!(self.cause, Cause::Merge(_));
+        if is_merge && own.membership.break_tie_with(&mut trial.membership) {
+            return Outcome::Failed;
+        }
         trial.lend(|it, net| it.renew_ticket(cx.now, net, &own.membership));
         trial.membership.note_disk_of(&own.membership);
         let status = trial.membership.status(cx.now);
-        let is_merge = matches!(self.cause, Cause::Merge(_));
         // Our own full disk may be what freezes it, and those whom we follow are there.
         let has_company = !status.writable && !is_merge && status.in_touch.len() > 1;
         let is_live = status.phase == Phase::Live && trial.membership.has_quorum()
