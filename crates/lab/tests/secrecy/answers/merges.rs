@@ -3,7 +3,7 @@
 use muster_lab::report::Promise;
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Incident, Options, Sim};
-use muster_node::{Ending, Event, Peer, Refusal};
+use muster_node::{Ending, Event, Peer, Phase, Refusal};
 
 use super::polls;
 use crate::seeds::for_seeds;
@@ -213,11 +213,11 @@ fn half_who_have_expelled_do_not_fetch_the_rest_past_their_bar() {
     });
 }
 
-/// About one seed in fifty shows it.
+/// On one seed in fifty, two of them each vote to go into the other.
 #[test]
 #[cfg_attr(not(feature = "thorough"), ignore = "is slow")]
 fn three_regroups_merge_though_one_has_expelled_the_dead() {
-    let merges = |seed: u64| {
+    for_seeds(0..150, |seed| {
         let mut call = Incident::by_hand_with(
             5,
             &format!("seed = {seed}\nnetwork.delay_ms = 40\nnetwork.jitter_ms = 5"),
@@ -234,11 +234,43 @@ fn three_regroups_merge_though_one_has_expelled_the_dead() {
                 call.vote(&peer.to_string(), true);
             }
         }
-        call.advance(10_000).is_call_of("0-2,4")
-    };
-    let apart = (0..300).find(|&it| !merges(it));
-    muster_known::issue("Three calls that merge at once can leave somebody out", "apart", || {
-        assert!(apart.is_none(), "they stay apart on seed {apart:?}");
+        for member in [0, 1, 2, 4] {
+            assert_eq!(call.advance(2_500).phase(member), Some(Phase::Live), "person {member}");
+            // Somebody may have entered the winner on a ticket that this one has seen cancelled.
+            call.asked_about(member).into_iter().for_each(|guest| _ = call.let_in(member, guest));
+        }
+        let events = call.advance(2_000).take_events();
+        let needs_ticket = |it: &usize| {
+            let is_it =
+                |(who, event): &_| who == it && matches!(event, Event::Refused(Refusal::Apart));
+            events.iter().any(is_it)
+        };
+        // The next test has the one way in which they may stay apart.
+        let has_stepped_out = |call: &mut Incident, (scout, member)| {
+            let (device, view) = (call.device(scout), call.status(member).unwrap().view.unwrap());
+            view.absentee(&device).is_some_and(|it| !it.dropped)
+        };
+        let scouts = [0, 1, 2, 4].into_iter().filter(needs_ticket);
+        let mut pairs = scouts.flat_map(|scout| [0, 1, 2, 4].map(|member| (scout, member)));
+        assert!(call.is_call_of("0-2,4") || pairs.any(|it| has_stepped_out(&mut call, it)));
+    });
+}
+
+/// Person 3 gets a seat in the original, and gives it up since its own call has frozen.
+#[test]
+fn a_scout_that_has_given_up_its_seat_needs_no_ticket_after_a_cancel() {
+    let mut call = Incident::by_hand_with(5, "network.delay_ms = 10");
+    gather(&mut call, 5, false);
+    call.advance(1_000).split(&["0-2", "3,4"]).advance(5_000);
+    [3, 4].into_iter().for_each(|peer| _ = call.advance(500).command(peer, Peer::regroup).unwrap());
+    call.becomes_call_of("3,4", 2_000).advance(5_000).make("4", "kill").heal();
+    call.within(1_500, |call| call.members(0).contains(&3));
+    call.within(10_000, |call| !call.members(0).contains(&3));
+    call.split(&["0-2", "3"]).command(0, Peer::cancel_tickets).unwrap();
+    call.advance(10_000).command(3, Peer::regroup).unwrap();
+    let is_merged = call.advance(1_000).heal().advance(15_000).is_call_of("0-3");
+    muster_known::issue("A merge that was given up can need a ticket", "apart", || {
+        assert!(is_merged, "they stay apart");
     });
 }
 
