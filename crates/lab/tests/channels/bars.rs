@@ -104,6 +104,19 @@ fn a_drop_during_the_vote_lifts_no_bar_and_the_returner_still_decides() {
     site.vote("4", true).becomes_call_of("0,1,3,4", 3_000);
 }
 
+#[test]
+fn the_noes_that_have_lifted_a_bar_do_not_outlast_a_revocation() {
+    let mut site = after_an_expulsion(5, 1);
+    gather(site.join_channel("3", MED, Alone), "2-4");
+    site.join_channel("0", MED, WithCompany).advance(5_000).vote("3,4", false);
+    site.within(5_000, |it| it.hears(2, 0));
+    let card = site.operate(2, |peer, _| peer.card().cloned()).unwrap();
+    let notice = site.authority().revoke(card.credential());
+    site.operate(0, |peer, _| peer.take_notices([notice]));
+    let last = site.last_sealed(0);
+    assert!(site.advance(4_000).last_played(2, 0) <= last && site.hears(3, 0));
+}
+
 /// Only the leader of a large call is sent every answer.
 #[test]
 fn the_noes_of_a_large_call_reach_whoever_holds_the_bar() {

@@ -456,3 +456,18 @@ fn a_count_may_not_give_up_a_reader_who_has_stayed() {
     });
     shows(given_up, Promise::Integrity, "as 2 of 2");
 }
+
+#[test]
+fn a_reader_who_has_not_hung_up_must_be_shown_texts_in_order() {
+    let mut first = None;
+    let swapped = rewritten(&RUN, 1, |entry| match entry {
+        RecordEntry::Memo(call, id, Memo::Came(wording)) if wording.is_text => {
+            let came = |(id, wording)| RecordEntry::Memo(call, id, Memo::Came(wording));
+            first
+                .replace((id, wording))
+                .map_or(Vec::new(), |it| vec![came((id, wording)), came(it)])
+        }
+        other => vec![other],
+    });
+    shows(swapped, Promise::Integrity, "after a later one");
+}
