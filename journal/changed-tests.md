@@ -1273,3 +1273,12 @@ A model that wrote none of these. The verdicts are by reading, unless a row says
 | `830534f1`, peers whose computing takes time | **As strict.** They are told what the driver would tell them. Figures with `--computing` from before it are not comparable |
 | `58c82939`, the rules of orders | **Stricter:** it only adds rules. Its author's sabotages were caught, but for a gatherer that leaves out those who have not answered. Delivery is owed only within one call |
 | The search of deputies | **New.** It reads what a device holds from the product, so it cannot see a deed that a restart loses, or one that differs from the command. `deputies_in_turmoil` sees both |
+## Guests with no address, lifted bars and late texts
+
+[The alarms](stuck-with-guests.md#alarms-of-safety) are traced apart. A tester (a model) judged these by reading.
+
+| Change | Verdict |
+| --- | --- |
+| A call may open beside a frozen guest whom no card holder in reach has met | Accepted: looser, with need. Its forgeries break it both ways |
+| A `revoke` step has nobody vote no on a device that is barred already | Accepted, though the lab is kinder: no search now lifts a bar. A directed test has a lifted bar and a revocation |
+| A text may come late while its count names that reader as lacking it. An author who has hung up need not have been sure of its readers | Accepted. A forgery now shows that any other reader must get texts in order |

@@ -27,7 +27,7 @@ Fresh seeds of up to 12 peers, after [stays](stays.md) and [lines](own-tickets.m
 Without guests 1.4% fail, which is within chance of the figure above. With guests 3.6% do, and 2.2% are stuck. That fall is the checker's, which now owes no seat in a call of only revoked devices.
 
 The alarm is of `minority`, on seed 100000093000304, and 0.7.0 raises it at the same moment. Two card holders open a channel's call beside a guest who is cut off from the rest.
-That looks like the known issue of guests who are not found, but nobody has traced it.
+Neither had its address, so that is [the checker's fault](stuck-with-guests.md#alarms-of-safety).
 
 ## Two checks that fail now and then
 

@@ -23,7 +23,7 @@ Who may be in a call is one value, the *book*. A closing or a regroup copies it,
 | 3 | Each member draws its own ticket. Grants and guides | [Built another way](own-tickets.md): views hold lines |
 | 4 | Cancels as cuts, the device's book decides who hears, revocations, *Let in* | The same, by `Trust` |
 | 5 | Bars in the device's book, and a founder's bars start its view | Its bug is [mended](bugs/told-of-a-bar-of-a-few.md), and a founder's bars do start its view. Bars are still kept by `channel/bars.rs` and `peer/bars.rs`, beside `Trust` |
-| 6 | A merge by `Branch::objection`, with no scouts | Not built |
+| 6 | A merge by `Branch::objection`, with no scouts | [Not built](merging-without-scouts.md) |
 
 The product calls `Book` for hang-ups, and `Lines` and `Trust` for who hears. `Branch` is the reference for what a view does: `muster-consensus` follows it for seats, the roll and `Learn`, with [some differences](stays.md#where-it-differs-from-the-design-and-why).
 The model does not play those differences. The tests of `own_book.rs` and the lab's do.

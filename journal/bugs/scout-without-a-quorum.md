@@ -1,8 +1,8 @@
 # A scout set out just after its quorum had gone
 
-**Open, with no test.** Found by a developer (a model), and judged by another from the timeline and the code.
+**Mended.** Found by a developer (a model), and judged by another from the timeline and the code.
 
-**How it showed.** `left_call_gains_a_companion` on seed 123 broke `minority`, on a build with changes for thin links that this release lacks. That seed holds here, and none of those changes touches the rule.
+**How it showed.** `left_call_gains_a_companion` on seed 123 broke `minority`, on a build with changes for thin links.
 
 | s | |
 | --- | --- |
@@ -12,9 +12,12 @@
 | 11.38 | The relative seats it |
 | 11.88 | It finds itself cut off, and gives that seat up |
 
-**It is the product's fault.** Only a branch with a quorum may try another unasked. The seat was a silent one, for 0.6 s: no microphone moved, and `secrecy` held.
+The seat was a silent one, for 0.6 s: no microphone moved, and `secrecy` held.
 
-**Cause, by reading.** `has_proven_quorum` counts each member whose last status says that it has taken its seat, for as long as it is taken to be in touch.
-Peer 5 seems to time that from its own entry, which came after the split. So it notices 2.6 s after the split, where the others on its side take 2.5.
+**Cause.** A scout went by who is *in touch*, which is lenient on purpose. It begins with a new seat, before anybody has been heard, and lasts for two more round trips.
+The report blamed only the first. The second needs no new seat: on links of 500 ms a member scouts over 2 s after its split, on the first seed that was tried.
 
-**Not tried.** A scout could count only members whom it has heard, or heard of, since it entered the view.
+**Fix.** `Presence::has_fresh_quorum` counts only what members have themselves shown, within a fixed 1.5 s. It is asked again when a merge that has waited sets out.
+A queue can still make a sign look newer than it is, and half a second is left for that. It dealt 2 of 84 compared runs anew.
+
+**Test.** `nor_are_members_who_fell_silent_two_seconds_ago_on_slow_links`, which was seen to fail. The case of a new seat has no directed test, and its build is gone.
