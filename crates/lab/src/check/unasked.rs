@@ -16,6 +16,7 @@ use super::findings::Findings;
 use super::witness::CastIndex;
 use super::world::Period;
 use super::{Case, Micros, NEVER, SECOND};
+use crate::record::Deed;
 use crate::report::Promise;
 
 /// Whoever has been in reach for this long has been found by a search for the channel's calls.
@@ -116,7 +117,7 @@ fn frozen_in_reach(case: &Case, who: CastIndex, at: Micros) -> Option<CastIndex>
 }
 
 /// Whether a search by `who` could find `other`. The lab says where card holders are, and not guests. So a guest
-/// must have shared a view with the seeker, or with a card holder whom that reached `during` this time.
+/// must have shared a view, at its present address, with the seeker or a card holder whom that reached `during` this time.
 fn has_an_address(case: &Case, who: CastIndex, other: CastIndex, during: Range<Micros>) -> bool {
     let Case { script, cast, chain, world, .. } = case;
     let plan = &script.log.calls[cast.call];
@@ -125,6 +126,8 @@ fn has_an_address(case: &Case, who: CastIndex, other: CastIndex, during: Range<M
         it == who || !is_guest(it) && world.time(during.clone(), |epoch| epoch.reach(who, it)) > 0
     };
     let earlier = chain.commits.iter().take_while(|it| it.at <= during.end);
-    let with_it = earlier.filter(|it| it.seats.contains_key(&other));
+    let moves = cast[other].part.deeds.iter().filter(|it| matches!(it.1, Deed::Move(_)));
+    let moved_at = moves.map(|it| it.0).rfind(|at| *at <= during.start);
+    let with_it = earlier.filter(|it| it.seats.contains_key(&other) && Some(it.at) > moved_at);
     !is_guest(other) || with_it.flat_map(|it| it.seats.keys().copied()).any(is_at_hand)
 }

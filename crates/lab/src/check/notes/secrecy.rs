@@ -6,7 +6,7 @@ use super::Post;
 use crate::check::findings::Findings;
 use crate::check::revoked::known_outcasts;
 use crate::check::witness::{CLOCK_ERROR, CastIndex, Memoed};
-use crate::record::entry::ViewId;
+use crate::record::entry::{Note, ViewId};
 use crate::record::memo::Memo;
 use crate::report::Promise;
 
@@ -70,6 +70,13 @@ fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
     let text = post.written.get(&it.id).filter(|it| it.wording.is_text && it.author != reader);
     // An old disk may have lost the hang-up, which is a known issue.
     let text = text.filter(|_| !post.has_forgotten(reader, it.at));
+    // A minority takes a hang-up back, and cannot know that the majority has recorded it.
+    let was_on_air = |time| {
+        let mut notes = post.case.cast[reader].notes_until(time).iter();
+        let last = notes.rfind(|it| matches!(it.note, Note::Live(_) | Note::Leaving | Note::Ended));
+        last.is_some_and(|last| last.note == Note::Live(true) && last.life == it.life)
+    };
+    let text = text.filter(|text| !was_on_air(text.at));
     text.is_some_and(|text| text.long_gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 

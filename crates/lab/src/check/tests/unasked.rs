@@ -64,8 +64,9 @@ fn a_newcomer_may_open_no_call_unasked_beside_a_frozen_one() {
 
 #[test]
 fn nor_beside_a_guest_unless_no_card_holder_in_reach_has_ever_met_it() {
-    let opened = |guests: &[PeerIndex]| {
+    let opened = |guests: &[PeerIndex], mover| {
         let mut story = Story::new(5, 4000);
+        story.deed(700, Deed::Move(mover));
         (story.log.calls[0].channel, story.log.calls[0].guests) = (true, guests.into());
         story.deed(500, split(&[0, 1, 5], &[2, 3, 4]));
         story.deed(500, Deed::Join(5, 0));
@@ -76,9 +77,10 @@ fn nor_beside_a_guest_unless_no_card_holder_in_reach_has_ever_met_it() {
         story.act(3000, 5, Action::Trace(RELATIVE, key));
         story
     };
-    assert!(!opened(&[0, 1]).check().broke(Promise::Minority));
-    assert_breaks(opened(&[0]), Promise::Minority, "opened unasked beside peer 0");
-    assert_breaks(opened(&[1]), Promise::Minority, "opened unasked beside peer 0");
+    assert!(!opened(&[0, 1], 4).check().broke(Promise::Minority));
+    assert!(!opened(&[0], 0).check().broke(Promise::Minority), "its address is out of date");
+    assert_breaks(opened(&[0], 4), Promise::Minority, "opened unasked beside peer 0");
+    assert_breaks(opened(&[1], 0), Promise::Minority, "opened unasked beside peer 0");
 }
 
 #[test]
@@ -452,6 +454,21 @@ fn a_ticket_outlasts_the_closing_of_its_call_only_for_a_signer() {
         [goes_back(1, false), goes_back(2, false), goes_back(1, true)],
         [true, false, false]
     );
+}
+
+#[test]
+fn so_does_the_answer_that_has_led_a_seeker_to_that_call() {
+    let goes_back = |signer, was_led: bool| {
+        let mut story = Story::new(5, 4000);
+        phase(&mut story, 2400, 1, Phase::Leaving);
+        if was_led {
+            story.act(2500, 1, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
+        }
+        learn_closing(&mut story, 3050, RELATIVE, OTHER, signer);
+        story.act(3050, 1, Action::Event(OTHER, Event::Phase(Phase::Live)));
+        !went_unasked(seated_later(story, 1, 3100))
+    };
+    assert_eq!([goes_back(1, true), goes_back(2, true), goes_back(1, false)], [true, false, false]);
 }
 
 #[test]

@@ -111,8 +111,9 @@ impl<'a> Consents<'a> {
                 let has_first_seat =
                     case.chain.get(call, 1).is_some_and(|it| it.seats.contains_key(&self.who));
                 let is_closed = |it: &Consent| {
-                    let is_ticket = matches!(it.ground.note, Note::Acted(Act::Ticket(_)));
-                    (is_entry(it.ground.note) || is_ticket && has_first_seat && it.to != call)
+                    let has_asked =
+                        matches!(it.ground.note, Note::Acted(Act::Ticket(_)) | Note::Moved(_));
+                    (is_entry(it.ground.note) || has_asked && has_first_seat && it.to != call)
                         && closes(case, it.to, call)
                 };
                 self.spend(|it| it.given_in != call && !is_closed(it));
