@@ -7,7 +7,7 @@ use muster_base::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::joint::{Joint, Pool};
-use crate::seat_key::Share;
+use crate::seat_key::{Form, Share};
 use crate::{SeatIndex, Seats, View};
 
 /// One attempt to decide the next view. Ballots are ordered by their fields, in this order.
@@ -48,8 +48,8 @@ impl Ballot {
 }
 
 impl<T: Clone + Ord + Serialize> Answers<T> {
-    pub fn new(ballot: Ballot, topic: Digest) -> Self {
-        Self { ballot, pool: Pool::new(topic) }
+    pub fn new(ballot: Ballot, topic: Digest, form: Form) -> Self {
+        Self { ballot, pool: Pool::new(topic, form) }
     }
 
     /// False if it is known, or known to be forged.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::ballot::{Answers, BallotAnswer, Quorum};
 use crate::certificate::expelled;
 use crate::joint::Pool;
+use crate::seat_key::Form;
 use crate::{Ballot, SeatIndex, Seats, Step, View};
 
 /// A member's last vote: the ballot, and the hash of the view voted for.
@@ -74,7 +75,7 @@ impl Promises {
 impl Canvass {
     /// No promises yet.
     pub fn new(view: Arc<View>, ballot: Ballot) -> Self {
-        let promises = Answers::new(ballot, promise_topic(&view, ballot));
+        let promises = Answers::new(ballot, promise_topic(&view, ballot), Form::usual(&view));
         Self { view, promises, reported: BTreeMap::new() }
     }
 

@@ -6,6 +6,7 @@ use muster_base::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::ballot::{Answers, BallotAnswer, Quorum};
+use crate::seat_key::Form;
 use crate::{Ballot, SeatIndex, Seats, Step, View};
 
 /// A view that a quorum of the view before it voted for. Only a checked certificate makes one.
@@ -41,7 +42,9 @@ pub struct Tally {
     view: Arc<View>,
     step: Arc<Step>,
     next: Arc<View>,
-    votes: Answers<()>,
+    /// Whoever counts a ballot again has not seen its proposal, and so takes either form.
+    listed: Answers<()>,
+    summed: Answers<()>,
 }
 
 /// The new view's hash covers that of the view which decides.
@@ -134,33 +137,46 @@ impl Tally {
     /// `None` if the step does not fit `view`.
     pub fn new(view: Arc<View>, ballot: Ballot, step: Arc<Step>) -> Option<Self> {
         let next = step.apply_once(&view)?;
-        Some(Self { votes: Answers::new(ballot, vote_topic(&next, ballot)), view, step, next })
+        let topic = vote_topic(&next, ballot);
+        let [listed, summed] =
+            [Form::Listed, Form::Summed].map(|it| Answers::new(ballot, topic, it));
+        Some(Self { view, step, next, listed, summed })
     }
 
     /// The ballot.
     pub fn ballot(&self) -> Ballot {
-        self.votes.ballot
+        self.listed.ballot
     }
 
     /// Who has voted.
     pub fn answered(&self) -> Seats {
-        self.votes.seats()
+        self.listed.seats() | self.summed.seats()
     }
 
     /// Counts a vote, and gives the view if the votes now choose it.
     pub fn add(&mut self, vote: Vote) -> Option<Chosen> {
-        self.votes.add(&self.view, vote.0).then_some(())?;
         let expelled = expelled(&self.view, &self.next);
-        let votes = self.votes.seal(&self.view, |_| expelled)?;
+        let (view, alike) = self.alike(&vote)?;
+        alike.add(view, vote.0).then_some(())?;
+        let votes = alike.seal(view, |_| expelled)?;
         Some(self.choose(votes))
     }
 
     /// Takes one vote for a quorum, so that tests can see the checks catch a peer that does.
     #[cfg(feature = "sabotage")]
     pub fn skip(&mut self, vote: Vote) -> Option<Chosen> {
-        self.votes.add(&self.view, vote.0);
-        let votes = self.votes.seal_too_few(&self.view)?;
+        let (view, alike) = self.alike(&vote)?;
+        alike.add(view, vote.0);
+        let votes = alike.seal_too_few(view)?;
         Some(self.choose(votes))
+    }
+
+    /// The deciding view, and the votes that have the form of this one.
+    fn alike(&mut self, vote: &Vote) -> Option<(&View, &mut Answers<()>)> {
+        match Some(vote.0.share.form()).filter(|form| form.suits(&self.view))? {
+            Form::Listed => Some((&self.view, &mut self.listed)),
+            Form::Summed => Some((&self.view, &mut self.summed)),
+        }
     }
 
     fn choose(&self, votes: Quorum<()>) -> Chosen {

@@ -13,7 +13,7 @@ use blst::{BLST_ERROR, MultiPoint};
 use muster_base::{Digest, Proven, Signature, Work, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::seat_key::{SUITE, Share, is_summed};
+use crate::seat_key::{Form, SUITE, Share};
 use crate::{SeatIndex, Seats, View};
 
 const WEIGHT_BITS: usize = 128;
@@ -37,7 +37,8 @@ enum Proof {
 /// Signatures as they come in. Summable ones are checked together, and singly only if that fails.
 #[derive(Clone, Debug)]
 pub(crate) struct Pool<T> {
-    pub topic: Digest,
+    topic: Digest,
+    form: Form,
     entries: BTreeMap<SeatIndex, ShareEntry<T>>,
 }
 
@@ -63,12 +64,14 @@ impl<T: Ord + Serialize> Joint<T> {
             && self.groups.iter().all(|(_, seats)| !seats.is_empty())
             && self.groups.is_sorted_by(|one, next| one.0 < next.0);
         match &self.proof {
-            Proof::Each(signatures) if sound && !is_summed(view) && signatures.len() == count => {
+            Proof::Each(signatures)
+                if sound && Form::Listed.suits(view) && signatures.len() == count =>
+            {
                 self.sayings().zip(signatures).all(|((seat, says), signature)| {
                     view.seats[usize::from(seat)].key.single.signed((topic, says), signature)
                 })
             }
-            Proof::Sum(sum) if sound && is_summed(view) => {
+            Proof::Sum(sum) if sound && Form::Summed.suits(view) => {
                 let claim = Digest::of("muster sum", &(view.hash(), topic, self));
                 Work::Pairing.note_once_for(claim, self.groups.len());
                 Work::AddKey.note_once_for(claim, count);
@@ -116,16 +119,16 @@ fn remembering(claim: Digest, check: impl FnOnce() -> bool) -> bool {
 }
 
 impl<T: Clone + Ord + Serialize> Pool<T> {
-    pub fn new(topic: Digest) -> Self {
-        Self { topic, entries: BTreeMap::new() }
+    pub fn new(topic: Digest, form: Form) -> Self {
+        Self { topic, form, entries: BTreeMap::new() }
     }
 
     /// Takes a seat's share. A forgery may get in, but cannot keep the real one out.
     pub fn add(&mut self, view: &View, seat: SeatIndex, says: T, share: Share) -> bool {
         let held = self.entries.get(&seat);
-        let summable = matches!(share, Share::Summable(_));
+        let summable = self.form == Form::Summed;
         if view.at(seat).is_none()
-            || summable != is_summed(view)
+            || share.form() != self.form
             || held.is_some_and(|held| held.says == says && (held.checked || held.share == share))
         {
             return false;
@@ -158,7 +161,7 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
         loop {
             let joint = self.join(view, choose(self)? & self.seats());
             if let Some(joint) =
-                joint.filter(|it| !is_summed(view) || it.is_signed(view, self.topic))
+                joint.filter(|it| self.form == Form::Listed || it.is_signed(view, self.topic))
             {
                 return Some(joint);
             }
@@ -180,7 +183,7 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
         }
         let share = |seat| self.entries[&seat].share;
         let signers = groups.values().flat_map(|seats| seats.iter());
-        let proof = if is_summed(view) && !seats.is_empty() {
+        let proof = if self.form == Form::Summed && !seats.is_empty() {
             Work::AddShare.note(seats.len());
             let points: Vec<_> =
                 signers.map(|it| self.entries[&it].point).collect::<Option<_>>()?;

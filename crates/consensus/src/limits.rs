@@ -24,6 +24,8 @@ pub const SILENCE_VIEWS: u32 = 32;
 pub const MAX_ANCESTORS: usize = 4;
 /// The most members whose signatures are listed one by one. Those of more are added up.
 pub const MAX_UNSUMMED: usize = 8;
+/// The most members whose leader may ask for votes that are listed all the same.
+pub const MAX_LISTED: usize = 128;
 
 /// How many dropped members a view of so many `seats` remembers: all for whom it has room, and 128 at
 /// least. Anyone dropped before them needs a ticket.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use muster_base::{DeviceId, Digest, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::seat_key::SeatSecret;
+use crate::seat_key::{Form, SeatSecret};
 use crate::{Ballot, Promises, SeatIndex, Step, View};
 
 /// The second phase's request. It proves its own origin, so any member may pass it on.
@@ -29,6 +29,8 @@ pub enum Warrant {
     Handover(Handover),
     /// A later round.
     Promises(Promises),
+    /// As [`Self::Leader`], with room on the links for a long certificate that is quick to make and check.
+    RoomyLeader,
 }
 
 /// The leader's word that one seat may use round 0.
@@ -41,6 +43,8 @@ pub struct Warranted {
     pub(crate) ballot: Ballot,
     pub(crate) step: Arc<Step>,
     pub(crate) next: Arc<View>,
+    /// Of the votes that it asks for.
+    pub(crate) form: Form,
 }
 
 impl Proposal {
@@ -50,11 +54,8 @@ impl Proposal {
         step: Arc<Step>,
         next: &View,
     ) -> Self {
-        Self { ballot, warrant, step, signature: secret.sign((Self::topic(next), &ballot)) }
-    }
-
-    fn topic(next: &View) -> Digest {
-        Digest::of("muster proposal", &next.hash())
+        let signature = secret.sign((warrant.topic(next), &ballot));
+        Self { ballot, warrant, step, signature }
     }
 
     /// Its ballot.
@@ -72,11 +73,11 @@ impl Proposal {
     pub fn check(&self, view: &View) -> Option<Warranted> {
         let (ballot, proposer) = (self.ballot, view.at(self.ballot.proposer)?);
         let next = self.step.apply_once(view).filter(|next| {
-            proposer.key.single.signed((Self::topic(next), &ballot), &self.signature)
+            proposer.key.single.signed((self.warrant.topic(next), &ballot), &self.signature)
                 && self.is_warranted(view, next)
                 && self.step.is_signed(view)
         })?;
-        Some(Warranted { ballot, step: self.step.clone(), next })
+        Some(Warranted { ballot, step: self.step.clone(), next, form: self.warrant.form(view) })
     }
 
     fn is_warranted(&self, view: &View, next: &View) -> bool {
@@ -84,7 +85,9 @@ impl Proposal {
         // Round 0 is safe only while its owner is honest, so it cannot expel its owner.
         let zero = self.ballot == Ballot::zero(proposer) && !next.barred.contains(&view.leader);
         match &self.warrant {
-            Warrant::Leader => zero && view.index(&view.leader) == Some(proposer),
+            Warrant::Leader | Warrant::RoomyLeader => {
+                zero && view.index(&view.leader) == Some(proposer)
+            }
             Warrant::Handover(handover) => zero && handover.names(view, proposer),
             Warrant::Promises(promises) => round > 0 && promises.allow(view, self.ballot, next),
         }
@@ -92,10 +95,25 @@ impl Proposal {
 }
 
 impl Warrant {
+    /// Covers the form, or whoever passes a proposal on could split its votes between the two.
+    fn topic(&self, next: &View) -> Digest {
+        match self {
+            Warrant::RoomyLeader => Digest::of("muster roomy proposal", &next.hash()),
+            _ => Digest::of("muster proposal", &next.hash()),
+        }
+    }
+
+    pub(crate) fn form(&self, view: &View) -> Form {
+        match self {
+            Warrant::RoomyLeader if Form::Listed.suits(view) => Form::Listed,
+            _ => Form::usual(view),
+        }
+    }
+
     /// Whether it can cover a view that expels `device`.
     pub fn may_expel(&self, view: &View, device: &DeviceId) -> bool {
         match self {
-            Warrant::Leader | Warrant::Handover(_) => *device != view.leader,
+            Warrant::Leader | Warrant::RoomyLeader | Warrant::Handover(_) => *device != view.leader,
             Warrant::Promises(promises) => promises.suffice_without(view, device),
         }
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::View;
-use crate::limits::MAX_UNSUMMED;
+use crate::limits::{MAX_LISTED, MAX_UNSUMMED};
 
 const PURPOSE: &str = "muster seat";
 pub(crate) const SUITE: &[u8] = b"MUSTER_BLS12381G2_XMD:SHA-256_SSWU_RO_";
@@ -47,6 +47,15 @@ pub(crate) enum Share {
     Summable(#[serde(with = "serde_bytes")] [u8; 96]),
 }
 
+/// How many seats' signatures are put together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Form {
+    /// Ed25519, one by one: quick, and 64 bytes for each.
+    Listed,
+    /// BLS: slow, and 96 bytes for all.
+    Summed,
+}
+
 /// What is signed: the hash of a purpose and an occasion, and what the signer says to that.
 pub(crate) type Statement<'a, T> = (Digest, &'a T);
 
@@ -67,23 +76,39 @@ impl SeatSecret {
         self.single.sign(PURPOSE, &statement)
     }
 
-    /// Signs as the members of `view` do together.
-    pub fn share<T: Serialize>(&self, view: &View, statement: Statement<T>) -> Share {
-        match is_summed(view) {
-            true => {
+    /// Signs as many do together.
+    pub fn share<T: Serialize>(&self, form: Form, statement: Statement<T>) -> Share {
+        match form {
+            Form::Summed => {
                 Work::Share.note(1);
                 Share::Summable(
                     self.summable.sign(&wire::encode(&statement), SUITE, &[]).compress(),
                 )
             }
-            false => Share::Single(self.sign(statement)),
+            Form::Listed => Share::Single(self.sign(statement)),
         }
     }
 }
 
-/// Whether the members of `view` add their signatures up.
-pub(crate) fn is_summed(view: &View) -> bool {
-    view.seats.len() > MAX_UNSUMMED
+impl Form {
+    /// What the members of `view` use unless they are asked for another.
+    pub fn usual(view: &View) -> Self {
+        if view.seats.len() > MAX_UNSUMMED { Self::Summed } else { Self::Listed }
+    }
+
+    /// Whether they may use this.
+    pub fn suits(self, view: &View) -> bool {
+        self == Self::usual(view) || (self == Self::Listed && view.seats.len() <= MAX_LISTED)
+    }
+}
+
+impl Share {
+    pub fn form(&self) -> Form {
+        match self {
+            Self::Single(_) => Form::Listed,
+            Self::Summable(_) => Form::Summed,
+        }
+    }
 }
 
 impl SingleKey {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::joint::{Joint, Pool};
 use crate::limits::{MAX_MEMBERS, SILENCE_VIEWS};
-use crate::seat_key::{Share, SingleKey};
+use crate::seat_key::{Form, Share, SingleKey};
 use crate::{Seats, View, ViewNumber};
 
 /// The leader asks: which of these can you not reach?
@@ -120,7 +120,7 @@ impl SilenceAnswers {
         if claimed == known.as_ref().map_or(Vec::new(), |known| known.dropped(view)) {
             return known;
         }
-        let mut pool = Pool::new(query.topic(view));
+        let mut pool = Pool::new(query.topic(view), Form::usual(view));
         for (seat, index) in view.seats.iter().zip(0..) {
             if let Some(Testimony { silent, share }) = self.answers.get(&seat.key.single) {
                 pool.add(view, index, *silent, *share);

@@ -12,7 +12,7 @@ use serde::Serialize;
 use crate::ballot::BallotAnswer;
 use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
-use crate::seat_key::SeatSecret;
+use crate::seat_key::{Form, SeatSecret};
 use crate::{
     Accepted, Acceptor, Ahead, Ballot, BallotPromise, Handover, MAX_AHEAD, Proposal, Query,
     SeatIndex, SeatKey, Seats, Step, Testimony, View, ViewNumber, Vote, VotesAhead, Warrant,
@@ -103,12 +103,12 @@ impl Voter {
 
     fn answer<T: Serialize>(
         &self,
-        view: &View,
+        form: Form,
         seat: SeatIndex,
         topic: Digest,
         says: T,
     ) -> BallotAnswer<T> {
-        BallotAnswer { seat, share: self.secret.share(view, (topic, &says)), says }
+        BallotAnswer { seat, share: self.secret.share(form, (topic, &says)), says }
     }
 
     /// Promises `ballot`, if it may.
@@ -120,35 +120,36 @@ impl Voter {
             return None;
         }
         let report = self.acceptor.accepted().map(|accepted| (accepted.ballot, accepted.view));
-        let promise = BallotPromise(self.answer(view, seat, promise_topic(view, ballot), report));
+        let topic = promise_topic(view, ballot);
+        let promise = BallotPromise(self.answer(Form::usual(view), seat, topic, report));
         self.acceptor.promise(ballot).then_some(promise)
     }
 
     /// Votes for a proposal, if it may.
-    pub fn vote(&mut self, Warranted { ballot, step, next }: &Warranted) -> Option<Vote> {
-        let (view, seat) = self.place().filter(|(view, _)| view.hash() == next.previous)?;
-        let vote = Vote(self.answer(view, seat, vote_topic(next, *ballot), ()));
+    pub fn vote(&mut self, Warranted { ballot, step, next, form }: &Warranted) -> Option<Vote> {
+        let (_, seat) = self.place().filter(|(view, _)| view.hash() == next.previous)?;
+        let vote = Vote(self.answer(*form, seat, vote_topic(next, *ballot), ()));
         let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
         self.acceptor.accept(accepted).then_some(vote)
     }
 
     /// Votes in `within`, which our last vote is for, before that is known to be chosen.
     pub fn vote_ahead(&mut self, within: &View, Ahead { proposal, open }: &Ahead) -> Option<Vote> {
-        let Warranted { ballot, step, next } = proposal;
+        let Warranted { ballot, step, next, form } = proposal;
         let follows = next.previous == within.hash()
             && open.last() == Some(&within.hash())
             && open.len() <= MAX_AHEAD
             && self.has_voted_for(open.iter().copied());
         let seat = self.place().and(within.index(&self.device)).filter(|_| follows)?;
         (within.seats[usize::from(seat)].key == self.secret.key).then_some(())?;
-        let vote = Vote(self.answer(within, seat, vote_topic(next, *ballot), ()));
+        let vote = Vote(self.answer(*form, seat, vote_topic(next, *ballot), ()));
         let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
         self.ahead.0.push((within.hash(), accepted));
         Some(vote)
     }
 
-    /// Makes the one proposal of round 0 in the last of the `open` views, which we lead. Our vote for
-    /// it is what keeps us from making another.
+    /// Makes the one proposal of round 0 in the last of the `open` views, which we lead with room. Our vote
+    /// for it is what keeps us from making another.
     pub fn propose_ahead(
         &mut self,
         open: &[(&View, &Step)],
@@ -156,8 +157,10 @@ impl Voter {
     ) -> Option<(Proposal, Vote)> {
         let (within, _) = open.last().filter(|(view, _)| view.leader == self.device)?;
         let (ballot, next) = (Ballot::zero(within.index(&self.device)?), step.apply(within)?);
-        let proposal = Proposal::new(&self.secret, (ballot, Warrant::Leader), step.clone(), &next);
-        let ahead = Ahead::new(open, Warranted { ballot, step, next: Arc::new(next) })?;
+        let form = Warrant::RoomyLeader.form(within);
+        let proposal =
+            Proposal::new(&self.secret, (ballot, Warrant::RoomyLeader), step.clone(), &next);
+        let ahead = Ahead::new(open, Warranted { ballot, step, next: Arc::new(next), form })?;
         Some((proposal, self.vote_ahead(within, &ahead)?))
     }
 
@@ -194,6 +197,7 @@ impl Voter {
     /// Answers a query, if we hold a seat. Bit `i` of `silent` is set if suspect `i` is.
     pub fn testify(&self, query: &Query, silent: Seats) -> Option<Testimony> {
         let (view, _) = self.place()?;
-        Some(Testimony { silent, share: self.secret.share(view, (query.topic(view), &silent)) })
+        let share = self.secret.share(Form::usual(view), (query.topic(view), &silent));
+        Some(Testimony { silent, share })
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Voter;
 use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
+use crate::seat_key::Form;
 use crate::{Ballot, BallotPromise, Proposal, SeatIndex, Step, View, Vote, Warrant, Warranted};
 
 impl Voter {
@@ -21,8 +22,12 @@ impl Voter {
     }
 
     /// Votes for `next` as though the seat were ours.
-    pub fn forge_vote(&self, view: &View, Warranted { ballot, next, .. }: &Warranted) -> Vote {
-        Vote(self.answer(view, self.seat_in(view), vote_topic(next, *ballot), ()))
+    pub fn forge_vote(
+        &self,
+        view: &View,
+        Warranted { ballot, next, form, .. }: &Warranted,
+    ) -> Vote {
+        Vote(self.answer(*form, self.seat_in(view), vote_topic(next, *ballot), ()))
     }
 
     /// Promises as though the seat were ours, and claims to have voted for any view in any ballot.
@@ -33,7 +38,12 @@ impl Voter {
         vote: Option<(Ballot, &View)>,
     ) -> BallotPromise {
         let report = vote.map(|(ballot, next)| (ballot, next.hash()));
-        BallotPromise(self.answer(view, self.seat_in(view), promise_topic(view, ballot), report))
+        BallotPromise(self.answer(
+            Form::usual(view),
+            self.seat_in(view),
+            promise_topic(view, ballot),
+            report,
+        ))
     }
 
     /// Proposes in any ballot.

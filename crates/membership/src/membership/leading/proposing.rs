@@ -21,6 +21,10 @@ impl Membership {
         step: Arc<Step>,
         next: Arc<View>,
     ) {
+        let warrant = match warrant {
+            Warrant::Leader if self.all_have_room(now, net) => Warrant::RoomyLeader,
+            other => other,
+        };
         let proposal = self.voter.propose(ballot, warrant, step.clone());
         let Some((proposal, tally)) = proposal.zip(Tally::new(view.clone(), ballot, step.clone()))
         else {
