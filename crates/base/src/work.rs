@@ -32,6 +32,10 @@ pub enum Work {
     AddKey,
     /// Checking a BLS signature or sum on one message.
     Pairing,
+    /// Surveying one seat.
+    Survey,
+    /// All else that membership does for one seat whenever it looks at what is due.
+    Chores,
 }
 
 /// Work that was done, or that a peer with a thread to itself would have done.
@@ -59,6 +63,8 @@ impl Work {
             Self::UnpackKey => 25,
             Self::AddKey => 20,
             Self::Pairing => 1_300,
+            Self::Survey => 2,
+            Self::Chores => 1,
         })
     }
 
