@@ -52,10 +52,10 @@ impl Processor {
         free_at
     }
 
-    /// What has waited, each with the time that the peer is given for it. Where wakes are late, the
+    /// What has waited, each with the time that the peer is given for it. Where it [is told](Self::is_driven), the
     /// peer learns what a driver would tell it: how late, and when each bundle and beat really came.
     pub fn take_waiting(&mut self, now: Time, peer: Option<&mut Peer>) -> Vec<(Time, SimInput)> {
-        let (mut waiting, is_told) = (std::mem::take(&mut self.waiting), !self.late.is_zero());
+        let (mut waiting, is_told) = (std::mem::take(&mut self.waiting), self.is_driven());
         let alarm = waiting.iter().find(|it| is_told && matches!(it.1, SimInput::Alarm));
         peer.zip(alarm).into_iter().for_each(|(peer, (due, _))| peer.note_wake(now, now - *due));
         for (at, input) in &mut waiting {
@@ -77,6 +77,11 @@ impl Processor {
 
     pub fn takes_time(&self) -> bool {
         self.slowness > 0.0
+    }
+
+    /// Whether its peer can be kept waiting, and so is run in stints and told of its delays, as by the driver.
+    pub fn is_driven(&self) -> bool {
+        self.takes_time() || !self.late.is_zero()
     }
 
     pub fn spend(&mut self, now: Time, price: Duration) {
