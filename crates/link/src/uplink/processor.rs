@@ -42,7 +42,8 @@ impl Processor {
         if is_short { self.faded(now) } else { Duration::ZERO }
     }
 
-    fn faded(&self, now: Time) -> Duration {
+    /// The longest of its latest stalls, less what has faded of that.
+    pub fn faded(&self, now: Time) -> Duration {
         self.worst.0.saturating_sub((now - self.worst.1) / WORST.1)
     }
 }

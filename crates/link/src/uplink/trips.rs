@@ -62,12 +62,13 @@ impl Trips {
     }
 
     /// Takes a round trip, however surprising, on the link whose quickest is `link`. Gives its excess.
+    /// Our own processor may have `stalled` it for so long.
     pub fn add(
         &mut self,
         now: Time,
         trip: Duration,
         link: &mut Quickest,
-        capped: bool,
+        (capped, stalled): (bool, Duration),
     ) -> Duration {
         // A settled call has no round trips, and its route may have changed meanwhile.
         self.quickest.0.take_if(|(_, began)| now - *began >= 2 * DETOUR);
@@ -79,7 +80,7 @@ impl Trips {
         let (jitter, at) = self.jitter;
         let weight = (now - at).min(FULL_QUEUE).div_duration_f32(WEATHER);
         self.jitter = (jitter.mul_f32(1.0 - weight) + excess.mul_f32(weight), now);
-        if excess <= QUEUED[usize::from(capped)].max(3 * jitter) {
+        if excess <= QUEUED[usize::from(capped)].max(3 * jitter) + stalled {
             if self.queue.seen_at.is_none_or(|at| now - at > ELSEWHERE) {
                 self.queue.add(now, Duration::ZERO);
             }
@@ -123,7 +124,7 @@ mod tests {
         spans.map(|(span, trip)| {
             for _ in 0..span / 50 {
                 now = now + ms(50);
-                trips.add(now, ms(trip), &mut link, false);
+                trips.add(now, ms(trip), &mut link, (false, Duration::ZERO));
             }
             trips.queue(now).as_millis()
         })
