@@ -29,8 +29,8 @@ pub enum Warrant {
     Handover(Handover),
     /// A later round.
     Promises(Promises),
-    /// As [`Self::Leader`], with room on the links for a long certificate that is quick to make and check.
-    RoomyLeader,
+    /// As [`Self::Leader`], asking for votes that are quick to make and check, though their certificate is long.
+    HurriedLeader,
 }
 
 /// The leader's word that one seat may use round 0.
@@ -85,7 +85,7 @@ impl Proposal {
         // Round 0 is safe only while its owner is honest, so it cannot expel its owner.
         let zero = self.ballot == Ballot::zero(proposer) && !next.barred.contains(&view.leader);
         match &self.warrant {
-            Warrant::Leader | Warrant::RoomyLeader => {
+            Warrant::Leader | Warrant::HurriedLeader => {
                 zero && view.index(&view.leader) == Some(proposer)
             }
             Warrant::Handover(handover) => zero && handover.names(view, proposer),
@@ -98,14 +98,14 @@ impl Warrant {
     /// Covers the form, or whoever passes a proposal on could split its votes between the two.
     fn topic(&self, next: &View) -> Digest {
         match self {
-            Warrant::RoomyLeader => Digest::of("muster roomy proposal", &next.hash()),
+            Warrant::HurriedLeader => Digest::of("muster hurried proposal", &next.hash()),
             _ => Digest::of("muster proposal", &next.hash()),
         }
     }
 
     pub(crate) fn form(&self, view: &View) -> Form {
         match self {
-            Warrant::RoomyLeader if Form::Listed.suits(view) => Form::Listed,
+            Warrant::HurriedLeader if Form::Listed.suits(view) => Form::Listed,
             _ => Form::usual(view),
         }
     }
@@ -113,7 +113,9 @@ impl Warrant {
     /// Whether it can cover a view that expels `device`.
     pub fn may_expel(&self, view: &View, device: &DeviceId) -> bool {
         match self {
-            Warrant::Leader | Warrant::RoomyLeader | Warrant::Handover(_) => *device != view.leader,
+            Warrant::Leader | Warrant::HurriedLeader | Warrant::Handover(_) => {
+                *device != view.leader
+            }
             Warrant::Promises(promises) => promises.suffice_without(view, device),
         }
     }

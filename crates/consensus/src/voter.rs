@@ -148,18 +148,18 @@ impl Voter {
         Some(vote)
     }
 
-    /// Makes the one proposal of round 0 in the last of the `open` views, which we lead with room. Our vote
-    /// for it is what keeps us from making another.
+    /// Makes the one proposal of round 0 in the last of the `open` views, which we lead. Our vote for
+    /// it is what keeps us from making another.
     pub fn propose_ahead(
         &mut self,
         open: &[(&View, &Step)],
+        warrant: Warrant,
         step: Arc<Step>,
     ) -> Option<(Proposal, Vote)> {
         let (within, _) = open.last().filter(|(view, _)| view.leader == self.device)?;
         let (ballot, next) = (Ballot::zero(within.index(&self.device)?), step.apply(within)?);
-        let form = Warrant::RoomyLeader.form(within);
-        let proposal =
-            Proposal::new(&self.secret, (ballot, Warrant::RoomyLeader), step.clone(), &next);
+        let form = warrant.form(within);
+        let proposal = Proposal::new(&self.secret, (ballot, warrant), step.clone(), &next);
         let ahead = Ahead::new(open, Warranted { ballot, step, next: Arc::new(next), form })?;
         Some((proposal, self.vote_ahead(within, &ahead)?))
     }

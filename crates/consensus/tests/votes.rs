@@ -66,6 +66,41 @@ fn a_takeover_that_drops_a_member_of_sixty_takes_a_few_hundred_bytes() {
     assert!(certificate.votes() == 31 && sizes.0 < 400 && sizes.1 < 120, "{sizes:?}");
 }
 
+/// The length of the certificate that a call of so many `members` makes of a hurried leader's proposal.
+fn hurried_certificate(members: u8) -> usize {
+    let (view, mut voters) = call(members);
+    let (step, zero) = (step(&view, Vec::new()), Ballot::zero(0));
+    let proposal = voters[0].propose(zero, Warrant::HurriedLeader, step.clone()).unwrap();
+    let warranted = proposal.check(&view).unwrap();
+    let mut tally = Tally::new(view.clone(), zero, step).unwrap();
+    let chosen = voters.iter_mut().find_map(|it| tally.add(it.vote(&warranted)?)).unwrap();
+    assert!(chosen.certified().check(&view).is_some());
+    wire::encode(&chosen.certified().certificate).len()
+}
+
+#[test]
+fn a_hurried_leader_has_the_votes_of_up_to_128_listed() {
+    let [few, most, too_many] = [9, 128, 129].map(hurried_certificate);
+    assert!(few > 5 * 64 && most > 65 * 64 && too_many < 128, "{few}, {most}, {too_many}");
+}
+
+#[test]
+fn only_the_leader_says_which_form_the_votes_take_and_the_two_never_add_up() {
+    let (view, mut voters) = call(9);
+    let (step, zero) = (step(&view, Vec::new()), Ballot::zero(0));
+    let [plain, hurried] = [Warrant::Leader, Warrant::HurriedLeader]
+        .map(|warrant| voters[0].forge_proposal(&view, (zero, warrant), step.clone()));
+    let (plain_bytes, hurried_bytes) = (wire::encode(&plain), wire::encode(&hurried));
+    let unsigned = plain_bytes.len() - 64;
+    let swapped = [&hurried_bytes[..unsigned], &plain_bytes[unsigned..]].concat();
+    assert!(wire::decode::<Proposal>(&swapped).unwrap().check(&view).is_none());
+
+    let forms = [plain, hurried].map(|it| it.check(&view).unwrap());
+    let mut tally = Tally::new(view.clone(), zero, step).unwrap();
+    let mut votes = voters.iter_mut().zip(forms.iter().cycle()).map(|(it, form)| it.vote(form));
+    assert_eq!(votes.position(|vote| tally.add(vote.unwrap()).is_some()), Some(8));
+}
+
 #[test]
 fn forged_votes_neither_count_nor_keep_the_real_ones_out() {
     for members in [5, 11] {

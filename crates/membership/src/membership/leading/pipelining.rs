@@ -54,7 +54,8 @@ impl Membership {
         let step =
             Arc::new(Step { changes, leader: self.me.0, ticket: None, keying: keying.digest() });
         let next = Arc::new(step.apply(within)?);
-        let (proposal, vote) = self.voter.propose_ahead(&open.borrowed(), step.clone())?;
+        let warrant = self.leaders_warrant(now, net);
+        let (proposal, vote) = self.voter.propose_ahead(&open.borrowed(), warrant, step.clone())?;
         self.key.stage(now, &next, epoch, Arc::new(keying));
         self.trace(Trace::Proposed(next.clone()));
         self.trace(Trace::Rare("ahead"));

@@ -22,7 +22,7 @@ impl Membership {
         next: Arc<View>,
     ) {
         let warrant = match warrant {
-            Warrant::Leader if self.all_have_room(now, net) => Warrant::RoomyLeader,
+            Warrant::Leader => self.leaders_warrant(now, net),
             other => other,
         };
         let proposal = self.voter.propose(ballot, warrant, step.clone());
@@ -36,6 +36,13 @@ impl Membership {
         let message = Message::Paxos(self.number(), Paxos::Propose(proposed.clone()));
         self.broadcast(now, net, message);
         self.round.campaign = Campaign::Proposing(Effort::new(now, ballot), proposed, tally);
+    }
+
+    /// Ed25519 votes trade bytes for processor time. That pays only if we are short of the one and all have
+    /// room for the other: see `journal/listed-votes.md`.
+    pub(super) fn leaders_warrant(&self, now: Time, net: &dyn Net) -> Warrant {
+        let pays = net.pressure(now).starved && self.all_have_room(now, net);
+        if pays { Warrant::HurriedLeader } else { Warrant::Leader }
     }
 
     /// Adds what members need to act on a `proposal` of `next`.
