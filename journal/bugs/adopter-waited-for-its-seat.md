@@ -1,25 +1,36 @@
-# A member that had chosen its own drop waited 11 s for a seat
+# A pause passed for a queue, and a seat took 11 s
 
-**Found by** one real run of `small_calls` in CI, on `a872a455`. **Open, and not traced.**
+**Found by** one real run of `small_calls` in CI, on `a872a455`, and then twice in [the real fleet](../where-the-time-goes.md).
 
-| Seconds | In a call of three |
-| --- | --- |
-| 28.3 | Peer 122 is cut off. Then peer 116 hangs up |
-| 29.41 | The leader proposes view 8, with itself alone, and is paused 26 ms later. Peer 116 has voted |
-| 33.6 | Peer 122 is back. It adopts that proposal, and has it chosen |
-| 35.4 | The leader wakes, chooses view 8 too, and seats peer 122 in view 9. View 10 needs that peer's vote |
-| 46.9 | Peer 122 installs view 9, and everything follows within 0.3 s |
+**How it showed.** A member of a small call resumes from a pause, and a view is proposed at once. It is chosen about twice the pause's length later. Voice flows meanwhile.
 
-Safety held. Nothing shows why peer 122 did not learn of view 9 for 11 s.
+**Cause.** For a minute after any queue, long messages are [timed](../straits.md). One of those waited in the socket of the member that was paused, which replied on waking.
+The sender took the whole pause for a queue. A talker lets its own queue drain before it sends anything long, and counts on that at half speed. So the new leader's proposal never left it.
 
-**Is it new?** Unknown. It needs a pause within one round trip of a proposal, which real timing seldom gives.
+**Fix.** Nothing that has waited through a pause is a measure. A peer that reads its backlog neither replies to a timed datagram, nor times a reply.
+And a datagram was already forgotten once no queue could still hold it, but only when another left. It now is when a reply comes, too. That serves where the backlog is not known for one.
 
-| Tried | 0.7.0 | 0.8.0 |
+**Test.** `a_reply_that_has_waited_through_a_pause_holds_no_view_back` in `traps`. Its two scenarios were played with the old build and the new, on three seeds each:
+
+| The pause | The longest wait before, ms | After |
 | --- | --- | --- |
-| Further real runs, on four cores each | 0 of 12 | 0 of 16 |
-| The same scenario simulated, on other seeds | 0 of 24 | 0 of 24 |
-| Those steps in a simulated call of three, with the pause at many moments, and loss of up to 5% | 0 of 533 | 0 of 533 |
+| 1.4 s | 1,300 to 1,362 | 182 to 194 |
+| 6 s | 10,834 to 10,901 | 166 to 194 |
 
-The simulated call reaches the adoption, and recovers in 0.3 s. It lacks the restart of peer 122 a second before the cut, which is the next thing to try.
+The two rules were not measured apart. The records of the real runs are gone, so that this was their cause rests on the match: 11.5 s after a pause of 6.
 
-**A wrong guess** was the host's new search for another way. The lab's peers do not run it.
+**Cost.** None seen. A pause of under 500 ms is not known for one, and can still hold long messages for under a second.
+
+## How it was found
+
+Copies of the first run's steps never showed it, in 1,493 simulated calls and 68 real runs or calls. They lacked an earlier queue, which nobody had thought a part of the story.
+What did was fifty crews with fourteen changes a second, most of them pauses: one real wait in 1,115 took 3.3 s, and 8 of 8,400 simulated ones took over 1.8 s.
+The packets of one of those showed a leader that sent everything but its proposal.
+
+**Wrong guesses.**
+
+- The host's search for another way. The lab's peers do not run it.
+- A write that spans the pause, and looks like a slow disk.
+- A relay that goes just after the resume. Thirty such calls, real and simulated, took 305 ms at most.
+- A stop in the middle of a wake, which leaves the driver with an old time. With most stops made to fall there, a resume took about 250 ms longer, but never seconds.
+- That only real processes had it. The simulator needed a few thousand waits, as they did.

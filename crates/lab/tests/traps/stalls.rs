@@ -179,3 +179,25 @@ fn a_relay_that_was_stopped_passes_on_no_old_sound() {
     }
     call.within(3_000, |call| call.hears(2, 1));
 }
+
+#[test]
+fn a_reply_that_has_waited_through_a_pause_holds_no_view_back() {
+    for resumes_s in [5.4, 10.0] {
+        let reports = play(
+            "duration_s = 22\npeers = 4\nnetwork = { delay_ms = 25 }\nmedia = { talk = 'all' }",
+            "members = '0-2'",
+            &[
+                // After a queue, long messages are timed for a minute.
+                "1, do = 'network', delay_ms = 125",
+                "2.2, do = 'network', delay_ms = 25",
+                "4, do = 'pause', who = 0",
+                &format!("{resumes_s}, do = 'resume', who = 0"),
+                &format!("{}, do = 'join', who = 3", resumes_s + 0.2),
+            ],
+        );
+        for report in reports {
+            assert!(report.timed.on_air_ms.max.unwrap() < 600.0, "{resumes_s}\n{report}");
+            assert_eq!(report.exit_status(), 0, "{report}");
+        }
+    }
+}

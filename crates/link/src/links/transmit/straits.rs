@@ -88,8 +88,13 @@ impl Strait {
         self.wait.saturating_sub((now - self.timed_at) / 2)
     }
 
-    fn enter(&mut self, now: Time, bytes: usize, timed: Option<(Incarnation, u8)>, trip: Duration) {
+    /// No queue holds a reply for so long. One that comes even later has waited through a pause.
+    fn forget_overdue(&mut self, now: Time) {
         while self.flights.pop_front_if(|it| now - it.until > DEEP_QUEUE).is_some() {}
+    }
+
+    fn enter(&mut self, now: Time, bytes: usize, timed: Option<(Incarnation, u8)>, trip: Duration) {
+        self.forget_overdue(now);
         self.untimed = if timed.is_some() { 0 } else { self.untimed + bytes };
         let (until, load) = (now + trip + self.queue(now) + LONG_QUEUE, self.load(now) + bytes);
         self.flights.push_back(Flight { timed, sent_at: now, until, bytes, load });
@@ -176,7 +181,11 @@ impl Links {
     }
 
     /// Replies at once, since the time of that is the measure. An ack that is owed goes along.
+    /// What has waited through our own pause gets none, or the pause would pass for a queue.
     pub(in crate::links) fn handle_timed(&mut self, now: Time, slot: Slot, id: u8) {
+        if self.reads_backlog {
+            return;
+        }
         let reply = self.table[slot].compose_came(now, id, &mut self.common);
         if let Some(reply) = reply.and_then(|(path, bytes)| self.address(now, slot, path, bytes)) {
             self.enqueue(now, super::Item::Sealed(reply));
@@ -187,8 +196,10 @@ impl Links {
         let link = &mut self.table[slot];
         let timed = Some((link.peer, id));
         for strait in self.outgoing.straits.all.values_mut() {
+            strait.forget_overdue(now);
             if let Some(place) = strait.flights.iter().rposition(|it| it.timed == timed) {
-                let wait = link.time_trip(now, now - strait.flights[place].sent_at, &self.common);
+                let trip = (!self.reads_backlog).then(|| now - strait.flights[place].sent_at);
+                let wait = trip.and_then(|trip| link.time_trip(now, trip, &self.common));
                 strait.land(now, place, wait, self.common.uplink.links);
             }
         }
