@@ -15,6 +15,7 @@ found! {
     narrow_ten;
     text_tips_a_backhaul;
     too_many_talkers: shows("Thin links have gaps", [Gap], 0.0..=1.5);
+    limit_with_no_queue: may_show("Thin links have gaps", [Gap], 0.0..=7.0);
     token_bucket;
     token_bucket_deep;
 }
