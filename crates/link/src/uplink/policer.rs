@@ -35,6 +35,8 @@ const RISE_AFTER: [u16; 2] = [60, 960];
 pub(super) struct Policer {
     /// In bits a second, and what was being sent when it was found.
     limit: Option<(u32, u32)>,
+    /// The worst loss that it was cut for.
+    cause: f32,
     suspected_at: Option<Time>,
     asked_at: Time,
     /// Nothing counts before this.
@@ -121,6 +123,8 @@ impl Policer {
         // One listener's loss may be at its own end.
         let is_ours = count.is_shared || weather.links <= 1;
         match is_ours && count.lost >= LEAST_LOST && weather.is_sign(loss) {
+            // A talker is sent little, so its count of loss inward is slow to show a change of weather.
+            _ if self.limit.is_some() && weather.explains(self.cause) => *self = Self::default(),
             // An outage spoils one count, and the first has often had a full bucket's help.
             true if self.limit.is_none() && self.cuts == 0 => self.cuts = 1,
             true => self.cut(now, (count.rates / u64::from(count.sent)) as u32, loss),
@@ -133,6 +137,7 @@ impl Policer {
         (self.cuts, self.clean, self.rests_until) = (self.cuts + 1, 0, now + SETTLES);
         let patience = self.patience * if std::mem::take(&mut self.has_risen) { 4 } else { 1 };
         self.patience = patience.clamp(RISE_AFTER[0], RISE_AFTER[1]);
+        self.cause = self.cause.max(loss);
         let arrives = (rate as f32 * (1.0 - loss)) as u32;
         // A sender may stay far under its limit, and then what arrives says little of that.
         let (limit, sending) = self
@@ -157,7 +162,11 @@ impl Policer {
 
 impl Weather {
     fn is_sign(self, loss: f32) -> bool {
-        !self.is_queued && loss >= LOSSY + 1.5 * self.inward_loss
+        !self.is_queued && !self.explains(loss)
+    }
+
+    fn explains(self, loss: f32) -> bool {
+        loss < LOSSY + 1.5 * self.inward_loss
     }
 }
 
@@ -222,6 +231,18 @@ mod tests {
         for _ in 0..290 {
             talker.talk(1, |_, _| 0.2);
             assert!(!talker.policer.counts(talker.now));
+        }
+    }
+
+    #[test]
+    fn a_limit_goes_once_the_loss_inward_has_caught_up_with_its_cause() {
+        for (inward_loss, stays) in [(0.05, true), (0.3, false)] {
+            let mut talker = Talker::default();
+            talker.talk(3, |_, _| 0.35);
+            assert!(talker.policer.limit().is_some());
+            talker.inward_loss = inward_loss;
+            talker.talk(3, |_, _| inward_loss);
+            assert_eq!(talker.policer.limit().is_some(), stays);
         }
     }
 
