@@ -224,9 +224,10 @@ impl Directory {
         self.strangers.remove(at);
         let device = session.check(&proof, card, notices)?;
         let alias = alias(card, &device);
-        self.sessions.get(&alias).copied().and_then(|old| self.forget(old));
+        let old = self.sessions.get(&alias).copied();
+        let account = old.and_then(|old| Some(self.clients[&old].account.as_ref()?.carried_over()));
+        old.and_then(|old| self.forget(old));
         let (number, until) = (envelope.number, now + self.turn() * TURNS);
-        let (tags, account) = Default::default();
         let entry = Listing {
             session,
             device,
@@ -236,7 +237,7 @@ impl Directory {
             number,
             asked_at: now,
             until,
-            tags,
+            tags: BTreeMap::new(),
             account,
         };
         (self.clients.len() < MAX_CLIENTS).then(|| {

@@ -91,6 +91,13 @@ impl Listing {
     }
 }
 
+impl Account {
+    /// The account of the same client's next session. The cap is the device's, and no new session refills it.
+    pub fn carried_over(&self) -> Box<Self> {
+        Box::new(Self { cap: self.cap, ..Self::default() })
+    }
+}
+
 impl Default for Account {
     fn default() -> Self {
         Self { cap: Cap::default(), seen: Window::new(0), sent: 0 }
