@@ -151,7 +151,7 @@ impl Membership {
         }
         let trip = self.presence.round_trip();
         let tracker = self.tracker.get_or_insert(Tracker::new(now, trip, None));
-        let progress = tracker.handle_answer(now, trip, answer.call);
+        let progress = tracker.handle_answer(now, trip, (answer.device, answer.call));
         let is_patient = tracker.is_patient(now);
         match progress {
             Progress::Arrived(first) => {

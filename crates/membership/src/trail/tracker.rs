@@ -1,12 +1,13 @@
 //! How far a straggler has checked a trail, and for how long its person is spared a Regroup.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_base::{CallId, DeviceId, Time, ms};
 
-use crate::View;
 use crate::tuning::REPEAT_EVERY;
+use crate::{MAX_MEMBERS, View};
 
 /// How long a trail is asked for before the person is told of a successor that is not proven.
 const PATIENCE: Duration = ms(1_500);
@@ -14,7 +15,8 @@ const PATIENCE: Duration = ms(1_500);
 pub(crate) struct Tracker {
     /// Until when the person is not told. That is put off for as long as the trail leads on.
     patient_until: Time,
-    ask_at: Time,
+    /// When we last asked, and whom since we last got further. Few may hold the early views.
+    asked: (Option<Time>, BTreeSet<DeviceId>),
     /// The last view that it has proven, in our branch or a successor.
     reached: Option<Arc<View>>,
 }
@@ -30,7 +32,7 @@ pub(crate) enum Progress {
 
 impl Tracker {
     pub fn new(now: Time, round_trip: Duration, reached: Option<Arc<View>>) -> Self {
-        Self { patient_until: now + patience(round_trip), ask_at: now, reached }
+        Self { patient_until: now + patience(round_trip), asked: Default::default(), reached }
     }
 
     pub fn is_patient(&self, now: Time) -> bool {
@@ -47,12 +49,24 @@ impl Tracker {
         self.reached.as_ref().is_some_and(|view| view.seat(device).is_some())
     }
 
-    pub fn handle_answer(&mut self, now: Time, round_trip: Duration, branch: CallId) -> Progress {
+    pub fn handle_answer(
+        &mut self,
+        now: Time,
+        round_trip: Duration,
+        (answerer, branch): (DeviceId, CallId),
+    ) -> Progress {
+        let (asked_at, asked) = &mut self.asked;
+        let rest = match asked.contains(&answerer) || asked.len() >= MAX_MEMBERS {
+            false => REPEAT_EVERY,
+            true if now < self.patient_until => 2 * REPEAT_EVERY,
+            true => PATIENCE,
+        };
         let is_first = |view: &Arc<View>| view.call() == branch && view.number.0 == 1;
         if let Some(first) = self.reached.clone().filter(is_first) {
             self.patient_until = now + patience(round_trip);
             Progress::Arrived(first)
-        } else if now >= self.ask_at {
+        } else if asked_at.is_none_or(|at| now - at >= rest) {
+            asked.extend((asked.len() < MAX_MEMBERS).then_some(answerer));
             // Old disks can close a call twice, so the way so far may not be the answerer's.
             self.reached.take_if(|_| now >= self.patient_until);
             Progress::Ask
@@ -62,11 +76,12 @@ impl Tracker {
     }
 
     pub fn handle_asked(&mut self, now: Time) {
-        self.ask_at = now + if self.is_patient(now) { REPEAT_EVERY } else { PATIENCE };
+        self.asked.0 = Some(now);
     }
 
     pub fn handle_proven(&mut self, now: Time, round_trip: Duration, view: Arc<View>) {
         self.reached = Some(view);
+        self.asked.1.clear();
         if self.is_patient(now) {
             self.patient_until = now + patience(round_trip);
         }
