@@ -13,6 +13,9 @@ use super::session::{CallPrint, ListingTag, Sighting};
 
 /// For how long the others must have been seen to stay apart.
 const LASTING: Duration = ms(4_000);
+/// They need two sightings of us too, and may take their first a turn and a half later. So we go on
+/// looking for this long.
+const SHOWING: Duration = ms(19_000);
 /// They are forgotten once they have not asked the introducer for this long.
 const STALE: Duration = ms(45_000);
 /// For so long after they have answered us they count as in reach. A frozen call merges with none.
@@ -56,7 +59,9 @@ impl Apart {
             (seen.last, seen.who) = (seen.last.max(last), *who);
         }
         self.seen.retain(|_, seen| now - seen.last < STALE);
+        let is_named = |tag: &ListingTag| sightings.iter().any(|it| it.channel == *tag);
         sightings.iter().any(|it| self.lasting(now, it.channel).next().is_none())
+            || self.seen.iter().any(|(key, seen)| is_named(&key.0) && now - seen.first < SHOWING)
     }
 
     /// Forgets the channels that no introducer names any more, and those whose call has changed here.
