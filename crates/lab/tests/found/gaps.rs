@@ -6,6 +6,7 @@ found! {
     false_hold;
     false_hold_1;
     false_hold_2;
+    false_hold_after_a_split;
     false_cap;
     co_movers_1;
     co_movers_2;
