@@ -141,6 +141,8 @@ impl Widths {
                     && (self.is_own_end_suspect() || self.takes_precaution(now, to))
             }
             Some(DatagramKind::Control) => self.is_own_end_suspect() && self.await_test(now, to),
+            // A path that was tested before its peer had a camp is not known to be a listener's.
+            Some(DatagramKind::Group) => !claims_voice(bytes) && self.is_own_end_suspect(),
             _ => false,
         };
         let narrow = match to.ip().is_multicast() {
@@ -308,6 +310,23 @@ mod tests {
             is_whole
         });
         assert_eq!((whole.count(), tested), (6, 2));
+    }
+
+    #[test]
+    fn a_device_whose_own_end_is_narrow_slices_the_messages_that_it_multicasts() {
+        let (mut widths, mut random) = (Widths::default(), Random::replayable([0; 32]));
+        let now = Time::default() + FIRST_PAUSE;
+        let bytes = [vec![DatagramKind::Group as u8], vec![0; NARROW]].concat();
+        let group = SocketAddr::from(([239, 192, 0, 1], 7461));
+        let shard = || Transmit { to: group, bytes: bytes.clone() };
+        for to in [0, 1].map(listener) {
+            assert!(widths.fit(now, shard()).is_some());
+            for at in [Time::default(), now] {
+                widths.suspect(at, to, false, &mut random);
+                reply(&mut widths, at, to, 0);
+            }
+        }
+        assert!(widths.fit(now, shard()).is_none());
     }
 
     #[test]
