@@ -9,9 +9,9 @@ use muster_keys::{Epoch, Holder};
 use muster_net::{Delivery, Net, Work};
 
 use super::{Close, Membership, Roll, SigningOffer, parts};
-use crate::View;
 use crate::message::{Flag, Message};
 use crate::tuning::{CONGESTED, REPEAT_EVERY};
+use crate::{Standing, View};
 
 /// The most turns that a founder waits where rival rolls cost little. It may be the only one whom all reach.
 const MAX_TURNS: usize = 3;
@@ -131,10 +131,18 @@ impl Membership {
         self.intent.wants_in() && self.notes.lives.has_renounced(self.number())
     }
 
+    /// Whether all who still have their votes are voted out. They would be a quorum, but may not propose.
+    fn has_nobody_to_lead(&self, view: &View) -> bool {
+        let out = self.being_expelled(view);
+        let mut voters = self.presence.seats().iter().filter(|it| it.standing == Standing::Sure);
+        !out.is_empty() && voters.all(|it| out.contains(&it.device))
+    }
+
     pub(super) fn gather(&mut self, now: Time, net: &mut dyn Net, view: &Arc<View>) {
         let ours = self.closings.gathering.take().filter(|ours| ours.view == view.hash());
         let called_for = ours.as_ref().is_some_and(|ours| ours.count.is_some())
             || !self.presence.could_have_quorum()
+            || self.has_nobody_to_lead(view)
             || self.makes_way_for_third(now);
         let is_owner = view.seat(&self.me.0).is_some() && !self.is_stranger();
         if !called_for || !is_owner || self.has_renounced() || self.closings.done.is_some() {
