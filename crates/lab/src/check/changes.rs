@@ -7,8 +7,9 @@ use muster_node::{CallId, Refusal};
 use super::air::Air;
 use super::chain::Commit;
 use super::findings::{Findings, Measure, Timing};
-use super::keyless::without_any_address;
+use super::keyless::{without_a_quorums_addresses, without_any_address};
 use super::keys::KeyTimes;
+use super::spans::Spans;
 use super::witness::{CastIndex, Witness};
 use super::world::{Period, expelled_at, voted_at};
 use super::{Case, MS, Micros, NEVER, SECOND};
@@ -69,7 +70,11 @@ impl ChangeTimer<'_> {
         }
         for (who, done) in members.into_iter().filter(|(_, done)| done - at > LONGEST_REKEY) {
             let window = self.covered_from(before, view, at)..done.min(end);
+            // A vote that nobody has counted takes a quorum to finish.
+            let uncounted = Spans::from_iter(Some(at..view.at));
+            let adrift = without_a_quorums_addresses(self.case, before).intersect(&uncounted);
             let lost = without_any_address(self.case, who, before);
+            let lost = Spans::from_iter(lost.into_iter().chain(adrift));
             let longest = self.between_faults(who, window).map(|stretch| {
                 let served = world.when(stretch.clone(), |epoch| {
                     epoch.peers[who].must_rekey() && epoch.reaches_quorum_of(who, view.call)

@@ -4,8 +4,9 @@ use muster_node::{Ending, Event, Trace, ViewNumber};
 
 use super::promises::{assert_breaks, split};
 use super::story::{CALL, Change, Story, change};
+use crate::record::entry::Act;
 use crate::record::{Deed, DiskState, LinkSetting};
-use crate::report::Promise;
+use crate::report::{Promise, Violation};
 
 fn warned(event: Event, deed: Deed) -> Story {
     let mut story = Story::new(2, 3000);
@@ -85,6 +86,30 @@ fn a_rekey_waits_for_an_address_only_if_every_member_has_moved() {
         story.check().violations.iter().any(|it| it.detail.contains("view 3's key for"))
     };
     assert!(is_late(&[1, 2]) && !is_late(&[0, 1, 2]));
+}
+
+/// All five move before their votes are counted. Peer 1 is soon handed a ticket, and `more` with it.
+#[test]
+fn a_vote_that_nobody_has_counted_waits_only_until_a_majority_has_an_address() {
+    let is_late = |more: &[usize], counted_at: u64| {
+        let mut story = Story::new(5, 7000);
+        let pairs = (0..5).flat_map(|a| (0..5).map(move |b| (a, b)));
+        story.lost.extend(pairs.map(|(a, b)| (a, b, 1800..8000)));
+        let all = [0, 1, 2, 3, 4];
+        let proof = story.commit(Change { untold: vec![1], ..change(counted_at, &all, &all) });
+        story.trace(2000, 0, Trace::Proposed(story.last()));
+        for peer in all {
+            story.trace(2020, peer, Trace::VoteSaved(story.last(), proof.ballot()));
+            story.deed(2030, Deed::Move(peer));
+        }
+        [1].iter().chain(more).for_each(|&peer| story.choose(2500, peer, Act::Ticket(CALL)));
+        story.install(5600, 1, &story.last(), Some(proof));
+        let is_ours = |it: &Violation| it.detail.contains("peer 1 did not change to view 3's key");
+        story.check().violations.iter().any(is_ours)
+    };
+    assert!(!is_late(&[], 5500) && !is_late(&[2], 5500));
+    assert!(is_late(&[2, 3], 5500), "three could finish the vote");
+    assert!(is_late(&[], 2800), "one member could show it the certificate");
 }
 
 #[test]
