@@ -15,8 +15,8 @@ use crate::frame::{LinkFrame, Pulse};
 /// How many addresses of each sort are named.
 const MAX_MAPPED: usize = 2;
 const MAX_OWN: usize = 3;
-/// A whole turn must take less than the 30 s for which a NAT commonly keeps a hole open.
-const MAX_GAP: Duration = ms(4_000);
+/// While audio takes the link, a whole turn takes less than the 30 s for which a NAT commonly keeps a hole open.
+pub(super) const MAX_GAP: Duration = ms(4_000);
 /// The second is for where many pairs share a radio.
 const MIN_GAP: [Duration; 2] = [ms(100), ms(400)];
 
@@ -97,7 +97,7 @@ impl Link {
     pub(super) fn punching_gap(&self, common: &Common) -> Duration {
         let since = self.punching.as_ref().map_or(self.pulsed_at, |punching| punching.since);
         let least = MIN_GAP[usize::from(common.has_many_pairs())];
-        ((self.pulsed_at - since.max(common.whereabouts.changed_at)) / 4).clamp(least, MAX_GAP)
+        ((self.pulsed_at - since.max(common.whereabouts.changed_at)) / 2).max(least)
     }
 
     /// Adds to a pulse along the route: the peer's address if it has asked, or one of ours if the

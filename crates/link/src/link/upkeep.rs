@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use muster_base::{Time, ms};
 
+use super::punching::MAX_GAP;
 use super::{Common, Link, Path};
 use crate::frame::Pulse;
 
@@ -119,14 +120,22 @@ impl Link {
 
     fn keep_alive_at(&self, common: &Common) -> Option<Time> {
         let present_since = self.present_since.filter(|_| self.is_member())?;
-        if self.paths.is_carried() {
-            return Some(self.asked_at.unwrap_or(present_since) + self.punching_gap(common));
-        }
-        if self.paths.relay().is_some() {
+        if self.paths.is_roundabout() {
             let asked_at = self.asked_at.unwrap_or(present_since).max(self.paths.relayed_since);
-            let most = if self.streamed_at > Some(asked_at) { IN_USE } else { KEEP_ALIVE };
-            let punching = common.nat_since.map(|_| self.punching_gap(common));
-            return Some(asked_at + punching.map_or(most, |gap| gap.min(most)));
+            let is_carried = self.paths.is_carried();
+            let punching =
+                (is_carried || common.nat_since.is_some()).then(|| self.punching_gap(common));
+            if self.streamed_at > Some(asked_at) {
+                let most = if is_carried { MAX_GAP } else { IN_USE };
+                return Some(asked_at + punching.map_or(most, |gap| gap.min(most)));
+            }
+            let Some(gap) = punching.map(|gap| gap.min(KEEP_ALIVE)) else {
+                return Some(asked_at + KEEP_ALIVE);
+            };
+            // One exchange serves both ends, so whoever was asked last leaves the next to the other.
+            let was_asked =
+                self.vitals.pulse_heard_at().filter(|_| self.vitals.flags & Pulse::ASK != 0);
+            return Some((asked_at + gap).max(was_asked.map_or(asked_at, |at| at + gap + gap / 8)));
         }
         // With a NAT about, no path is known to work until it has been tried.
         let since = common.nat_since?.max(present_since);

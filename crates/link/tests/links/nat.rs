@@ -120,3 +120,22 @@ fn real_loss_is_told_between_two_who_take_turns_and_never_beat() {
     let mean = told.sum::<f32>() / 10.0;
     assert!((mean - 0.1).abs() < 0.03, "{mean}");
 }
+
+#[test]
+fn an_idle_pair_that_cannot_punch_makes_one_exchange_in_20_s() {
+    let mut net = Net::behind(&[(&[1], true), (&[2], true)], CALM, 1);
+    net.streams.clear();
+    for member in [1, 2] {
+        let (now, hub) = (net.now, net.id(0));
+        net.peers[member].links.set_beat(now, &hub, None);
+    }
+    net.run(ms(60_000));
+    net.forget();
+    net.run(ms(100_000));
+    // Five exchanges of the pair, with their tries at a hole, and five of each with the relay.
+    let sent = net.sent_by(1).count() + net.sent_by(2).count();
+    assert!(sent <= 40, "{sent}");
+    net.streams.push((1, 2));
+    net.run(ms(1_000));
+    assert_eq!(net.gap(2), ms(0));
+}
