@@ -71,12 +71,18 @@ fn was_gone(post: &Post, reader: CastIndex, it: &Memoed) -> bool {
     // An old disk may have lost the hang-up, which is a known issue.
     let text = text.filter(|_| !post.has_forgotten(reader, it.at));
     // A minority takes a hang-up back, and cannot know that the majority has recorded it.
-    let was_on_air = |time| {
-        let mut notes = post.case.cast[reader].notes_until(time).iter();
-        let last = notes.rfind(|it| matches!(it.note, Note::Live(_) | Note::Leaving | Note::Ended));
-        last.is_some_and(|last| last.note == Note::Live(true) && last.life == it.life)
+    let has_taken_back = |time| {
+        let notes = post.case.cast[reader].notes_until(time).iter().rev();
+        let notes = notes.take_while(|noted| noted.life == it.life);
+        let mut phases =
+            notes.filter(|it| matches!(it.note, Note::Live(_) | Note::Leaving | Note::Ended));
+        phases.next().is_some_and(|live| {
+            let before =
+                phases.find(|it| it.call == live.call && !matches!(it.note, Note::Live(_)));
+            live.note == Note::Live(true) && before.is_some_and(|it| it.note == Note::Leaving)
+        })
     };
-    let text = text.filter(|text| !was_on_air(text.at));
+    let text = text.filter(|text| !has_taken_back(text.at));
     text.is_some_and(|text| text.long_gone.get(&reader) > Some(&(it.at + CLOCK_ERROR)))
 }
 
