@@ -65,6 +65,16 @@ impl Membership {
         self.heading().is_some() || self.acts.any(|act| matches!(act, Act::Head(_, Some(_))))
     }
 
+    /// Whether our last vote is for a view that ends the vote to go, and may yet win. Those who choose such a view
+    /// must stay to see it, or whoever has it would be left behind with no way to follow.
+    pub fn may_stay_after_all(&self) -> bool {
+        let Some((view, vote)) = self.view().zip(self.voter.acceptor().accepted()) else {
+            return false;
+        };
+        let ends_it = |next: View| next.course.heading != view.course.heading;
+        self.presence.is_quorate() && vote.step.apply(view).is_some_and(ends_it)
+    }
+
     /// Whether others would come along, if this branch merged into another.
     pub fn has_followers(&self) -> bool {
         self.presence.is_quorate() && self.presence.seats().len() > 1

@@ -409,7 +409,7 @@ impl Crossing {
         if let Some(outcome) = unite(cx, loser, winner, false) {
             return Some(outcome);
         } else if is_voted {
-            return None;
+            return loser.membership.may_stay_after_all().then_some(Outcome::Waiting);
         }
         // One that is stalled would seat none of the others.
         if let Ok(ticket) = winner.membership.invite(&winner.links, cx.addresses)
