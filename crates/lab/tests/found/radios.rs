@@ -47,3 +47,12 @@ fn busy_camp_stays_full() {
         assert!(air[6] < 90.0, "the radio is still full: {air:?}");
     });
 }
+
+#[test]
+fn slow_site_is_outrun() {
+    muster_known::issue("A radio can fill itself", "is still full", || {
+        let report = crate::play(crate::load("slow_site_is_outrun", None));
+        let air = &report.radios[0].air_by_second;
+        assert!(air[8] < 90.0, "the radio is still full: {air:?}");
+    });
+}

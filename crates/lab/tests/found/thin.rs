@@ -26,3 +26,11 @@ fn newcomers_who_wait_for_earlier_downloads_seldom_fill_a_backhaul() {
     let broken = reports.filter(|it| !it.violations.is_empty()).count();
     assert!(broken <= 6, "{broken} seeds of 24 break a promise");
 }
+
+#[test]
+fn views_on_thin_uplinks() {
+    muster_known::issue("Thin links have gaps", "is played", || {
+        let report = crate::play(crate::load("views_on_thin_uplinks", None));
+        assert!(report.played_percent > Some(90.0), "too little is played:\n{report}");
+    });
+}
