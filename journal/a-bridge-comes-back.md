@@ -1,9 +1,8 @@
 # A bridge comes back, and a move is one device's fact
 
-This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
+Only the last section is in the product. The rest is built, and waits: see [thin-waits.md](thin-waits.md).
 
-Two mends of paths are built and tested, and wait in [a patch](a-bridge-comes-back.patch). They changed the dice of 17 of 30 hard seeds, too late for the whole lab to be played again.
-To land them: `git apply` it, play the whole lab, and add a line each under *Bridges* in docs/transport.md. Neither has been run on fresh seeds.
+Two mends of paths each have a directed test. They are part of [the larger patch](thin.patch), and also stand [by themselves](a-bridge-comes-back.patch). They deal 17 of 30 hard seeds anew, and on 60 they leave control and failures as they were.
 
 ## The search does not notice a member who is back
 

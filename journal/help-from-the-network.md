@@ -47,8 +47,6 @@ With voice first at backhauls, seed 77000100318 raised an alarm of secrecy: a te
 
 ## A limit that drops
 
-This is built, and is not in the product: see [thin-waits.md](thin-waits.md). Until it is, `--uplink-kbit` is the cure.
-
 A hotspot's limit for each guest has no queue, so no delay shows it. A talker behind 128 kbit/s lost half of each message for ever.
 
 The talker asks listeners for counts of her media, and takes what arrives for the cap. The hard part was when to begin asking.

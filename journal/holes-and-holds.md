@@ -1,6 +1,6 @@
 # Holes that a person hears, and talkers who were held for nothing
 
-This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
+The count of holes, and the mend of a hold after a split, are in the product. The last section's rules are built, and wait: see [thin-waits.md](thin-waits.md).
 
 ## Counting holes
 
@@ -30,4 +30,4 @@ A decoder that only pretends would be quicker, but the player stretches speech b
 - **A new talk began with a search for a bridge,** since the last confirmations of the talk before had been lost, and an envoy counts as failed for 2.5 s. That tipped a slow radio into a gap of 1.3 s.
 - **Two lost confirmations half a second apart passed for a cut.** With 700 ms as the bound it changed nothing, and with 360 it took a tenth off the searches of `camp_and_rest`, on eight seeds.
   That scenario broke `time` on about one seed in 24 even before, so one search can still fill a slow radio.
-  The same rule dealt `too_many_half_on_one_radio` new luck. On seed 3 its gaps now last until 7.5 s, where its mark allows 7, and that is not traced.
+  The same rule dealt `too_many_half_on_one_radio` new luck. On seed 3 its gaps now last until 7.5 s, where its mark allows 7, for [two older causes](relays-that-lead-nowhere.md).

@@ -144,7 +144,7 @@ The mend also fired in a healthy rush of sixty, where `split_and_restart` then l
 **So seven triggers were tried against these same seeds, and their passing is no evidence of a gain.** The wait for a dead sponsor is real, but its mend has no directed test. A rule that tells a dead sponsor from a busy one would be better than both conditions.
 
 **The neighbour's rule has limits.** On a build with cheaper links, `site_misses_views` had a gap of 700 ms on seed 1. A busy leader's referral began the 300 ms anew, and so did each view for one who lacked only keys. Mending both gave 540 ms, and changed none of seeds 200 to 229.
-Four then asked one neighbour, which paced their commits at about 500 kbit/s. [The patch](borrow-next-door.patch) has both mends, and also borrows that neighbour's key. That last part has never been built.
+Four then asked one neighbour, which paced their commits at about 500 kbit/s. [The patch](borrow-next-door.patch) has both mends, and also borrows that neighbour's key. All of it gave 580 ms, and [another rule](relays-that-lead-nowhere.md) did better.
 
 ## Against the parent
 
