@@ -1,6 +1,6 @@
 # Voice and the vote on a starved processor
 
-This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
+All of this is in the product but the first step, with which the figures were taken. That waits: see [thin-waits.md](thin-waits.md).
 
 **The heal of a 33/27 split, with sixty talking on six cores, still breaks promise 5 in about one run of five.** It did in a third to three quarters, by the hour. CI's split keeps its sixteen cores.
 
