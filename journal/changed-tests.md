@@ -1273,3 +1273,13 @@ A model that wrote none of these. The verdicts are by reading, unless a row says
 | `830534f1`, peers whose computing takes time | **As strict.** They are told what the driver would tell them. Figures with `--computing` from before it are not comparable |
 | `58c82939`, the rules of orders | **Stricter:** it only adds rules. Its author's sabotages were caught, but for a gatherer that leaves out those who have not answered. Delivery is owed only within one call |
 | The search of deputies | **New.** It reads what a device holds from the product, so it cannot see a deed that a restart loses, or one that differs from the command. `deputies_in_turmoil` sees both |
+| `e280f713`, a busy camp | **No wider.** The mark now goes only when nine seeds recover |
+| `91f035e5`, a guest that has moved, and a seeker who goes back | **Looser, with need.** Each has forgeries on both sides |
+| The same commit, a hang-up that is taken back | **Looser than it need be, as first written.** It cleared any reader who was on the air when the text was written. The judge asked for a hang-up that never ended, in one life |
+| `76403294`, three regroups | **Truer.** The old mark passed on any seed that needed a *Let in*. The test now taps that, and excuses only a scout who has stepped out, which has a marked test of its own |
+| `64040128`, a vote that nobody has counted | **Looser, with need:** no quorum has addresses. The two nearest wrong cases still break |
+| `a441692b`, a dropped pair | **No wider,** and now directed. The old scenario's alerts, texts and blackout are no longer played |
+| `8cfa2b83`, the search of deputies | **Stricter** on deeds through a restart. **Kinder** where the only introducer is revoked: people are given another address, which turned three seeds green |
+| The judge's own: `97e37441`, tones | **Looser in one case.** A page that was given a tone and failed to play it would pass, but for rings. Speech and rings still test the way to the loudspeaker |
+| The judge's own: `10281fbd`, the log's judge | **Looser, with need.** A deputy's change is a cause of a hang-up, for those whom it moves |
+| The judge's own: `5abac0f2`, a text for a wiped reader | **Looser, with need.** A wiped device begins a new stay. It is excused only if it was wiped in the 10 s before, and the count names it to the end. With that name struck from the record, the alarm is back |
