@@ -173,3 +173,36 @@ impl PostKey {
 fn prefix<const N: usize>(digest: Digest) -> [u8; N] {
     *digest.0.first_chunk().expect("a digest is longer")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_posts_of_1500_calls_stay_fresh_on_100_kbit_s() {
+        let (mut carrier, mut watcher) = (Posts::default(), Posts::default());
+        let (mut bytes, mut filled_at, mut oldest) = ([0; 12], None, Duration::ZERO);
+        for step in 0..12_000_u32 {
+            let now = Time::default() + ms(10) * step;
+            for poster in (step % 300..1_500).step_by(300) {
+                let sealed = (step < 300).then(|| poster.to_le_bytes().repeat(50));
+                carrier.post(now, PostKey::of(&poster), sealed);
+            }
+            let part = carrier.next_part(now, &mut 1_000);
+            if !part.is_empty() {
+                bytes[step as usize / 1_000] += wire::encode(&part).len() + WRAPPING as usize;
+            }
+            for news in part {
+                carrier.note_handed(now, &news);
+                watcher.take(now, news);
+            }
+            if step % 50 == 0 {
+                oldest = watcher.iter().map(|it| it.1.fresh.at(now)).fold(oldest, Duration::max);
+                filled_at = filled_at.or((watcher.all.len() == 1_500).then_some(step / 100));
+            }
+        }
+        let kbit_s = bytes.map(|it| it * 8 / 10_000);
+        println!("{kbit_s:?} kbit/s, full after {filled_at:?} s, {oldest:?} old at most");
+        assert!(kbit_s.iter().all(|it| *it <= 100) && filled_at.is_some() && oldest < ms(6_000));
+    }
+}
