@@ -108,7 +108,9 @@ impl Session {
 }
 
 fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow {
-    parts.sort_by_key(|it| (it.age >= SILENT_AFTER, std::cmp::Reverse(it.summary.present), it.age));
+    // If a poster is lost, its last word is that all is well. So one that misses somebody comes first.
+    let size = |it: &Summary| std::cmp::Reverse((it.lost > 0, it.present));
+    parts.sort_by_key(|it| (it.age >= SILENT_AFTER, size(it.summary), it.age));
     let heard = parts.partition_point(|it| it.age < SILENT_AFTER);
     let mut silent = parts.split_off(heard);
     silent.sort_by_key(|it| it.age);
@@ -173,14 +175,15 @@ mod tests {
             calls: calls.iter().map(|it| [*it; 3]).collect(),
             ..Summary::default()
         };
-        let state = |parts: &[(&Summary, u64)]| {
+        let row = |parts: &[(&Summary, u64)]| {
             let part = |&(summary, age)| Part {
                 summary,
                 made: Duration::ZERO,
                 age: Duration::from_secs(age),
             };
-            row(&"MED".parse().unwrap(), Some(8), parts.iter().map(part).collect()).state
+            row(&"MED".parse().unwrap(), Some(8), parts.iter().map(part).collect())
         };
+        let state = |parts: &[(&Summary, u64)]| row(parts).state;
         let (first, successor, stranger) = (of(&[1]), of(&[2, 1]), of(&[3]));
         assert_eq!(state(&[]), BoardState::Unheard);
         assert_eq!(state(&[(&first, 8)]), BoardState::Good);
@@ -189,6 +192,8 @@ mod tests {
         assert_eq!(state(&[(&first, 60), (&successor, 1)]), BoardState::Good);
         assert_eq!(state(&[(&first, 60), (&stranger, 1)]), BoardState::Missing);
         assert_eq!(state(&[(&first, 2), (&stranger, 1)]), BoardState::Missing);
+        let bereft = Summary { present: 3, lost: 1, ..of(&[1]) };
+        assert_eq!(row(&[(&first, 5), (&bereft, 1)]).present, 3);
         let alarmed = Summary { alert_count: 1, ..of(&[1]) };
         assert_eq!(state(&[(&alarmed, 600)]), BoardState::Alert);
     }
