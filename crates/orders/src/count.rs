@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_base::Name;
-use muster_org::{Channel, Notices, Teams};
+use muster_org::{Channel, Roll};
 
 use crate::{Answer, HeldOrder, Who};
 
@@ -29,7 +29,7 @@ pub struct TeamCount {
     pub people: Vec<(Who, Name, Answer)>,
     /// How many more they have listed, whose names are on their way.
     pub unnamed: usize,
-    /// At least so many with a card for it are none of those. They may be off duty, or in a call that is cut off.
+    /// At least so many who are expected on it are none of those. They may be off duty, or in a call that is cut off.
     pub unseen: usize,
     /// All of that in one word.
     pub state: TeamState,
@@ -49,53 +49,64 @@ pub enum TeamState {
 }
 
 impl Count {
-    /// The count of one of this device's own orders, by the `teams` on its card. A revoked device
+    /// The count of one of this device's own orders, by its `roll`. A revoked device
     /// is not its person, so its answer counts for nothing.
-    pub fn of(held: &HeldOrder, teams: Option<&Teams>, notices: &Notices) -> Self {
+    pub fn of(held: &HeldOrder, roll: &Roll) -> Self {
         let sheets = &held.tally.teams;
         // Somebody may have answered on another channel, after leaving this one.
         let mut best = BTreeMap::new();
         for (who, line) in sheets.values().flat_map(|it| &it.lines) {
             best.entry(*who).and_modify(|it| *it = line.answer.max(*it)).or_insert(line.answer);
         }
-        let revoked = BTreeSet::from_iter(notices.iter().map(|it| Who::of(&it.device)));
+        let revoked = BTreeSet::from_iter(roll.revoked.iter().map(Who::of));
         best.retain(|who, answer| *answer != Answer::Unattended && !revoked.contains(who));
         let sender = Who::of(&held.order.sender());
-        let all = teams.into_iter().flat_map(Teams::keys).filter(|_| held.order.to.is_empty());
+        let all = roll
+            .teams
+            .iter()
+            .filter(|it| held.order.to.is_empty() && it.1.size() > 0)
+            .map(|it| it.0);
         let channels = BTreeSet::from_iter(all.chain(&held.order.to).chain(sheets.keys()));
         let team = |channel: &Channel| {
-            let sheet = sheets.get(channel);
-            let lines =
-                || sheet.into_iter().flat_map(|it| &it.lines).filter(|it| !revoked.contains(it.0));
+            let (sheet, crew) = (sheets.get(channel), roll.teams.get(channel));
+            let excused = BTreeSet::from_iter(crew.iter().flat_map(|it| &it.excused).map(Who::of));
+            let counts = |who: &Who| !revoked.contains(who) && !excused.contains(who);
+            let lines = || sheet.into_iter().flat_map(|it| &it.lines).filter(|it| counts(it.0));
             let people =
                 lines().filter_map(|(who, it)| Some((*who, it.name.clone(), *best.get(who)?)));
             let mut people = Vec::from_iter(people);
             people.sort_by(|a, b| (a.2.min(GUEST), &a.1).cmp(&(b.2.min(GUEST), &b.1)));
             let unnamed = sheet.map_or(0, |it| it.length as usize - it.lines.len());
-            let cards = teams.map(|it| it.get(channel).map_or(0, |it| *it as usize));
             // Only its own answer here shows that somebody's card is for this channel.
             let may_have_card = |(who, answer): (&Who, Answer)| {
                 answer != GUEST && (answer >= Answer::Unattended || best.get(who) < Some(&GUEST))
             };
             let seen = lines().filter(|(who, it)| may_have_card((who, it.answer))).count();
-            let unseen = cards.unwrap_or(0).saturating_sub(seen + unnamed);
+            let is_listed =
+                |who: &Who| counts(who) && sheet.is_some_and(|it| it.lines.contains_key(who));
+            let assigned = crew.iter().flat_map(|it| &it.assigned).map(Who::of);
+            let cards = crew.map_or(0, |it| it.cards as usize).saturating_sub(seen);
+            let unseen =
+                (cards + assigned.filter(|it| !is_listed(it)).count()).saturating_sub(unnamed);
             let state = match () {
                 _ if sheet.is_none() => TeamState::Silent,
                 _ if unseen > 0 && unnamed == 0 && lines().all(|it| *it.0 == sender) => {
                     TeamState::Silent
                 }
                 _ if unnamed > 0 || people.iter().any(|it| it.2 < GUEST) => TeamState::Waiting,
-                _ if unseen > 0 || cards.is_none() => TeamState::Answered,
+                _ if unseen > 0 || !roll.is_whole => TeamState::Answered,
                 _ => TeamState::Complete,
             };
             TeamCount { channel: channel.clone(), people, unnamed, unseen, state }
         };
         let mut counts = Vec::from_iter(channels.into_iter().map(team));
         counts.sort_by_key(|it| it.state);
+        let listed = BTreeSet::from_iter(counts.iter().flat_map(|it| &it.people).map(|it| it.0));
+        best.retain(|who, _| listed.contains(who));
         Self {
             listed: best.len() + counts.iter().map(|it| it.unnamed).sum::<usize>(),
             acknowledged: best.values().filter(|it| it.is_acknowledged()).count(),
-            knows_teams: teams.is_some(),
+            knows_teams: roll.is_whole,
             teams: counts,
         }
     }

@@ -194,8 +194,8 @@ impl<L: Copy + Ord> Exchange<L> {
     }
 
     fn show(&self, shelf: &mut Shelf) {
-        let Some(Survey { teams, carded, .. }) = &self.around else { return };
-        let channels = || teams.iter().filter_map(|it| it.channel.as_ref()).chain(carded);
+        let Some(Survey { teams, posted, .. }) = &self.around else { return };
+        let channels = || teams.iter().filter_map(|it| it.channel.as_ref()).chain(posted);
         shelf.show(|order| order.to.is_empty() || channels().any(|it| order.is_for(it)));
     }
 

@@ -11,7 +11,9 @@ pub struct Survey<L> {
     pub introducers: Vec<Neighbour<L>>,
     /// Those whose introducer it is.
     pub clients: Vec<Neighbour<L>>,
-    /// The channels on its card.
+    /// The channels that it is on, as deputies have left them.
+    pub posted: Vec<(OrgId, Channel)>,
+    /// Those that the office has put it on.
     pub carded: Vec<(OrgId, Channel)>,
     /// Whether anybody is there to acknowledge.
     pub is_person: bool,

@@ -17,6 +17,7 @@ mod notices;
 mod pass;
 mod plan;
 mod register;
+mod roll;
 mod secret;
 mod walk_in;
 mod warrant;
@@ -36,6 +37,7 @@ pub use plan::{
     Allowance, Desk, DeskError, Grounds, Newcomer, Placing, Plan, PlanEdit, Reading, Scope,
 };
 pub use register::{Register, RegisterFull};
+pub use roll::{Crew, Roll};
 pub use secret::Secret;
 pub use walk_in::{CardOffer, WalkInCode};
 pub use warrant::{Right, Rights, Teams, UnknownRight, Warrant};

@@ -3,7 +3,7 @@
 use muster_base::{CallId, DeviceId, Identity, Incarnation, Random, wire};
 use muster_org::{
     Act, Allowance, Authority, Card, Channel, Credential, Deed, Desk, DeskError, Newcomer, Notices,
-    Pass, Person, Placing, Plan, PlanEdit, WalkInCode,
+    Pass, Person, Placing, Plan, PlanEdit, Roll, WalkInCode,
 };
 
 const PEOPLE: usize = 7;
@@ -224,8 +224,8 @@ fn head_counts_follow_the_moves() {
     it.sign(0, &mut plan, place(4, &["DIV C", "A"], &["B"]));
     it.sign(0, &mut plan, place(5, &["B"], &[]));
     let office = channels(&["A", "B"]).into_iter().zip([7, 2]).collect();
-    let counts =
-        |plan: &Plan| Vec::from_iter(plan.read(&Notices::default()).teams(&office).into_values());
+    let roll = |plan: &Plan| Roll::new(Some(&office), plan.read(&Notices::default()));
+    let counts = |plan: &Plan| Vec::from_iter(roll(plan).teams.values().map(|it| it.size()));
     assert_eq!(counts(&plan), [6, 3, 2]);
     it.sign(0, &mut plan, PlanEdit::Close(vec![]));
     assert_eq!(counts(&plan), [7, 2]);

@@ -187,3 +187,36 @@ fn a_walk_in_shows_a_code_and_is_then_verified_with_who_vouched() {
     // That code has been used.
     dee.run(&["vouch", &code, "Wes"]).fails(12, "unreachable");
 }
+
+#[test]
+fn an_order_is_counted_by_the_plan() {
+    let office = Office::new(&ROSTER.replace("Dee,D1,MED-1,deputy", "Dee,D1,MED-1,deputy orders"));
+    let [(dee, mut deputy), (ann, mut anns), (bo, mut bos)] = gather(&office, ["D1", "A1", "B1"]);
+    let teams = || {
+        let count = dee.ask(&["order"])["orders"][0]["count"].take();
+        (
+            each(&count["teams"], "channel"),
+            each(&count["teams"], "state"),
+            count["complete"] == true,
+        )
+    };
+    dee.ask(&["assign", "DIV C", "A1", "--from", "MED-1"]);
+    dee.ask(&["assign", "DIV C", "E1"]);
+    is_with(&mut deputy, "MED-1", &["Dee", "Bo"]);
+    dee.ask(&["order", "Go", "--to", "DIV C", "--to", "MED-1"]);
+    for (device, process) in [(&ann, &mut anns), (&bo, &mut bos)] {
+        process.next("order");
+        device.ask(&["acknowledge"]);
+    }
+    // Ed, who was put on the one, and Cy, who has a card for the other, are off the air.
+    wait(|| teams().1 == ["answered", "answered"]);
+    dee.ask(&["assign", "DIV C", "E1", "--off"]);
+    dee.ask(&["assign", "DIV C", "B1"]);
+    wait(|| teams().0 == ["MED-1", "DIV C"] && teams().1 == ["answered", "complete"]);
+    // Bo's answer on the channel that he leaves does not stand in for Cy's.
+    dee.ask(&["assign", "MED-1", "B1", "--off"]);
+    wait(|| dee.ask(&["order"])["orders"][0]["count"]["teams"][0]["acknowledged"][1].is_null());
+    assert!(teams().0[0] == "MED-1" && !teams().2);
+    dee.ask(&["assign", "MED-1", "C1", "--off"]);
+    wait(|| teams().2);
+}

@@ -99,7 +99,7 @@ impl<S: Sink> Actor<S> {
     }
 
     fn record_count(&mut self, now: Time, peer: &Peer, held: &HeldOrder) {
-        let count = OrderCount::of(held, peer.card().and_then(|it| it.teams()), peer.notices());
+        let count = OrderCount::of(held, peer.roll());
         let id = held.order.id();
         for team in &count.teams {
             let call = cards::call_of(&team.channel);

@@ -88,14 +88,18 @@ impl Peer {
             list.push(Neighbour { link, device: link.device, organisation, is_present: true });
         }
         let calls = self.calls.branches().filter(|it| it.is_shown() && it.membership.is_off_hook());
-        let own = |card: &Card| {
-            Vec::from_iter(card.channels().iter().map(|it| (card.organisation(), it.clone())))
+        let own = |channels: fn(&Card) -> &[Channel]| {
+            let of = |card: &Card| {
+                Vec::from_iter(channels(card).iter().map(|it| (card.organisation(), it.clone())))
+            };
+            card.map(of).unwrap_or_default()
         };
         Survey {
             teams: calls.map(|call| self.team(now, call)).collect(),
             introducers,
             clients,
-            carded: card.map(own).unwrap_or_default(),
+            posted: own(Card::channels),
+            carded: own(|card| &card.credential().channels),
             is_person: self.who.kind.is_person(),
         }
     }

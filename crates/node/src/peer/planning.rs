@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use muster_base::{Time, ms, wire};
-use muster_org::{Act, Deed, Desk, DeskError, Plan, PlanEdit, Reading, Scope, Teams};
+use muster_org::{Act, Deed, Desk, DeskError, Plan, PlanEdit, Reading, Roll, Scope};
 
 use self::exchange::{Exchange, Terms};
 pub use self::walk_ins::{Offered, WalkIns};
@@ -41,8 +41,8 @@ pub(super) struct Planning {
     /// The deeds that the calls and the person have yet to be told of. `Some` if anything has changed.
     untold: Option<Vec<Deed>>,
     reviews_at: Time,
-    /// See [`Peer::teams`].
-    teams: OnceCell<Option<Teams>>,
+    /// See [`Peer::roll`].
+    roll: OnceCell<Roll>,
 }
 
 /// What has changed in the plan, or in what follows from it.
@@ -72,6 +72,7 @@ impl Planning {
 
     /// The office's notices are part of what the plan is read with.
     pub fn handle_notices(&mut self) {
+        self.roll.take();
         if !self.plan.is_empty() {
             self.untold.get_or_insert_default();
         }
@@ -92,10 +93,11 @@ impl Peer {
         self.planning.plan.read(&self.notices)
     }
 
-    /// The teams on the card, with the head counts that the plan gives them.
-    pub fn teams(&self) -> Option<&Teams> {
-        let under_the_plan = || Some(self.plan().teams(self.card()?.teams()?));
-        self.planning.teams.get_or_init(under_the_plan).as_ref()
+    /// Who is expected on each channel.
+    pub fn roll(&self) -> &Roll {
+        self.planning
+            .roll
+            .get_or_init(|| Roll::new(self.card().and_then(|it| it.teams()), self.plan()))
     }
 
     /// What a deputy's device can name, and sign.
@@ -249,7 +251,7 @@ impl Peer {
         let change = (only(&card, &old), only(&old, &card));
         self.calls.branches_mut().for_each(|it| it.membership.set_plan(&self.planning.plan, &card));
         self.introducing.iter_mut().for_each(|it| it.set_card(&card));
-        (self.who.card, self.planning.teams) = (Some(card), OnceCell::new());
+        (self.who.card, self.planning.roll) = (Some(card), OnceCell::new());
         change
     }
 
@@ -261,8 +263,8 @@ impl Peer {
 
     /// Whoever counts the teams must know of every move.
     fn keeps_all_deeds(&self) -> bool {
-        self.planning.keeps_all
-            || self.card().is_some_and(|it| it.is_deputy() || it.teams().is_some())
+        let is_in_charge = |card: &crate::Card| card.is_deputy() || card.teams().is_some();
+        self.planning.keeps_all || self.card().is_some_and(is_in_charge)
     }
 
     fn review_partners(&mut self, now: Time) {

@@ -47,13 +47,8 @@ fn the_longest_order_its_voice_and_the_answers_get_through_heavy_loss() {
         let has_voice =
             |lan: &Lan, who| held(lan, who, id).unwrap().voice.as_deref() == Some(&voice);
         lan.within(60_000, |lan| (1..4).all(|who| has_voice(lan, who)));
-        let count = |lan: &Lan| {
-            OrderCount::of(
-                held(lan, POST, id).unwrap(),
-                lan.devices[POST].card.teams(),
-                lan.devices[POST].peer.notices(),
-            )
-        };
+        let count =
+            |lan: &Lan| OrderCount::of(held(lan, POST, id).unwrap(), lan.devices[POST].peer.roll());
         for who in 1..4 {
             assert!(!count(&lan).is_complete());
             assert!(lan.act(who, |peer, _| peer.orders_mut().acknowledge(id)));

@@ -1,17 +1,17 @@
 //! What follows from a plan. It remembers nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use muster_base::DeviceId;
 
 use super::{Allowance, Plan, Topic, alias};
-use crate::{Act, Channel, Deed, DeedId, MAX_CHANNELS, Notices, Period, Teams};
+use crate::{Act, Channel, Deed, DeedId, MAX_CHANNELS, Notices, Period};
 
 /// A plan, and the office's notices.
 #[derive(Clone, Copy)]
 pub struct Reading<'a> {
     pub(super) plan: &'a Plan,
-    pub(super) notices: &'a Notices,
+    pub(crate) notices: &'a Notices,
 }
 
 /// A deputy's word on which a pass, a card or a seat rests.
@@ -121,25 +121,6 @@ impl<'a> Reading<'a> {
     pub fn is_idle(self, act: &Act, channel: &Channel) -> bool {
         act.carded().all(|it| it != channel)
             && act.subject().is_some_and(|it| !self.assigns(&it.device, channel))
-    }
-
-    /// The office's `teams`, with each head count as the moves have left it.
-    pub fn teams(self, teams: &Teams) -> Teams {
-        let mut cards = BTreeMap::<DeviceId, BTreeSet<Channel>>::new();
-        for act in self.deeds().filter(|deed| !self.is_void(deed)).map(|deed| &deed.act) {
-            if let Act::Move { subject, .. } = act {
-                cards.entry(subject.device).or_default().extend(act.carded().cloned());
-            }
-        }
-        let mut teams = teams.clone();
-        for (device, own) in cards.into_iter().filter(|(it, _)| !self.notices.revokes(it)) {
-            let own = Vec::from_iter(own);
-            let now = self.channels_of(&device, &own);
-            now.iter().for_each(|(it, _)| *teams.entry((*it).clone()).or_default() += 1);
-            own.iter().for_each(|it| _ = teams.get_mut(it).map(|n| *n = n.saturating_sub(1)));
-        }
-        teams.retain(|_, people| *people > 0);
-        teams
     }
 
     /// Whether a deed that counts puts `device` on `channel`, whatever its card says.

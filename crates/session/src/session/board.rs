@@ -53,8 +53,8 @@ impl Session {
             cx.peer.set_watching(true)?;
         }
         self.open_summaries(cx);
-        let teams = cx.peer.card().and_then(|card| card.teams());
-        let channels = teams.into_iter().flat_map(|it| it.keys());
+        let roll = cx.peer.roll();
+        let channels = roll.teams.keys();
         let mut parts = BTreeMap::from_iter(channels.map(|it| (it, Vec::new())));
         for (key, post) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
             let Some((_, Some(Opened { poster, channel, summary }))) =
@@ -63,20 +63,20 @@ impl Session {
                 continue;
             };
             let (made, age) = (post.made.at(cx.now), post.fresh.at(cx.now));
-            let summary = summary.as_ref().filter(|_| !cx.peer.notices().revokes(poster));
+            let summary = summary.as_ref().filter(|_| !roll.revoked.contains(poster));
             parts.entry(channel).or_default().extend(summary.map(|summary| Part {
                 summary,
                 made,
                 age,
             }));
         }
-        let cards = |channel| teams.and_then(|it| it.get(channel).copied());
+        let cards = |channel| roll.teams.get(channel).filter(|_| roll.is_whole).map(|it| it.size());
         let mut rows = Vec::from_iter(
             parts.into_iter().map(|(channel, parts)| row(channel, cards(channel), parts)),
         );
         crate::names::sort(&mut rows, |it| &it.channel);
         rows.sort_by_key(|it| it.state);
-        Ok(BoardReport { is_new, knows_teams: teams.is_some(), teams: rows })
+        Ok(BoardReport { is_new, knows_teams: roll.is_whole, teams: rows })
     }
 
     /// The names of those who watch this device's teams.

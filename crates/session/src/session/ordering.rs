@@ -87,6 +87,13 @@ impl Session {
         [counts, sounds, self.release_orders(cx)].into_iter().flatten().min()
     }
 
+    /// Other people are expected now. What is over keeps its count.
+    pub(super) fn recount_orders(&mut self, cx: &Context) {
+        for (id, kept) in &mut self.ordering.counts {
+            kept.is_stale |= cx.peer.orders().get(*id).is_some_and(HeldOrder::stands);
+        }
+    }
+
     fn review_count(&mut self, cx: &Context, held: &HeldOrder) -> Option<Time> {
         let (now, id) = (cx.now, held.order.id());
         let kept = self.ordering.counts.entry(id).or_insert_with(|| KeptCount {
@@ -131,7 +138,7 @@ impl Session {
 }
 
 fn count(cx: &Context, held: &HeldOrder) -> Arc<OrderCountReport> {
-    Arc::new(OrderCount::of(held, cx.peer.teams(), cx.peer.notices()).into())
+    Arc::new(OrderCount::of(held, cx.peer.roll()).into())
 }
 
 fn event(state: OrderChange, order: &Order, by: Option<&Order>) -> Report {

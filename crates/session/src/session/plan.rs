@@ -125,6 +125,7 @@ impl Session {
         PlanNews { deeds, gained, lost }: PlanNews,
     ) {
         self.next_review = self.next_review.map(|_| cx.now);
+        self.recount_orders(cx);
         let plan = cx.peer.plan();
         let valid = deeds.iter().filter(|deed| !plan.is_void(deed));
         self.log

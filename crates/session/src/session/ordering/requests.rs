@@ -167,10 +167,10 @@ fn has_id(held: &HeldOrder, id: Option<&str>) -> bool {
 
 /// A slip of the pen would leave a team without the order.
 fn check_channel(cx: &Context, channel: &Channel) -> Result<(), Failure> {
-    let card = cx.peer.card().filter(|it| !it.channels().contains(channel));
+    let is_own = cx.peer.card().is_some_and(|it| it.channels().contains(channel));
     let is_heard = || cx.peer.orders().all().any(|it| it.tally.has_heard_from(channel));
-    match card.and(cx.peer.teams()) {
-        Some(teams) if !teams.contains_key(channel) && !is_heard() => Err(Reason::NotPossible.because(
+    match cx.peer.roll() {
+        roll if roll.is_whole && !(is_own || roll.teams.contains_key(channel) || is_heard()) => Err(Reason::NotPossible.because(
             format!("this card knows no channel {channel}: check the name, or send the order to everybody"),
         )),
         _ => Ok(()),
