@@ -16,7 +16,7 @@ Nobody could tell 6,000 people to evacuate. A channel holds 512, a card has 16 c
 | What is a count? | Lines that only advance, with those who have not acknowledged sent first | Sums. After a split or a restart they count somebody twice |
 | Who is silent? | Whichever team on the office's list has sent nothing. The list is on the sender's card | Whoever was once heard. That misses a team that never came up |
 
-None of the losers was built, so they have no figures. A device that holds no order sends nothing.
+None of the losers was built, so they have no figures. A device that holds no order sends nothing: `bench/same.py` found 31 of 31 runs the same as before.
 
 ## Figures
 
@@ -29,12 +29,12 @@ Links have 25 ms and 1% loss, and two talk in each call. `scenarios/orders/five_
 | The slowest acknowledgement, until it is counted | | 734 | 731-1,131 |
 | The longest gap in speech | 500 | 80 | 80 |
 
-FLEET
+`fleet.toml` has 6,000 in 1,500 calls. **It has not been played to its end:** a run of 30 s was stopped after 20 minutes of processor time.
 
 ## The search
 
 Seeds from 7,000,000,000,000,000 on have orders. Of the first 310 with up to 14 peers, one lost a cancel (below). After that mend, in 983 of up to 16 peers from ...1,000 on, none broke a rule about orders.
-62 broke another promise. 48 of those also do with the steps of orders taken out, as do the two that break the minority's. CONTROL
+62 broke another promise. 48 of those also do with the steps of orders taken out, as do the two that break the minority's. The other 14 were not traced. Five are gaps behind a thin link, which orders may have caused.
 
 | Fault put in on purpose | Caught |
 | --- | --- |
