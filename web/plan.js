@@ -60,7 +60,10 @@ export function wirePlan(send, read) {
     );
   };
   onSubmit("vouch", async () => {
-    const [name, callsign] = [input(".name").value.trim(), input(".callsign").value.trim() || null];
+    const [name, callsign] = [
+      input(".newcomer").value.trim(),
+      input(".callsign").value.trim() || null,
+    ];
     const typed = input(".code").value;
     if (!typed) turnTo();
     const code = typed || (await scan(read));
