@@ -8,8 +8,8 @@ use muster_base::{Time, wire};
 use muster_membership::KeyEvent;
 use muster_net::Role;
 
-use crate::call::Call;
 use crate::call::Change::*;
+use crate::call::{Call, device};
 
 /// Peers 4 to 6 of seven were dropped, and have not been told.
 fn split() -> Call {
@@ -142,6 +142,25 @@ fn a_speaker_that_is_back_does_not_count_the_dropped_as_hearing_it() {
     let back = &call.peers[4];
     let hearing = back.media.hearing(call.now, &back.links);
     assert_eq!(hearing.heard_by.unwrap() + hearing.not_following().count(), 4);
+}
+
+#[test]
+fn a_companion_who_is_let_back_is_sent_no_repair_of_what_it_was_not_to_hear() {
+    let heard = |withholds: bool| {
+        let mut call = split();
+        call.install(4..7, &call.view.clone());
+        call.run(1_000);
+        call.peers[4].media.shut_out(call.now, |it| *it == device(5));
+        let secret = call.run(200);
+        if withholds {
+            call.peers[4].media.withhold_the_past(|_| false);
+        }
+        call.peers[4].media.shut_out(call.now, |_| false);
+        let later = call.listen(1_000);
+        assert!(call.heard(4, 5, &later) > 0);
+        call.heard(4, 5, &secret)
+    };
+    assert!(heard(true) == 0 && heard(false) > 0);
 }
 
 #[test]
