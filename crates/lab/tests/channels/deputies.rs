@@ -3,6 +3,7 @@
 use muster_lab::search::deputies::play;
 use muster_lab::sim::{Incident, Options};
 use muster_node::{Act, Placing, PlanEdit, Sabotage};
+use muster_session::session::{ControlRequest, NoteRequest};
 
 use crate::seeds::for_seeds;
 use crate::{MED, PROMISED_GAP, expel, gather};
@@ -58,6 +59,27 @@ fn a_revoked_device_that_stays_is_not_heard_from_is_dropped_and_its_tickets_are_
         let stranger = muster_lab::cards::card(seed + 99, 5, Vec::new());
         site.enrol(5, &stranger).join("5", &ticket).advance(5_000);
         assert!(site.is_call_of("0-3") && site.are_apart("0-3", "5"));
+    });
+}
+
+#[test]
+fn a_guest_gives_up_the_lead_when_somebody_is_excluded_so_that_tickets_can_be_given_again() {
+    for_seeds(0..4, |seed| {
+        let mut site = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        site.issue_cards("0-4", &[MED]).commission("1", &[]);
+        site.show_lan("0-4", 0);
+        crate::open(&mut site, 0);
+        let ticket = site.invite(0);
+        site.join("5", &ticket).becomes_call_of("0,5", SOON);
+        site.go_up("1-4").becomes_call_of("0-5", SOON).advance(2_000);
+        site.command(0, muster_node::Peer::leave).unwrap();
+        site.becomes_call_of("1-5", SOON);
+        assert_eq!(site.status(1).unwrap().view.unwrap().leader, site.device(5));
+        site.edit(1, PlanEdit::Revoke("K4".into()));
+        site.becomes_call_of("1-3,5", SOON).advance(SOON);
+        let view = site.status(1).unwrap().view.unwrap().number;
+        site.advance(30_000).invite(2);
+        assert_eq!(site.status(1).unwrap().view.unwrap().number, view);
     });
 }
 
@@ -130,6 +152,51 @@ fn a_device_that_comes_back_on_a_disk_from_before_its_move_is_soon_where_it_belo
         site.restart("2", "old").show_lan("2", 0).go_up("2");
         site.within(SOON, |it| deeds(it, 2) > 0);
     }
+}
+
+fn note(site: &mut Incident, author: usize, request: NoteRequest) {
+    site.ask(author, ControlRequest::Note { call: None, request }).unwrap();
+}
+
+#[test]
+fn a_text_from_a_dead_spot_arrives_though_its_author_has_been_moved_meanwhile() {
+    let mut site = site(5, 0, &[]);
+    site.split(&["0-3", "4"]);
+    note(&mut site, 4, NoteRequest::Text("From a dead spot".into()));
+    site.assign(0, "4", &[DIV], &[MED]).advance(SOON).heal().advance(4 * SOON);
+    assert!(deeds(&mut site, 4) > 0);
+    muster_known::issue("A move leaves notes behind", "the text is lost", || {
+        assert!(site.peer(1).unwrap().board().all().count() > 0, "the text is lost");
+    });
+}
+
+#[test]
+fn the_cancel_of_an_alert_reaches_the_channel_that_its_sender_was_moved_off() {
+    let mut site = site(5, 0, &[]);
+    let stands = |it: &mut Incident| it.peer(1).unwrap().board().all().any(|it| it.stands());
+    note(&mut site, 4, NoteRequest::Alert);
+    site.within(SOON, stands);
+    site.assign(0, "3,4", &[DIV], &[MED]).advance(SOON);
+    note(&mut site, 4, NoteRequest::CancelAlert);
+    site.advance(4 * SOON);
+    muster_known::issue("A move leaves notes behind", "the alert stands", || {
+        assert!(!stands(&mut site), "the alert stands");
+    });
+}
+
+#[test]
+fn a_ticket_can_be_given_though_the_leader_ignores_a_revocation() {
+    let mut site = Incident::by_hand(5);
+    site.issue_cards("0-4", &[MED]).commission("1", &[]).make_heedless(0);
+    site.show_lan("0-4", 0);
+    crate::open(&mut site, 0);
+    site.go_up("1-4").becomes_call_of("0-4", SOON);
+    site.edit(1, PlanEdit::Revoke("K4".into()));
+    site.becomes_call_of("0-3", SOON).advance(4 * SOON);
+    let ticket = site.command(2, |peer, now, call| peer.invite(now, call));
+    muster_known::issue("A leader without the plan blocks tickets", "no ticket", || {
+        assert!(ticket.is_ok(), "no ticket");
+    });
 }
 
 #[test]

@@ -153,13 +153,15 @@ impl Membership {
     }
 
     /// Those who are being expelled, the revoked and the excluded: a leader draws the next ticket's secret.
+    /// And those who would not know to keep it from the excluded.
     pub(super) fn unfit_to_lead(&self, view: &View) -> Vec<DeviceId> {
         let revoked = view
             .seats
             .iter()
             .map(|seat| seat.device)
             .filter(|it| self.has_no_say(it) || self.excludes(it));
-        self.being_expelled(view).into_iter().chain(revoked).collect()
+        let uninformed = self.guests_beside_the_excluded(view);
+        self.being_expelled(view).into_iter().chain(revoked).chain(uninformed).collect()
     }
 
     pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {
