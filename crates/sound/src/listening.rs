@@ -182,6 +182,7 @@ mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::mpsc::{self, Receiver, Sender};
 
+    use muster_node::{DeviceId, Frame, Time};
     use muster_session::ports::SoundPort;
     use muster_voice::device::Capture;
     use muster_voice::{Mix, Tone};
@@ -267,6 +268,22 @@ mod tests {
         });
         sound.sound(Tone::OnAir);
         assert!(hears(&sound, &blocks));
+    }
+
+    #[test]
+    fn a_block_that_is_mixed_late_has_no_frame_that_came_after_its_time() {
+        let host = Opens(|| Err(io::ErrorKind::NotFound.into()));
+        let sound = Sound::new(Arc::new(host), Default::default()).unwrap();
+        let (speakers, at) = ([1, 2].map(|it| DeviceId([it; 32])), Time::from_micros);
+        for (speaker, came) in speakers.into_iter().zip([15_000, 5_000]) {
+            let frame = Frame { sequence: 0, payload: vec![0; 80] };
+            sound.handle_frame(at(came), speaker, frame, Default::default());
+        }
+        let known = [Some(at(10_000)), None].map(|time| {
+            sound.mix_as_of(time);
+            speakers.map(|it| lock(&sound.ears).0.reception(&it).is_some())
+        });
+        assert_eq!(known, [[false, true], [true, true]]);
     }
 
     fn start(

@@ -53,6 +53,17 @@ fn talkers_in_a_settled_call_may_always_sleep_until_their_next_frame() {
     call.finish();
 }
 
+#[test]
+fn only_a_listener_to_several_in_a_settled_call_may_await_its_player() {
+    let mut call = Incident::with_members(4);
+    let mut may_wait = |talkers: &str| {
+        call.talk("0-3", false).talk(talkers, true).advance(3_000);
+        [0, 3].map(|member| call.operate(member, |peer, now| peer.may_await_player(now)))
+    };
+    assert_eq!([may_wait("0"), may_wait("0-2")], [[false, false], [false, true]]);
+    call.finish();
+}
+
 /// Few members have the view that the founder's first ticket names.
 #[test]
 fn a_rush_with_an_old_ticket_does_not_queue_for_its_busy_issuer() {
