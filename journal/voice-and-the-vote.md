@@ -71,3 +71,34 @@ With 10% loss and wakes up to 30 ms late, 95.5 to 96.4% of frames are played, ag
 - **Judging who is on our side by what is heard,** and not by presence: 9 of 20 against 10 of 20, in a build slowed by logging.
 - **A new wait for a processor at every wake,** in the simulator, made each step of a vote cost 60 ms, which no scheduler does. A peer now keeps its processor for 3 ms.
   With wakes up to 120 ms late and sixty talking, a majority of 33 can still take over 10 s to choose a view. That is not traced either.
+
+## The heal, traced
+
+**It still breaks promise 5 on six cores, and wakes still pass 5 ms.** With [cheaper frames](cold-wakes.md) it broke in 5 runs of 15, and without them in 9 of 15. That is no proof of a gain:
+the host stole more time from the second group. Where it stole under 1 s in a round of five runs, 3 of 15 broke, in a build slowed by logging.
+
+[A log](log-of-the-heal.patch) of every frame, media packet and wake showed this, for pairs that had a gap:
+
+- **The cores are full.** A member goes from 2 or 3% of a core to between 8 and 13 for about a second, and there are ten to a core.
+- **So a wake of 15 to 30 ms of work lasts 100 to 390 on the clock.** It reads all that came during the last. The speaker then has only its card's last four frames, and each question takes two such wakes to answer.
+  A member of the minority has 2 to 6 wakes of over 5 ms in a heal, and the longest take 12 to 22.
+- **The key that is sent unasked is never sent here.** The majority takes a new leader in one view, and drops the minority in the next. So the companions' last common view is one whose key they never had, and nothing can be wrapped.
+  The simulator's census shows the same. All 700 pairs ask.
+- **A listener who is back first does not even ask.** It has forgotten that view, and takes the frames for some from before its seat. Its gap lasts until the speaker learns of its own seat.
+- **One gap had none of these causes.** Two seconds after the heal, on idle cores, a pair's frames went through a relay and were lost for 720 ms. That was not traced.
+
+The key looked like the cause. [Three mends](keys-at-the-heal.patch) ran at once on six cores each, in 18 rounds, while the host stole between 2 and 24% of the time:
+
+| | Runs with a gap over 500 ms | |
+| --- | --- | --- |
+| None | 9 | |
+| The listener asks for any drawn key that comes first hand | 9 | |
+| And a key that is asked for again is not sealed again | 14 | |
+| The first, and companions talk under the last view whose key they had | 12 | **Breaks `secrecy` in every run:** that is going back to an older list |
+| All three | 13 | The same |
+
+**None gained anything, and none is in the product.** With no key to wait for, the frames are simply late. In the simulator, with `--computing 3 --late-wakes 100`, the third did take the longest gap from 480 to 240 ms on one seed.
+A safe form of it would name the newer view and wrap under the older key, which changes the wire.
+
+What stands in the way is the work of that second. The next things to try are fewer reports and repairs while a device lags (86,000 and 39,000 datagrams in that simulated run, against 14,000 and 11,000 with prompt wakes), and
+measuring on a host that steals nothing.
