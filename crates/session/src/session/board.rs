@@ -53,8 +53,8 @@ impl Session {
             cx.peer.set_watching(true)?;
         }
         self.open_summaries(cx);
-        let teams = cx.peer.card().and_then(|card| card.teams());
-        let channels = teams.into_iter().flat_map(|it| it.keys());
+        let roll = cx.peer.roll();
+        let channels = roll.teams.keys();
         let mut parts = BTreeMap::from_iter(channels.map(|it| (it, Vec::new())));
         for (key, post) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
             let Some((_, Some(Opened { poster, channel, summary }))) =
@@ -63,20 +63,20 @@ impl Session {
                 continue;
             };
             let (made, age) = (post.made.at(cx.now), post.fresh.at(cx.now));
-            let summary = summary.as_ref().filter(|_| !cx.peer.notices().revokes(poster));
+            let summary = summary.as_ref().filter(|_| !roll.revoked.contains(poster));
             parts.entry(channel).or_default().extend(summary.map(|summary| Part {
                 summary,
                 made,
                 age,
             }));
         }
-        let cards = |channel| teams.and_then(|it| it.get(channel).copied());
+        let cards = |channel| roll.teams.get(channel).filter(|_| roll.is_whole).map(|it| it.size());
         let mut rows = Vec::from_iter(
             parts.into_iter().map(|(channel, parts)| row(channel, cards(channel), parts)),
         );
         crate::names::sort(&mut rows, |it| &it.channel);
         rows.sort_by_key(|it| it.state);
-        Ok(BoardReport { is_new, knows_teams: teams.is_some(), teams: rows })
+        Ok(BoardReport { is_new, knows_teams: roll.is_whole, teams: rows })
     }
 
     /// The names of those who watch this device's teams.
@@ -108,7 +108,9 @@ impl Session {
 }
 
 fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow {
-    parts.sort_by_key(|it| (it.age >= SILENT_AFTER, std::cmp::Reverse(it.summary.present), it.age));
+    // If a poster is lost, its last word is that all is well. So one that misses somebody comes first.
+    let size = |it: &Summary| std::cmp::Reverse((it.lost > 0, it.present));
+    parts.sort_by_key(|it| (it.age >= SILENT_AFTER, size(it.summary), it.age));
     let heard = parts.partition_point(|it| it.age < SILENT_AFTER);
     let mut silent = parts.split_off(heard);
     silent.sort_by_key(|it| it.age);
@@ -173,14 +175,15 @@ mod tests {
             calls: calls.iter().map(|it| [*it; 3]).collect(),
             ..Summary::default()
         };
-        let state = |parts: &[(&Summary, u64)]| {
+        let row = |parts: &[(&Summary, u64)]| {
             let part = |&(summary, age)| Part {
                 summary,
                 made: Duration::ZERO,
                 age: Duration::from_secs(age),
             };
-            row(&"MED".parse().unwrap(), Some(8), parts.iter().map(part).collect()).state
+            row(&"MED".parse().unwrap(), Some(8), parts.iter().map(part).collect())
         };
+        let state = |parts: &[(&Summary, u64)]| row(parts).state;
         let (first, successor, stranger) = (of(&[1]), of(&[2, 1]), of(&[3]));
         assert_eq!(state(&[]), BoardState::Unheard);
         assert_eq!(state(&[(&first, 8)]), BoardState::Good);
@@ -189,6 +192,8 @@ mod tests {
         assert_eq!(state(&[(&first, 60), (&successor, 1)]), BoardState::Good);
         assert_eq!(state(&[(&first, 60), (&stranger, 1)]), BoardState::Missing);
         assert_eq!(state(&[(&first, 2), (&stranger, 1)]), BoardState::Missing);
+        let bereft = Summary { present: 3, lost: 1, ..of(&[1]) };
+        assert_eq!(row(&[(&first, 5), (&bereft, 1)]).present, 3);
         let alarmed = Summary { alert_count: 1, ..of(&[1]) };
         assert_eq!(state(&[(&alarmed, 600)]), BoardState::Alert);
     }
