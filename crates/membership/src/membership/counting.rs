@@ -19,7 +19,7 @@ use crate::record::AfterWrite;
 use crate::tuning::{DROP_AFTER, FEW};
 use crate::{Ballot, Seat, Seats, View, ViewNumber, Vote};
 
-/// If more would count, the talkers wait for the certificate. If that is not enough, all do.
+/// If more would count, all wait for the certificate.
 const MAX_COUNTERS: usize = 10;
 
 impl Membership {
@@ -64,9 +64,8 @@ impl Membership {
         let mut heirs =
             self.presence.heirs().iter().map(|it| those(&|seat| seat.incarnation == *it));
         let talks = |seat: &Seat| net.health(&seat.incarnation).is_some_and(|it| it.voice.talking);
-        let waiting = [entrants | those(&talks), entrants].into_iter();
-        let waiting =
-            waiting.take_while(|_| !entrants.is_empty()).find(|it| it.len() < MAX_COUNTERS);
+        let waiting = Some(entrants | those(&talks));
+        let waiting = waiting.filter(|all| !entrants.is_empty() && all.len() < MAX_COUNTERS);
         waiting.unwrap_or_default() | heirs.find(|it| !it.is_empty()).unwrap_or_default()
     }
 

@@ -18,7 +18,7 @@ use super::carrying::{FEW, MAX_SHARE};
 use super::crowd::MAP_NAMES;
 use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
 use crate::Links;
-use crate::coding::{ACCEPTED_RISK, RISK_ON_RADIO, Shape};
+use crate::coding::{RISK_ON_RADIO, Shape};
 use crate::frame::Cut;
 use crate::link::Link;
 use crate::table::Slot;
@@ -261,9 +261,7 @@ impl Links {
                 let loss = usual.max(self.table[slot].loss() - 0.05);
                 let is_bare = is_short && loss < RISK_ON_RADIO;
                 let shards = if is_bare { count } else { enough(body.shape, loss, to.len(), 1) };
-                let sure = || count + body.shape.spares(count, loss, ACCEPTED_RISK);
-                let shards = if is_waited_for { sure().max(shards + 1) } else { shards };
-                let shards = body.shape.total.min(shards);
+                let shards = body.shape.total.min(shards + usize::from(is_waited_for));
                 for index in if spares { count..shards } else { 0..count } {
                     self.queue_shard(now, slot, cut.shard(&body, index, shards - 1 - index), &[]);
                 }
