@@ -1,6 +1,6 @@
 # A knock's bytes cross once
 
-This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
+Taps are built, and are not in the product: see [thin-waits.md](thin-waits.md).
 
 All runs are simulated. Bytes include 28 of headers. "Hard" is 60 seeds of 9 to 12 peers with a cap, a backhaul or a slow radio.
 
@@ -64,13 +64,27 @@ With the rules for downloads, against their parent, on three sets of seven fresh
 | `small_calls`, p50 | 176, 175, 176 | 180, 177, 178 |
 | The same, p99 | 844, 849, 891 | 923, 863, 820 |
 
-So a large side returns about a round trip later. That is not traced. A likely cause is that a door to which a member points gets only a tap, if the same knock was sent there during the cut.
-`busy_call` and `leader_lost` did not finish in the time given, so the headline is **not measured**.
+So a large side returned about a round trip later, and `busy_call` then showed a second cost.
+
+## Winning the round trip back
+
+| Cause | Rule | Without taps | With them | With the rule |
+| --- | --- | --- | --- | --- |
+| A side that holds the old leader has no leader's door to watch, so it found the heal with a tap | The first door of each turn gets the whole knock. So does one that a sign has just pointed to | `split_33_27`, 3 seeds: p50 370 ms | 498 | 435 |
+| | | The same with two talkers, 4 seeds: proposed after 127 to 146 | 165 to 170 | 124 to 140 |
+| 96 kbit/s leave 70 ms between whole knocks, and a heal shows only when one arrives | That bound leaves out the leader's door, in a device's only call, if that is large and has shown no queue | A busy call of 60 with mostly cuts, 3 seeds: p50, p90 and p99 of 161, 207 and 292 | 174, 239, 315 | 162, 200, 292 |
+
+Before the second rule, `busy_call` on 3 seeds had 141, 175 and 247 ms without taps, and 142, 191 and 286 with them. `leader_lost` had 139, 169 and 262, against 139, 169 and 259. Neither was played again after it.
+
+The seats of `split_33_27` are proposed as soon as they were. What is left of its median, 30 to 65 ms, is not traced. Its p99 is worse too, 980 ms against 770. In the one run that was traced, that was a newcomer with an old ticket and about 40 KB to fetch.
+
+The second rule gives up the bound for one case: a member of one large call, on a thin uplink that has yet to show a queue, knocks with 350 kbit/s for 15 s, as it did before taps.
 
 ## Wrong guesses
 
 - That the leader needed whole knocks only on links with room. A change of delay looks like a queue for a minute, and a side of two then came back 140 ms later, which a trap noticed.
 - That adding the leader to every turn was free. The turns are paid in tries, so the other doors came half as often. A tap now counts as one try, and the leader has no turn of its own.
+- That the round trip was lost at doors which had been knocked at during the cut. Sending every known door each knock whole gave 437 ms, against 435.
 - That sending less would cure `left_call_gains_a_companion`. See [downloads](downloads-by-site.md#the-test-that-passes-by-being-slow).
 
 ## Met on the way

@@ -46,7 +46,7 @@ The first newcomer of a site is its *pioneer*, and is served and seated alone. T
 The pioneer alone, with no site mate yet, talks to 50 listeners one by one: 1.8 Mbit/s. They all report, challenge and offer bridges, and the referrals are lost in that.
 Only the leader knows a lone member's site, since bulletins leave it out. So any other member that is asked still serves, and so does a new leader.
 
-To land it: have bulletins name a new seat's site, let a lone talker behind a backhaul use a forwarder, and measure again. It was written on top of [the larger patch](thin.patch), part of the way through. It was measured before its last rebase, has not been built since, and has no tests of its own.
+It was [measured again](a-full-backhaul.md#ten-newcomers-behind-500-kbits), which showed what else the collapse feeds on. To land it: mend that, have bulletins name a new seat's site, let a lone talker behind a backhaul use a forwarder, and measure again. It was written on top of [the larger patch](thin.patch), part of the way through. It has no tests of its own.
 
 ## The test that passes by being slow
 
@@ -74,7 +74,7 @@ Four more rules were tried on the final build, on 48 other seeds.
 | Both | 15 |
 | Over 35% lost toward a whole site is taken for a full queue: one envoy, no repeats, no repairs ([patch](flooded-backhaul.patch)) | 9, against 8 on its own parent |
 
-**So it is open, and red on two of the test's nine seeds.** A queue that stays full is put down to a longer route within 2.4 s, and links that begin behind it never see it.
+**So it is open,** and [later rules](a-full-backhaul.md) did no better. A queue that stays full is put down to a longer route within 2.4 s, and links that begin behind it never see it.
 Three talkers then send each bundle to two envoys and one lone listener: 850 kbit/s into 624, for good.
 
 **The wrong guess** was that the test measures control. It has at least three faults: that move, waits that add up to 10 s over two splits, and talk that goes to each listener in two branches after the heal.
