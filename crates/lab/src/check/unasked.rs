@@ -128,6 +128,12 @@ fn has_an_address(case: &Case, who: CastIndex, other: CastIndex, during: Range<M
     let earlier = chain.commits.iter().take_while(|it| it.at <= during.end);
     let moves = cast[other].part.deeds.iter().filter(|it| matches!(it.1, Deed::Move(_)));
     let moved_at = moves.map(|it| it.0).rfind(|at| *at <= during.start);
-    let with_it = earlier.filter(|it| it.seats.contains_key(&other) && Some(it.at) > moved_at);
-    !is_guest(other) || with_it.flat_map(|it| it.seats.keys().copied()).any(is_at_hand)
+    let mut with_it = earlier.filter(|it| it.seats.contains_key(&other) && Some(it.at) > moved_at);
+    let recalls = |it: CastIndex, since| {
+        let mut restarts = cast[it].part.restarts.iter();
+        restarts.all(|(at, disk)| disk.is_whole() || !(since..=during.end).contains(at))
+    };
+    let is_known =
+        |view: &Commit| view.seats.keys().any(|&it| is_at_hand(it) && recalls(it, view.at));
+    !is_guest(other) || with_it.any(is_known)
 }

@@ -64,9 +64,9 @@ fn a_newcomer_may_open_no_call_unasked_beside_a_frozen_one() {
 
 #[test]
 fn nor_beside_a_guest_unless_no_card_holder_in_reach_has_ever_met_it() {
-    let opened = |guests: &[PeerIndex], mover| {
+    let opened = |guests: &[PeerIndex], deed| {
         let mut story = Story::new(5, 4000);
-        story.deed(700, Deed::Move(mover));
+        story.deed(700, deed);
         (story.log.calls[0].channel, story.log.calls[0].guests) = (true, guests.into());
         story.deed(500, split(&[0, 1, 5], &[2, 3, 4]));
         story.deed(500, Deed::Join(5, 0));
@@ -77,10 +77,16 @@ fn nor_beside_a_guest_unless_no_card_holder_in_reach_has_ever_met_it() {
         story.act(3000, 5, Action::Trace(RELATIVE, key));
         story
     };
-    assert!(!opened(&[0, 1], 4).check().broke(Promise::Minority));
-    assert!(!opened(&[0], 0).check().broke(Promise::Minority), "its address is out of date");
-    assert_breaks(opened(&[0], 4), Promise::Minority, "opened unasked beside peer 0");
-    assert_breaks(opened(&[1], 0), Promise::Minority, "opened unasked beside peer 0");
+    assert!(!opened(&[0, 1], Deed::Move(4)).check().broke(Promise::Minority));
+    assert!(
+        !opened(&[0], Deed::Move(0)).check().broke(Promise::Minority),
+        "its address is out of date"
+    );
+    let wiped = |peer| opened(&[0], Deed::Restart(peer, DiskState::Empty));
+    assert!(!wiped(1).check().broke(Promise::Minority), "nobody recalls it");
+    assert_breaks(wiped(4), Promise::Minority, "opened unasked beside peer 0");
+    assert_breaks(opened(&[0], Deed::Move(4)), Promise::Minority, "opened unasked beside peer 0");
+    assert_breaks(opened(&[1], Deed::Move(0)), Promise::Minority, "opened unasked beside peer 0");
 }
 
 #[test]
