@@ -1292,3 +1292,5 @@ A model that wrote none of these. The verdicts are by reading, unless a row says
 | The judge's own: `97e37441`, tones | **Looser in one case.** A page that was given a tone and failed to play it would pass, but for rings. Speech and rings still test the way to the loudspeaker |
 | The judge's own: `10281fbd`, the log's judge | **Looser, with need.** A deputy's change is a cause of a hang-up, for those whom it moves |
 | The judge's own: `5abac0f2`, a text for a wiped reader | **Looser, with need.** A wiped device begins a new stay. It is excused only if it was wiped in the 10 s before, and the count names it to the end. With that name struck from the record, the alarm is back |
+| A guest's address that is lost with a disk | **Looser, with need.** It is the third widening of this one excuse, each after an alarm, and the guest is left out each time |
+| The hang-up that is taken back, narrowed | **Accepted.** It has no forgery |

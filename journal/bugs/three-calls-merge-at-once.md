@@ -17,6 +17,10 @@ Each request is out before the other's view is known. People then go there and b
 
 No rule for who may ask can prevent that, since the two votes are in two calls. So `break_tie_with` settles it afterwards: whoever sees both votes voids that of the call which ranks first. It only takes moves away.
 
+**A vote that is ended behind the movers.** With the changes for thin links, 2 of 150 seeds left somebody cut off in another way. The view after the vote to go ended that vote, by a bar or a withdrawal.
+A majority voted for it and moved in the same instant, and whoever installed it had nothing to follow. Now a member who has cast such a vote stays until it is decided, or the quorum has gone. So the majority that chooses that view is still there.
+One seed of 500 still fails, 479: the view's other voter there was a scout that was leaving. That member is offered the winner.
+
 **The scout, which is open.** To give up a seat is a leave, so it ends the right of return that the scout had as a dropped member. After a cancel it then needs a ticket, and is told so.
 To list it as dropped instead would be sound, since it could have kept the seat through that cancel. But the dropped are sought, talked to as companions and counted in votes, and the checker takes a drop for an eviction. That was not built.
 [A merge with no scouts](../merging-without-scouts.md) would end it. `a_scout_that_has_given_up_its_seat_needs_no_ticket_after_a_cancel` is marked, and needs only two calls.
