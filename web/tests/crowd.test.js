@@ -105,7 +105,7 @@ test("two tablets with no card start and join a call without a command", async (
   await button(anas, "Invite").first().tap();
   await sees(anas, "Scan to join");
   assert.equal(ana.ask("status").calls.length, 1);
-  await enter(`Here it is: ${await anas.innerText(".ticket")}`);
+  await enter(`Here it is: ${await anas.innerText("#invitation .ticket")}`);
   await sees(bens, "2 in the call.");
   for (const page of [anas, bens]) {
     assert.doesNotMatch(await page.innerText("body"), /muster [a-z]|`| --/);
