@@ -112,5 +112,6 @@ The mend acts only on a device that holds a deed, so that other runs stay as the
 | 6,000 moves over 500 kbit/s, in the simulator, one seed | 169 s. A revocation overtakes them in 1 s. The call's longest gap is 47 ms |
 | `lab search --deputies`, seeds 0–59 and 1000–1799, before the mends | 1 leak, and 4 that did not settle. Those four pass now, partly because the lab gives people another address when their only introducer is revoked |
 | Seeds 2000–3999, after all but the last mend | No leak and no lost deed. 3 did not settle: 2369, 3048 and 3506. In each a leader draws ticket after ticket in vain. In the first it was traced: that leader ignores deeds |
+| From seed 4000, after all, stopped before 4400 | No leak so far. 4211 and 4269 did not settle, and are untraced |
 
 The search reads what each device holds from the product, and judges only sound. Nobody has tried 6,000 moves with real processes, where the log's queue holds 4,096 rows.
