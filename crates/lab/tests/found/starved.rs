@@ -42,6 +42,20 @@ fn a_cap_is_still_found() {
 }
 
 #[test]
+fn only_a_starved_leader_spends_bytes_on_quicker_votes() {
+    let text = "duration_s = 6\npeers = 24\ncall = [{ name = 'ops', members = '0-23' }]
+        network = { delay_ms = 25 }
+        step = [{ at_s = 4, do = 'leave', who = 23 }, { at_s = 5, do = 'leave', who = 22 }]";
+    let [idle, starved] = [0, 8].map(|late_wakes| {
+        let options = Options { late_wakes, census: true, ..Options::default() };
+        let report = Sim::new(Scenario::parse(text, None).unwrap(), options).run().check();
+        assert!(report.violations.is_empty() && report.views == 2, "{report}");
+        report.census["Certified"].bytes / report.census["Certified"].datagrams
+    });
+    assert!(idle < 250 && starved > 12 * 64, "{idle} and {starved} bytes");
+}
+
+#[test]
 fn a_bridge_is_still_found() {
     let report = play(30, 1, "{ at_s = 3, do = 'split', sides = ['0-3', '4-8'] }");
     assert!(sent(&report, &["Reaches"]) > 0 && report.views == 0, "{report}");

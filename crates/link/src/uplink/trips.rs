@@ -150,6 +150,20 @@ mod tests {
     }
 
     #[test]
+    fn replies_that_our_own_stalls_explain_are_no_queue() {
+        let past = |stall| {
+            let (mut device, mut link) = (crate::uplink::Device::default(), Quickest::default());
+            for (now, trip) in [(0, 60), (900, 150), (960, 150)] {
+                let now = Time::default() + ms(now);
+                device.processor.note_stall(now, ms(stall));
+                device.heard_trip(now, ms(trip), &mut link);
+            }
+            device.past(Time::default() + ms(1_000))
+        };
+        assert_eq!([55, 0].map(past), [muster_net::Past::Calm, muster_net::Past::Queued]);
+    }
+
+    #[test]
     fn lasting_jitter_is_no_queue() {
         let spans: [_; 300] = std::array::from_fn(|at| (50, [40, 300, 170, 400][at % 4]));
         assert_eq!(queues(spans)[280..], [0; 20]);
