@@ -192,6 +192,7 @@ fn turn_over(folder: &mut Folder, files: &[(u64, PathBuf)], held: &[CallId]) -> 
     if parts.range(..=through).any(|(_, file)| !file.ends_with(&name)) {
         // An error in reading may pass. It is waited out until the log is twice its size.
         let text = distilled(&parts, through, full.len() < 2 * FILES, held)?;
+        muster_node::trim_memory();
         // Under one name, tries that fail leave one unfinished file between them.
         folder.replace(KEPT, &text)?;
         folder.rename(KEPT, &name)?;
