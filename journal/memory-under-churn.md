@@ -46,3 +46,28 @@ A tester (a model) ran the same churn for 80 minutes, on a build of 0.8.0 with s
   The log's file of kept rows is read whole at each turnover, and grows with the texts, up to its limit. That it is the cause is a guess.
 - The file of notes was 6 to 11 MB by then, and that of bars 0.6 MB and growing, with nobody barred. Neither is traced.
 - All 13,106 joins succeeded, and all six got each of 4,010 texts once. The two logs that were looked at had them all, and verified.
+
+## An index of changed notes
+
+A heap profile of a stayer after 22 minutes had 17 MB live, where such a process held 32.
+
+| Where | MB | Bound | Change |
+| --- | --- | --- | --- |
+| The archive | 4.4 | 8 MB, at about 14,000 views | None |
+| Notes | About 4 | 1,000 that nobody needs | None |
+| Multicast DNS | 1.9, growing steadily | **None.** The library keeps the name of each peer that has gone | It is begun again after 1,024 have gone. No test covers that |
+| Freed after the log's first turnover, and kept by the allocator | 10 | | The process trims its heap then. Called from a debugger, that took one from 33.6 to 23.0 MB. The built-in call was not measured |
+
+The board now keeps a list of the notes that have changed, and an index of those that stand. A courier tests again only what has changed or was open, and all notes when somebody new is listed.
+A development build checks that against the whole walk each time. Thirty seeds with notes and roll calls played as before, byte for byte.
+
+One run each, of release builds, on a machine with three to eight times as much load as cores. The second lacks the trim, and two later savings in the courier's walks.
+
+| A stayer's MB, and ms for each view | At 400 views | 2,300 | 4,500 | 7,400 | 10,000 | 13,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 7; 13 | 14; 23 | 17; 29 | 31; 40 | | |
+| With the index | 6; 11 | 12; 17 | 19; 26 | 32; 25 | 34; 29 | 39; 40 |
+
+**Neither is shown to level off.** A view costs 10 to 35% less, and memory grew by 0.3 MB a minute over the last twenty.
+We had guessed that few notes are open. After 14 minutes the courier still took 30%, much of it for open ones. Most likely those are owed to card holders who have come back, and may not be given them.
+Other walks of all notes remain, in saving a page, in `carry_cancels` and in `note_carried`, and `People::follow` goes through up to 1,024 people at each review.

@@ -1,0 +1,58 @@
+# Ed25519 votes in a large call
+
+## The problem
+
+BLS was 27% of the processor time of a real `busy_call`. A member signs in 0.3 ms and checks a certificate in 1.6. Whoever counts spends 3 ms more after the last vote.
+With Ed25519 those are 0.01, 0.9 and nothing, since each vote is checked as it comes. But a certificate of 31 votes is then 2 KB, where the sum is 120 bytes.
+
+## The design
+
+The leader's warrant names the form: `HurriedLeader` asks for Ed25519, in a view of up to 128. That adds no byte to any other proposal. Its signature covers the choice, or whoever passes a proposal on
+could split the votes between the two forms. A tally keeps the forms apart, because whoever counts a ballot again has not seen the proposal. First phases, testimony and all later rounds stay with BLS.
+
+## The options
+
+Simulated, with seats charged and [the driver's reports](the-slowest-joins.md#a-true-tablet), pooled over seeds from 101: 16 at `--computing 1`, and 8 at 4. Times are ms to be on the air. Both columns also have [the lasting survey](the-cost-of-a-view.md).
+
+| `busy_call` | BLS | Ed25519 wherever there is room |
+| --- | --- | --- |
+| `--computing 1`: p50, p90, p99 | 151, 180, **219** | 150, 183, 237 |
+| Bytes for each frame played | 936 | 1,181 |
+| The leader's uplink, Mbit/s | 17.7 | 26.4 |
+| `--computing 4`: p50, p90, p99 | 255, 348, 473 | **234, 327**, 470 |
+| The worst p99 of a run there | 1,454 | **666** |
+
+Real processes, three runs each in turn on 32 cores, with `leader_lost` beside them and none of that day's other mends:
+
+| | BLS | Ed25519 |
+| --- | --- | --- |
+| µs of CPU for each frame played | 906 to 946 | **761 to 793** |
+| p50 | 164 to 170 | 160 to 167 |
+| p99 | 286, 291, 452 | 267, 390, 584 |
+
+So it saves a sixth of the processor time, and on a quick processor makes the slowest joins slower. The traces show two reasons.
+
+- A certificate is two datagrams, so more listeners lack one. An entrant waits for the last listener.
+- A member who returns within a few views of its drop cannot jump, and downloads every step. That was 45 KB, about four times what sums take, which is more than one window, and has too little parity.
+
+It has a third cost. History and archive are bounded in bytes, so they hold a quarter as many such views.
+
+**Chosen:** Ed25519 only while the leader has been short of processor time in the last minute, and all have room. Radios, caps and backhauls never have room, so it costs them nothing, unless a call that had room loses it: its returners then download the long certificates that were made before.
+A simulated run in which computing is free never takes this path.
+
+## The trigger is not right
+
+"Short of processor time" means that timers wake the device late. The driver counts only timers that ended a sleep, and the simulator also those that fell due while the peer computed.
+
+- So a simulated leader passes for starved even at `--computing 1`. There `busy_call` sends 1,179 bytes a frame, and its p99 is 267.
+- Real leaders on 32 cores stayed with BLS, by their 811 to 947 bytes a frame.
+- By reading, a slow tablet that has a core to itself would stay with BLS too. Only one that waits for its processor gains.
+
+The length of the leader's own stalls would be a better sign. They are about 55 ms at `--computing 4`. This was found too late to change.
+
+## What failed
+
+The first build took `leader_lost` from a p99 of about 330 to over 600, in all three real runs. An heir sent the last three certificates in one datagram with its first phase. They no longer fitted, so the message was dropped, and the ballot waited for its repeat.
+They now go apart, and only those that the old leader is not known to have announced.
+
+We had expected the gain to be in latency, at the counters. It is 3 ms of 150.
