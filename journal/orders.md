@@ -29,12 +29,16 @@ Links have 25 ms and 1% loss, and two talk in each call. `scenarios/orders/five_
 | The slowest acknowledgement, until it is counted | | 734 | 731-1,131 |
 | The longest gap in speech | 500 | 80 | 80 |
 
-`fleet.toml` has 6,000 in 1,500 calls. **It has not been played to its end:** a run of 30 s was stopped after 20 minutes of processor time.
+`fleet.toml` has 6,000 in 1,500 calls. In one simulated run of 9 s the order was on the last screen after 977 ms (goal: 5,000), and no gap was over 80 ms.
+**The count was slow, and that run misses its bound:** all acknowledged between 4 and 6 s, and 2,172 were counted by the end, the last of them after 7.6 s.
+The likely cause is that a holder hands on one datagram of lines for each round trip, and all come through one carrier. A window there is the next thing to try.
+That run took 18 minutes of processor time in a development build. One of 30 s was stopped unfinished, so nobody has seen the whole count.
 
 ## The search
 
 Seeds from 7,000,000,000,000,000 on have orders. Of the first 310 with up to 14 peers, one lost a cancel (below). After that mend, in 983 of up to 16 peers from ...1,000 on, none broke a rule about orders.
-62 broke another promise. 48 of those also do with the steps of orders taken out, as do the two that break the minority's. The other 14 were not traced. Five are gaps behind a thin link, which orders may have caused.
+62 broke another promise. 48 of those also do with the steps of orders taken out, as do the two that break the minority's. Of the other 14, five are gaps on a thin link.
+Those five scenarios, with six more seeds each, failed 4 times in 30 both with orders and without. The nine that break progress were not traced.
 
 | Fault put in on purpose | Caught |
 | --- | --- |
