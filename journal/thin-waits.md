@@ -24,7 +24,7 @@ Figures are simulated, unless they are said to be real.
 | A thin hub's bulletins go down a tree, and late audio starts no search | 36 on 140 kbit/s lose 12% of frames, where they lost 25% | Every such run still breaks `time` | The same |
 | Shorter headers, and trees as deep as the uplinks need | With a few wide members, 83 to 94% played, where 54 to 67% was | With none, 62 to 89%, against a bound of 94 | [Trees](deep-trees.md) |
 
-The rest of the patch mends tests that those changes turned red.
+The rest of the patch mends tests that those changes turned red. [Those of paths](relays-that-lead-nowhere.md) have their own entry, as has [a slow site](a-slow-site.md), which it does not mend.
 
 ### The whole, against the aims
 
@@ -89,7 +89,8 @@ Each showed on one build along the way, and the whole series may play those seed
 ## How to land it
 
 1. Mend the [four faults](a-full-backhaul.md#four-faults), each with a scenario of its own that fails on every seed. They are in the product too, so that can come first. Judge by 200 seeds, and not by nine.
-2. Apply `journal/thin.patch` on the commit that last wrote it.
+2. `git apply journal/thin.patch` on the commit that last wrote it. It is one diff, and passes `cargo check --all-targets`. No test was run after it was brought up to that commit.
+   It also holds the counting among many talkers and the parity for entrants, which were taken back, and a few other changes that waited with it.
 3. Delete `crates/link/tests/wire/7.txt`, and write it again with `cargo test --test wire -- --ignored`. If 0.8.0 has been released by then, raise the wire's version first.
 4. Trace the median of small seeds. Taps are the likely cause, since [the rules that won it back](a-knock-crosses-once.md#winning-the-round-trip-back) are mostly for large calls.
 5. Play the whole lab, and mend what is red. Land every change that touches most runs before that, since each deals them all anew.
