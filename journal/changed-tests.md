@@ -1289,6 +1289,10 @@ A model that wrote none of these. The verdicts are by reading, unless a row says
 | `64040128`, a vote that nobody has counted | **Looser, with need:** no quorum has addresses. The two nearest wrong cases still break |
 | `a441692b`, a dropped pair | **No wider,** and now directed. The old scenario's alerts, texts and blackout are no longer played |
 | `8cfa2b83`, the search of deputies | **Stricter** on deeds through a restart. **Kinder** where the only introducer is revoked: people are given another address, which turned three seeds green |
+| `a465f65c`, two bugs of deputies | **No wider.** The three marks are on new tests |
+| `d8c95239`, the judge's own, a ticket's selector | **As strict.** It names the invitation's box, now that there are two. Nobody else has judged it |
+| `d6bf69cd`, that excuse narrowed | **As the judge asked.** It has no forgery |
+| `cc80d699`, a guest's address that is lost with a disk | **Looser, with need.** It is the third widening of this one excuse, each after an alarm |
 | The judge's own: `97e37441`, tones | **Looser in one case.** A page that was given a tone and failed to play it would pass, but for rings. Speech and rings still test the way to the loudspeaker |
 | The judge's own: `10281fbd`, the log's judge | **Looser, with need.** A deputy's change is a cause of a hang-up, for those whom it moves |
 | The judge's own: `5abac0f2`, a text for a wiped reader | **Looser, with need.** A wiped device begins a new stay. It is excused only if it was wiped in the 10 s before, and the count names it to the end. With that name struck from the record, the alarm is back |

@@ -57,6 +57,7 @@ A third race was a press before the page had the sound.
 
 ## Still open
 
+- *A speaker who does not fit is told Busy* once lacked its last tone, at a load of 165, and then passed 12 of 12 on cores of its own. By reading, `Watch::tone` gives the go-ahead only if somebody can hear at the very look at which the hold ends. It should stay owed until then.
 - With a quarter of the cores that CI gives it, *one laptop carries twelve* did not hear its sentence once.
 - With eight browsers on two shared cores, *a cancel takes the urgent mark away* once left the microphone open. It took 131 s, and the press had probably lapsed between the look and the tap. That was not traced.
 - [The wait of 11 s](bugs/adopter-waited-for-its-seat.md) did not show in 960 simulated calls of three with the restart, the cut, the leave and the pause, nor in 40 real ones.

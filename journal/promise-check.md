@@ -6,6 +6,45 @@ begun by models that had read neither: only the five promises, the required feat
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
+## The check of 0.8.0
+
+**One view, the disk and the log held, and so did the page, deputies and the upgrade from 0.7.0. The run proves nothing about time, and is weak on secrecy: the machine was overloaded, and it was not played again.**
+
+The judge was a model that wrote none of the protocol. The build was the optimised debug build of `345a7f4c`, and the seed 880021. That is not the last commit: `f8d61bbc` changes about 25 more lines of the product, in `link`, `log` and the host.
+It played all 82 stories once, in five batches at once, beside builds and the lab's tests. That was the judge's mistake. The load was about 100 on 32 cores, and the check's own process stalled for up to 2.8 s.
+That process stamps the events, and in some stories it is also the radio.
+
+| Promise | Checks | Broken |
+| --- | --- | --- |
+| One view | 42,177 | 0 |
+| Secrecy | 292,181 | 32 |
+| Disk | 18,065 | 0 |
+| Minority | 1,154 | 1 |
+| Time | 261,280 | 17,475 |
+| Progress | 428 | 4 |
+| The log | 54,283 | 0 |
+| Texts and alerts | 11,241 | 9 |
+| Orders | 74 | 1 |
+| Deputies | 17 | 0 |
+| The page | 43 | 0 |
+| The upgrade | 23 | 0 |
+| Forged records that must be caught | 55 | 0 |
+
+| Alarm | Trace | Verdict |
+| --- | --- | --- |
+| Secrecy, 31 times: more frames played than were spoken in that time | The 27 that were read are counts such as 76 frames of 73, or 293 of 73. In none was the speaker's share nil, so the speaker had seated that listener. Each that the summary printed lies beside a stall | **Probably the check's stalls,** which bunch frames. Not traced one by one, and four were not read |
+| Secrecy, in `channel_turmoil`: a revoked guest played 116 frames of a member, up to 2.6 s after that took the notice | The member was killed as its command returned. The check's radio was 5 s behind, and another member got 132 frames of that speaker just then too | **No leak,** by that evidence: they were spoken before the notice |
+| Texts, nine times, in `channel_turmoil` | In the four that were read, the authors had come back on old disks, and the reader had been wiped since those were copied. The count named that reader to the end | **As the manual says.** The judge excuses only a wipe in the last 10 s, which is too narrow. Five were not read |
+| Orders: a count was never complete | Two orders waited, and the story acknowledged once. That command now answers one at a time | **The story's fault,** and not mended: `settle` must answer until none waits |
+| Minority, in `earshot`: the majority was not whole within 12 s | Beside stalls of 1.8 s | Untraced. Nothing was wrongly admitted |
+| Progress, in `deaf_leader`, `slow_disk` and `storm_of_50`, which then could not be played to its end | The first two lie beside stalls | Untraced |
+| Time | Gaps of up to 1.9 s in the splits of 33/27, and 1.3 s in the storms of 50 | Untraced. The eight cores of those stories were not kept free of builds |
+| Seven other claims, in `long_silences`, `earshot`, `messages` and `floods` | Lost frames, multicast that was not seen within 10 s, and gaps of up to 164 ms | Untraced |
+
+**Still owed:** this check on an idle machine, one batch at a time, with a release build of the last commit.
+
+Earlier, on `1229d394`, which has work that was left out since, all 22 stories of `checks/faults` passed on four cores of their own. So did `checks/networks`, but for three stories that lacked their files in the judge's copy.
+
 ## The check of 0.7.0
 
 **One view, the disk and the minority held, and so did the log, texts and alerts. Secrecy raised one alarm, which was no leak. Time broke in both splits of 33/27. Like builds on an idle machine show no clear regression.**

@@ -15,6 +15,7 @@ The machine was overloaded, so it judged answers and not times. **It did not use
 | An order for a channel that a deputy has made | Refused. People who had been moved off still counted, so no count was complete | Mended, and tried again |
 | `assign --off` for somebody who is on another channel | It said that they were taken off | It now says that they were not on it |
 | Come back on a disk from before a move | The old channel refused at once, and the deeds came 13 s later | Mended, by its author's word. The old channel stays listed as `leaving` for 15 s or more |
+| Run the whole suite of the page | Three tests failed every time. The walk-in's dialogs had the classes of a tile's name and of a ticket | Mended, and tried again |
 
 ## What held
 
