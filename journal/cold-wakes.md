@@ -1,6 +1,6 @@
 # What a wake costs
 
-**The goals for a frame, a listener and an idle device are all missed.** A mix like the fleet's got about a fifth cheaper, and calls of four under a tenth. Simulated runs are as they were.
+**The goals for a frame, a listener and an idle device are all missed.** A mix like the fleet's got a quarter cheaper. Calls of four and a listener to one talker gained nothing that shows above the noise. Simulated runs are as they were.
 All figures are from virtual machines with AMD EPYC cores and no hardware counters, whose speed varies by a third within minutes. [The manual](../docs/performance.md) has the last ones.
 
 ## The problem
@@ -37,17 +37,35 @@ A line counts where it is first touched. The ciphers are 13,000 of the instructi
 
 | Change | Its own gain | How that was measured |
 | --- | --- | --- |
-| Several talkers are read once for each turn of the player | A listener to two wakes about 55 times a second, and not 110 to 129. With the next row, 124 and 126 µs a frame became 112 and 112, where two in five talk | Both builds at once, on the same cores |
+| Several talkers are read once for each turn of the player | A listener to two wakes 52 to 58 times a second, and not 110 to 129. With the next row, 124 and 126 µs a frame became 112 and 112, where two in five talk | Both builds at once, on the same cores |
 | Every sleep is on an epoll set that lasts | Sleeping took 24% of such a mix with `ppoll`, and 14% of calls of four with epoll. Not timed alone | Profiles |
 | The loudspeaker takes two blocks in a wake | With ALSA's null device, a listener's 1.76% of a core became 1.49. Through PulseAudio a bare loop of writes went from 1.69% and 340 wakes to 1.13% and 188 | One run each, at once |
 | A frame's header is read without allocating | It was read three or four times, at 790 instructions and two allocations each: a quarter of the work on a frame | The trace |
-| A bundle is decoded once, and the links are asked only what a frame needs | With the last row and epoll, calls of four went from 3.4 to 3.7 times a bare mesh to 3.2 to 3.5 | Three runs each, in turn |
+| A bundle is decoded once, and the links are asked only what a frame needs | With the last row and epoll, calls of four went from 3.4 to 3.7 times a bare mesh to 3.2 to 3.5 | Three runs each, in turn. The later runs below do not bear it out |
 
 **Neither of the first and third adds delay.** The jitter buffer counts time in blocks, so a frame is of no use until the next one is mixed. Each frame carries the kernel's time of its arrival, and
 the first block of a pair is mixed from only those that had come by its own time. So the ears see what they saw before. The peer's thread reads 2 ms before the mix.
 The lab's people have such a beat too, so their `frame_delay_ms` now includes that wait: its median rose from 31 to 40 ms. A page, a pipe or a file has no beat, and is read as before.
 
 The card then has 20 ms in hand at a wake, where it had 30, and plays 10 ms sooner. A stream that runs dry once goes back to single blocks. **No real card was tried.**
+
+## All together
+
+Three builds ran at once, on cores of their own, six times. Cells are medians. `1b46e04f` also has the work on thin links, which was not timed apart.
+
+| | 0.7.0 | `9bde6b0d`, before | `1b46e04f` |
+| --- | --- | --- | --- |
+| Two in a call take turns, µs a frame | 102 | 109 | 83 |
+| 60 talk | 9.2 | 9.8 | 9.1 |
+| Calls of four | 61 | 65 | 65 |
+| The program itself in a call of four, with the radio check, % of a core | 1.02 | 0.95 | 0.97 |
+| A listener to one | 1.18 | 1.25 | 1.14 |
+| An idle device | 0.13 | 0.12 | 0.14 |
+
+The first row gained in every round, and so did the second. The last three vary by a third between rounds.
+**The lab's peers had become about 7% dearer than in 0.7.0,** most likely since they now run the session, and in calls of four they still are. The program itself shows no such rise.
+
+`crowd/five_hundred_mobile` was given 100 s on 32 cores, twice with 0.7.0 and twice with `1b46e04f`. That was too short: only one run ended, of 0.7.0. It broke promise 5, with a p99 of 4.1 s and 69% of its frames played.
 
 ## What failed
 
