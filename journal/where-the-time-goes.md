@@ -65,3 +65,7 @@ So stolen time moves about, and cannot be chosen away. Two of the hosts were bei
 ### What follows
 
 Give each machine less to do: first steady voice, which is three quarters of the load, and then views. In a crowd, give the leader less to do.
+
+## The second table
+
+The question for the same eighty hosts: what have cheaper wakes, starved peers' patience and the end of the 11 s stall done for the fleet? The two builds take turns, since stolen time moves about.
