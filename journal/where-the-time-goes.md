@@ -69,3 +69,52 @@ Give each machine less to do: first steady voice, which is three quarters of the
 ## The second table
 
 The question for the same eighty hosts: what have cheaper wakes, starved peers' patience and the end of the 11 s stall done for the fleet? The two builds take turns, since stolen time moves about.
+
+`9bde6b0d` and `f8d61bbc` took turns on one new set of hosts, on seeds 30111 to 30113. Neither had link-time optimisation. All six runs kept the promises of safety, and broke `time` and `progress`.
+
+| Each run, in order | Before | After |
+| --- | --- | --- |
+| On the air, ms: typical | 293, 293, 270 | 293, 282, 266 |
+| **The slowest 1%** | **2,318, 4,175, 2,417** | **18,515, 3,398, 3,873** |
+| Waits that never ended | 1, 2, 0 | 12, 0, 5 |
+| False evictions | 87, 58, 73 | 192, 17, 35 |
+| µs of CPU for each frame | 143, 144, 144 | 142, 141, 138 |
+| Cores that the main threads used, with churn | 110, 109, 111 | 105, 107, 103 |
+| % stolen: the median host | 9, 11, 7 | 10, 12, 12 |
+| The worst host | 56, 53, 67 | 60, 60, 60 |
+
+**The fleet has gained nothing that shows, and its tail was worse in two turns of three.** The hosts were worse than the first table's, and three turns cannot tell that from a regression.
+On one machine [the same mix](cold-wakes.md) became a quarter cheaper, on a build that also had [the work on thin links](thin-waits.md). Here it is 3%. Why is not traced.
+
+The middle run of the newer build:
+
+| | `fleet` |
+| --- | --- |
+| On the air, ms: typical; slowest 1% | 282; 3,398 |
+| Times the limit of 160 | 1.8; 21 |
+| *Phases, ms: half; 90%; 99%; last* | |
+| Asked, to proposed | 78; 349; 1,138; 14,639 |
+| To chosen | 71; 151; 540; 3,949 |
+| To saved | 44; 158; 552; 4,197 |
+| To on the air | 49; 285; 2,352; 14,962 |
+| *Mean ms of the waits up to 90%; from 90 to 99%; the slowest 1%* | |
+| The whole | 354; 1,552; 5,348 |
+| Entrant and leader compute or send | 42; 189; 668 |
+| They wait for a core | 141; 726; 1,887 |
+| The entrant waits for its disk | 37; 137; 422 |
+| Behind an earlier view | 12; 231; 1,188 |
+| *% of a host's cores: half of the hosts; 90%; the most* | |
+| Computing | 25; 30; 35 |
+| In the kernel | 20; 23; 25 |
+| Stolen | 12; 30; 60 |
+
+**The last were last because of a slower machine.** In the worst run one host stalled for up to 2.5 s at a time, and 188 of the 192 false evictions were of its peers.
+A wait ends only when every listener hears, and each host has a member in about half of the calls of 50. So that host held up joins on all the others: the four longest waits, of 47 to 49 s, were each for one of its peers.
+In the other runs nearly all false evictions were on two to four hosts.
+
+## What stands in the way
+
+- **The fleet:** a wait is 42 ms of computing and 141 of waiting for a core. Talk alone takes about 80 cores, against a floor of 38, and a few hosts lose half of theirs. The simulator's 366 ms shows that enough processor would meet the goal of 500, though not twice the limit.
+  The next lever is what a late peer does: those on a starved host are dropped and come back, which is more work for all.
+- **The crowd:** the leader's computing, which nothing has changed. It was not played again.
+- **A busy call of 60** is at 300 to 570 ms. [Its leader sometimes stops voting ahead](the-slowest-joins.md#real-processes), for a reason that is not traced.
