@@ -1298,3 +1298,11 @@ A model that wrote none of these. The verdicts are by reading, unless a row says
 | The judge's own: `5abac0f2`, a text for a wiped reader | **Looser, with need.** A wiped device begins a new stay. It is excused only if it was wiped in the 10 s before, and the count names it to the end. With that name struck from the record, the alarm is back |
 | A guest's address that is lost with a disk | **Looser, with need.** It is the third widening of this one excuse, each after an alarm, and the guest is left out each time |
 | The hang-up that is taken back, narrowed | **Accepted.** It has no forgery |
+
+These were read by another model, which wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| `e91ae321`, two tests of the set that a driver sleeps on | **As strict,** for the new interface. One case is gone: a member that is quiet again once it has been read. One is new: a number that is closed while a copy is readable |
+| `0363ef3a`, two tests that read their counts through `Roll` | **As strict.** No assertion changed |
+| `d8c95239`, a ticket's selector | **As strict** |
