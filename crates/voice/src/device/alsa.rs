@@ -80,7 +80,7 @@ struct DeviceStream {
     start: unsafe extern "C" fn(Pcm) -> c_int,
     recover: unsafe extern "C" fn(Pcm, c_int, c_int) -> c_int,
     delay: unsafe extern "C" fn(Pcm, *mut c_long) -> c_int,
-    /// Only a loudspeaker's.
+    /// A loudspeaker that cannot tell is fed one block at a time.
     room: Option<unsafe extern "C" fn(Pcm) -> c_long>,
     close: unsafe extern "C" fn(Pcm) -> c_int,
 }
@@ -116,8 +116,7 @@ impl DeviceStream {
             let start = function(&library, c"snd_pcm_start")?;
             let recover = function(&library, c"snd_pcm_recover")?;
             let delay = function(&library, c"snd_pcm_delay")?;
-            let room = (direction == PLAYBACK).then(|| function(&library, c"snd_pcm_avail"));
-            let room = room.transpose()?;
+            let room = function(&library, c"snd_pcm_avail").ok();
             let close = function(&library, c"snd_pcm_close")?;
             let mut pcm = ptr::null_mut();
             check(open(&mut pcm, c"default".as_ptr(), direction, 0))?;
