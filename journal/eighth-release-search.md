@@ -29,6 +29,21 @@ Without guests 1.4% fail, which is within chance of the figure above. With guest
 The alarm is of `minority`, on seed 100000093000304, and 0.7.0 raises it at the same moment. Two card holders open a channel's call beside a guest who is cut off from the rest.
 Neither had its address, so that is [the checker's fault](stuck-with-guests.md#alarms-of-safety).
 
+## With deputies and orders
+
+The release build of `f8d61bbc`, on fresh seeds of up to 12 peers. None had deputies.
+
+| Seeds from | Played | Failed | `time` | `progress` | Unchecked | Safety |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1000111000000 | 2,908 | 49 | 45 | 3 | 0 | **1** |
+| 100000111000000, with guests, revocations and noes | 1,847 | 58 | 28 | 25 | 5 | 0 |
+| 7000000111000000, with those and orders, on a channel | 886 | 48 | 17 | 31 | 0 | 0 |
+
+Each failure is counted once, under the promise that the search names for it. None but the alarm was traced.
+
+**The alarm is open:** `integrity`, on seed 1000111001288. Peers 2 and 6 hang up and at once ask back, during splits. They are shown texts that peer 3 wrote at 14.2 s only after a later one of its texts.
+The author had left them out of its count for a while. `9bde6b0d` plays that seed otherwise, and holds, so it is not known whether the fault is new.
+
 ## Two checks that fail now and then
 
 Each failed once in a whole run of CI on that build. Neither check was changed, and neither fault is mended.

@@ -41,7 +41,10 @@ That process stamps the events, and in some stories it is also the radio.
 | Time | Gaps of up to 1.9 s in the splits of 33/27, and 1.3 s in the storms of 50 | Untraced. The eight cores of those stories were not kept free of builds |
 | Seven other claims, in `long_silences`, `earshot`, `messages` and `floods` | Lost frames, multicast that was not seen within 10 s, and gaps of up to 164 ms | Untraced |
 
-**Still owed:** this check on an idle machine, one batch at a time, with a release build of the last commit.
+**Again, on cores of its own.** The release build of `f8d61bbc` played the 76 usual stories on eight cores, with seed 880031. The other cores ran the search and other checks, and later builds.
+**Time broke twice in 203,125 checks:** two listeners missed 503 and 511 ms of one talker, in `split_33_27_on_a_channel`. Everything else held, secrecy in all of 227,581 checks.
+`ticket_turmoil`, `channel_turmoil` and `deputies_in_turmoil` held on four other cores, with the first run's seed. `turmoil_of_24`, `orders_in_turmoil` and `upgrade` were not played again.
+The model that ran this had written one change to the links. After that commit the source changed only in [how a loudspeaker opens](bugs/loudspeaker-needed-a-new-function.md).
 
 Earlier, on `1229d394`, which has work that was left out since, all 22 stories of `checks/faults` passed on four cores of their own. So did `checks/networks`, but for three stories that lacked their files in the judge's copy.
 
