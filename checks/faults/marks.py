@@ -8,13 +8,13 @@ from record import Entry
 from running import Story
 from scene import Scene
 
-README = Path(__file__).parents[2] / "README.md"
+KNOWN_ISSUES = Path(__file__).parents[2] / "docs/reference/known-issues.md"
 RIGHT = "right"
 
 
 class Issue(NamedTuple):
     title: str
-    """The bold words that begin its line under "Known issues" in the README."""
+    """The bold words that begin its line in the list of known issues."""
     reason: str
     """The text of the demand that fails."""
 
@@ -53,7 +53,7 @@ def outcome(story: str, entries: list[Entry]) -> tuple[bool, str]:
         return not failed, f"not so that {' or '.join(failed)}: {figures}" if failed else figures
     title, reason = ISSUES[story]
     if not is_listed(title):
-        return False, f'the README\'s known issues lack "{title}"'
+        return False, f'the known issues lack "{title}"'
     if not failed:
         return False, f'"{title}" is mended, so remove its mark and its line: {figures}'
     if failed != {reason}:
@@ -62,5 +62,4 @@ def outcome(story: str, entries: list[Entry]) -> tuple[bool, str]:
 
 
 def is_listed(title: str) -> bool:
-    section = README.read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    return f"\n- **{title}.**" in section
+    return f"\n- **{title}.**" in KNOWN_ISSUES.read_text()

@@ -3,14 +3,14 @@
 use std::fs;
 use std::panic::{self, AssertUnwindSafe};
 
-/// Runs `test`, which shows the bug that the README's known issues list under `title`.
+/// Runs `test`, which shows the bug that `docs/reference/known-issues.md` lists under `title`.
 ///
 /// # Panics
 ///
-/// Unless the README has that line, and `test` panics with a message that contains `reason`.
+/// Unless that page has such a line, and `test` panics with a message that contains `reason`.
 #[track_caller]
 pub fn issue(title: &str, reason: &str, test: impl FnOnce()) {
-    assert!(titles().iter().any(|it| it == title), "the README has no known issue {title:?}");
+    assert!(titles().iter().any(|it| it == title), "no known issue is titled {title:?}");
     assert!(!reason.is_empty(), "any failure would do for {title:?}");
     let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) else {
         panic!("the test of {title:?} passes: remove its mark, and its line if no other has it");
@@ -20,13 +20,11 @@ pub fn issue(title: &str, reason: &str, test: impl FnOnce()) {
     assert!(message.contains(reason), "the test of {title:?} fails, but not with {reason:?}");
 }
 
-/// The bold words that open each line of the README's known issues, without their full stop.
+/// The bold words that open each line of the known issues, without their full stop.
 pub fn titles() -> Vec<String> {
-    let readme = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../README.md"))
-        .expect("the README is in the checkout");
-    let section = readme.lines().skip_while(|line| *line != "## Known issues").skip(1);
-    section
-        .take_while(|line| !line.starts_with("## "))
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/known-issues.md");
+    let page = fs::read_to_string(path).expect("the manual is in the checkout");
+    page.lines()
         .filter_map(|line| Some(line.strip_prefix("- **")?.split_once(".**")?.0.to_owned()))
         .collect()
 }

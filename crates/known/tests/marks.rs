@@ -21,7 +21,7 @@ fn a_test_that_passes_or_fails_otherwise_does_not() {
 }
 
 #[test]
-#[should_panic(expected = "the README has no known issue")]
+#[should_panic(expected = "no known issue is titled")]
 fn a_mark_needs_its_line() {
     issue("No such line", "a gap", || panic!("a gap"));
 }

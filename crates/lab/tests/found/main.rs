@@ -41,7 +41,7 @@ mod waiting;
 fn holds_on_nine_seeds(name: &str, marks: &[Mark]) {
     let titles = muster_known::titles();
     for Mark { title, .. } in marks {
-        assert!(titles.iter().any(|it| it == title), "the README has no known issue {title:?}");
+        assert!(titles.iter().any(|it| it == title), "no known issue is titled {title:?}");
     }
     let others = (1..=8).filter(|_| cfg!(feature = "thorough"));
     let usual = others.chain([load(name, None).seed]).collect();

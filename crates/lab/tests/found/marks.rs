@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use muster_lab::report::{Promise, Violation};
 
-/// The violations by which one of the README's known issues shows.
+/// The violations by which one of the known issues shows.
 pub struct Mark {
     pub title: &'static str,
     /// Every seed must show it. Only the end of such a mark proves a fix.
