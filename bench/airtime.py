@@ -2,7 +2,7 @@
 """The largest call, with two talking, that each system fits on the channel of radio/shared_radio.
 
 Run `cargo build --release` and `bench/rivals/build.sh` first. The rivals need root, because each
-call runs in a network namespace of its own. docs/performance.md gives the method.
+call runs in a network namespace of its own. bench/RESULTS.md gives the method.
 """
 
 import json

@@ -3,7 +3,7 @@
 ## The problem
 
 A device on one silent channel took 2.2% of a core and woke 220 times a second. 200 of those were the microphone and the loudspeaker, which ran for nobody.
-The targets were 0.15% and 10 wakes, 0.5% on sixteen channels, and 0.8% while listening. [Those for the processor are missed](../docs/performance.md#at-rest).
+The targets were 0.15% and 10 wakes, 0.5% on sixteen channels, and 0.8% while listening. [Those for the processor are missed](../bench/RESULTS.md#at-rest).
 
 ## Sound sleeps
 

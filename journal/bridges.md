@@ -6,7 +6,7 @@ In `783b1573` each pair that lost its path searched for a relay of its own, and 
 So a cut multiplied packets just when the radio could least bear them. In `scenarios/field/tunnel` the air went to 60%, and returners waited up to 8 s.
 
 `cc81fd69` replaced the pleas, the ring and the roll. A device names all whom it has lost in one datagram. A bridge repeats all multicast on a lease, and is the relay
-for the rest. A talk that breaks a silence calls for receipts. [The protocol](../docs/transport.md#bridges) has the rules. That commit came with no measurements, so what it
+for the rest. A talk that breaks a silence calls for receipts. [The protocol](../docs/design/transport.md#links-and-relays) has the rules. That commit came with no measurements, so what it
 weighed is not known. This entry has what it gave, what was wrong with it, and the mends.
 
 ## What it gives

@@ -37,7 +37,7 @@ each other's frames until 11.25 s after the heal.
 
 ## The lab's checker
 
-The rules are in [the report's manual](../docs/report.md#where-a-promise-is-not-demanded).
+The rules are in [the report's manual](../crates/lab/README.md#where-a-promise-is-not-demanded).
 
 | Rule | As strict as the contract? | What it could hide |
 | --- | --- | --- |
@@ -103,7 +103,7 @@ nonces are checked on these frames too, and `remove_ms` and `drop_ms` count them
 
 Each rule marked **No** above was tightened, with a test on a made-up history. An exception stayed
 only where no system could do what the contract's letter asks.
-[The report's manual](../docs/report.md#where-a-promise-is-not-demanded) gives each with its argument.
+[The report's manual](../crates/lab/README.md#where-a-promise-is-not-demanded) gives each with its argument.
 
 The count is over the 13,739 seeds of up to 12 peers below 15,400. With every tightening 31 failed.
 Each failing seed was then replayed under the checker as it was before and after each change.
@@ -500,7 +500,7 @@ Most have [since been mended](#what-followed-up-to-e731f00).
 
 | Change | Why a design could comply | Smallest mend |
 | --- | --- | --- |
-| A full disk counts toward a move's quorum, in `minority` and in `check/bars.rs` | *Ran* `lab_full_disk_seconds` at `bc71fc4`. The mover had reported its full disk 43 ms before, and its only partner had restarted. So it knew that its call was frozen, and [entered another unasked](../docs/protocol.md#without-a-majority). The alarm was true | A disk that is known to fail gives no second |
+| A full disk counts toward a move's quorum, in `minority` and in `check/bars.rs` | *Ran* `lab_full_disk_seconds` at `bc71fc4`. The mover had reported its full disk 43 ms before, and its only partner had restarted. So it knew that its call was frozen, and [entered another unasked](../docs/design/membership.md#branches). The alarm was true | A disk that is known to fail gives no second |
 | Too many who begin at once owe no frames for a round trip and two queues. `first_word` and `too_many_talkers` lose their marks by that alone | `first_word` passed without it at `551e6d9`. *Ran* both at `12916b4`: 420 to 480 ms on eight seeds and 520 on one, and 700 to 820 ms. Their queues drain in 200 ms, yet the limit is now over 900 | Delete the rule, and mark both again |
 | A talker whose cap falls owes no frames until its backlog has drained | The usual 500 ms come on top, so a backlog of 502 ms allows 1,002. The rule counts this design's mesh, and a tree would escape. No test passes by it | Delete it, or excuse only what exceeds 500 ms |
 | `late_view_locks_out` and `relay_starves_own_voice` are marked | Both passed unmarked at `74c799a`. So did `radio/no_multicast` at `89ecd28`, though no test played it | Mend or undo what turned them |

@@ -1,6 +1,6 @@
 # What the fixes have cost
 
-The second release, `8284b24`, against `82d97c1e`. [Performance](../docs/performance.md) has the methods. Cells are the median and range.
+The second release, `8284b24`, against `82d97c1e`. [Performance](../docs/reference/performance.md) has the methods. Cells are the median and range.
 In short: no radio seed breaks a promise now, where three did, but joins are slower, a busy Wi-Fi is fuller, and a frame costs more CPU in a large call.
 
 ## On simulated radios

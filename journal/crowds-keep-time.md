@@ -5,7 +5,7 @@
 With [512 seats](crowds.md), all three scenarios missed their bounds, `eight_camps` broke promise 5 on three seeds of four, and real processes played two thirds of their frames.
 
 Unless it says otherwise, a figure here is from single runs on seeds 1 to 4, with `--computing 1`. `five_hundred` was cut to 10 s and `five_hundred_mobile` to 17.
-The mends were measured in two batches, so **no single one's gain is known.** [Performance](../docs/performance.md#crowds) has fresh seeds of the whole scenarios.
+The mends were measured in two batches, so **no single one's gain is known.** [Performance](../bench/RESULTS.md#large-calls) has fresh seeds of the whole scenarios.
 
 | On the air at p99, ms | Before | First batch | Both |
 | --- | --- | --- | --- |

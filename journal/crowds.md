@@ -3,7 +3,7 @@
 ## The problem
 
 With only the limit raised, a proposal for 512 was 22 MB of packets, and a bulletin that grew too long was dropped in silence. Smaller calls were not to pay for the mend.
-So nearly all that [the manual](../docs/crowds.md) describes is switched on by the size of the view, above 128.
+So nearly all that [the manual](../docs/design/transport.md#large-calls) describes is switched on by the size of the view, above 128.
 
 `bench/same.py` found 88 of 90 runs the same as at `c93fc9c9`, with up to 110 peers. In `busy_call` and `leader_lost` some acks of messages over 35 KB are a byte longer.
 A small call also differs once it has dropped over 128 devices, which its view now remembers, or met over 256.

@@ -5,7 +5,7 @@
 A tester (a model) ran a flood on 0.7.0 as its communications leader. A new division needed the office's key, and five secret cards carried to five devices.
 Forty walk-ins could only be guests. Only the office could revoke a lost tablet.
 
-The manual is [docs/deputies.md](../docs/deputies.md), which also has the limits.
+The manual is [docs/deputies.md](../docs/guide/deputies.md), which also has the limits.
 
 ## The design
 

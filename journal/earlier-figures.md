@@ -4,7 +4,7 @@ These runs stood in the manual until it was cut to size. Unless a section names 
 made before the radio design (one hub, multicast, bundles, one congestion controller), on the way to the release
 `09203b5`. They are kept as they were written, so "today" and "still" mean then. Unless they say otherwise, they come from
 a release build on a 32-core AMD EPYC virtual machine, and a cell is the median of three runs and then their range.
-[The second release's figures](second-release-figures.md) come after these, and [Performance](../docs/performance.md) has the latest.
+[The second release's figures](second-release-figures.md) come after these, and [Performance](../docs/reference/performance.md) has the latest.
 
 ## Time to be on the air
 

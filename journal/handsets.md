@@ -18,7 +18,7 @@ Figures marked † are from trials on `783b1573`, in desktop Chromium.
 | TLS | A warning that is clicked through | Worked†, but anybody on the LAN could pose as the laptop |
 | | A root of the laptop's, limited to one `.local` name | Chosen. A test has it sign for other names and for addresses, and a client refuses each |
 | Sound | The page's WebSocket | 800 kbit/s each way, also in silence†, and TCP stalls on loss |
-| | WebRTC, by `str0m` | Chosen. See [the rates](../docs/performance.md#handsets) |
+| | WebRTC, by `str0m` | Chosen. See [the rates](../bench/RESULTS.md#handsets) |
 
 ## Dating sound
 

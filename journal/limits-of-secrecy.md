@@ -1,6 +1,6 @@
 # Which limits of secrecy break a promise
 
-A developer (a model) held each limit of the [threat model](../docs/threat-model.md) and the manual against the promises. The verdicts are from reading, unless a test is named.
+A developer (a model) held each limit of the [threat model](../docs/design/security.md) and the manual against the promises. The verdicts are from reading, unless a test is named.
 
 ## They did, and are mended
 

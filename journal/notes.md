@@ -58,4 +58,4 @@ The long text was timed to two readers.
 | `status`, `log` | 6, 6 | 7, 19 | 7, 10 |
 
 Among 60, `text` waits for the receipts, which take turns of 3 ms. With 1,000 texts the file had 459 KB, a restart took 27 ms to a seat, and an idle peer used no more CPU.
-[Performance](../docs/performance.md#alerts-and-texts) has replay and the page.
+[Performance](../bench/RESULTS.md#alerts-and-texts) has replay and the page.

@@ -554,7 +554,7 @@ Some of the replayed faults were races, so one pass says little of them. The scr
 
 ### What broke at `1346fdac` and `29b2d3d5`
 
-The last column names the line of the README's [known issues](../README.md#known-issues) that described the case at those commits.
+The last column names the line of the README's [known issues](../docs/reference/known-issues.md) that described the case at those commits.
 
 | Where | Rows | What happened | Known issue |
 | --- | --- | --- | --- |
@@ -567,7 +567,7 @@ The last column names the line of the README's [known issues](../README.md#known
 | Replay | M42 | [Two who were dropped from a rung call](bugs/rung-call-never-ended.md) were hung up after 60 s, as they talked | "A rung call can end while two still talk" |
 | Replay | M61 | [People's second vote](bugs/log-across-relatives.md) was logged as their devices' | "The log can take a vote for an upheld bar" |
 | Replay | M6, M9 | Beside a running peer of 0.2.0, `vote --to expel yes` [cast a yes to admit](bugs/answer-to-the-other-question.md), with status 0 | None. The changelog and the manual warn of it |
-| Replay | M5, M11 | In a call of four, a member whose full disk had missed its last seat restarted as another died. Three ran and could write, and the call stayed frozen. It is [the cost of the fix for twins](bugs/twins-break-ties.md) | None. [The manual](../docs/protocol.md#restarts) states the rule |
+| Replay | M5, M11 | In a call of four, a member whose full disk had missed its last seat restarted as another died. Three ran and could write, and the call stayed frozen. It is [the cost of the fix for twins](bugs/twins-break-ties.md) | None. [The manual](../docs/design/membership.md#restarts) states the rule |
 | Two replays that pass | B8, B14 | A call of two was split. A spare tablet came on beside each member, or beside one, who then hung up and crossed over. Each side closed the call unasked, into a successor of its own, and admitted a newcomer. No view number had two lists, which is all that the scripts ask, and the calls merged after the heal | None. The line on spare tablets does not name it |
 
 ### Alarms at `1346fdac`
@@ -641,7 +641,7 @@ One view, secrecy, the disk and the minority held. Two of the stories' 523,991 c
 | Replay | M6 | A voter out of range gave the third yes of five to a vote that the others had lost, and her regroup barred its subject. That was since judged [no bug](bugs/bar-declined-unasked.md#the-bar-itself-is-no-bug): a majority had signed |
 | Replay | M27 | The same voter regrouped at once. The merge [asks the others about her bar](bugs/bar-declined-unasked.md), nobody answers in the script, and she stayed alone |
 | Replay | M20, M28 | After a blackout of a call that asks, a new ticket did not admit a newcomer on the second release. It is the stated cost of [a fix](bugs/upgrade-in-between.md) |
-| Storm 851000 | M8 | Two cancelled a channel's tickets and hung up. One came back from an old disk, inferred to be from before the cancel, and an earlier ticket seated a guest. [The threat model](../docs/threat-model.md#what-no-design-can-do) excepts such a rollback, and the row does not |
+| Storm 851000 | M8 | Two cancelled a channel's tickets and hung up. One came back from an old disk, inferred to be from before the cancel, and an earlier ticket seated a guest. [The threat model](../docs/design/security.md#what-no-design-can-do) excepts such a rollback, and the row does not |
 
 Three alarms broke no row, as the checker read them. The fourth failed replay and one storm objected to statuses that the manual gives. Another storm counted 91 frames of a speaker in one report: they were late, not repeated, and why was not traced.
 
@@ -728,7 +728,7 @@ That is the checker's reading of the records. No check was changed for them then
   view, had fallen over a second behind, and had played none of theirs before. Each can have spoken 89 since the view that seated all three. The judge excuses a backlog only of a speaker
   who was seated throughout the span.
 - **`tablet_in_a_split` at `c6e5d78`** demands that a revoked tablet still hears both members of a cut-off side. It heard only the one who was given the notice.
-  [The manual](../docs/protocol.md#the-shut-out) sends it no unicast, and lets it open multicast, so the story asks for more than is promised.
+  [The manual](../docs/design/membership.md#who-is-shut-out) sends it no unicast, and lets it open multicast, so the story asks for more than is promised.
 - **The replay of [the flapping](bugs/flapping-after-a-heal.md)** demands an unaided merge, and none came in 25 s. Nothing flapped. The old call was frozen, and both
   of its members were offered the regroup within 0.2 s, as M68 and M69 ask. The replay does not take the offer.
 - **Storm 61100** called a restarted member stuck. It had a frozen record and an offer, and one `regroup` seated it.
@@ -736,7 +736,7 @@ That is the checker's reading of the records. No check was changed for them then
 ### Each row
 
 *Held* means that the runs found no breach. *Now* is the stories at both commits, with the storms and replays at `c6e5d78` alone. *Earlier* is the check at `546b7ba`, and was not repeated.
-A quoted cause is a line of the README's [known issues](../README.md#known-issues). Where the verdict is *held* beside one, these runs did not meet that case, and the row is still owed.
+A quoted cause is a line of the README's [known issues](../docs/reference/known-issues.md). Where the verdict is *held* beside one, these runs did not meet that case, and the row is still owed.
 
 | Rows | Verdict | From |
 | --- | --- | --- |
@@ -1020,7 +1020,7 @@ which uses these judges but was not written blind.
 
 | Where | Fault | Now |
 | --- | --- | --- |
-| `db3d86c` | **A revoked tablet went on hearing those who held its notice.** Two calls of a channel merged, and only the winner knew that a tablet in the other was lost. It was kept out, so it "stayed behind", and the movers went on talking to it in the old call for up to 15 s. Nobody was warned | Fixed in `5be21b5`, whose author also found that it is sent the winner's ticket. That is now cancelled, but [a quick thief can use it](../docs/threat-model.md) |
+| `db3d86c` | **A revoked tablet went on hearing those who held its notice.** Two calls of a channel merged, and only the winner knew that a tablet in the other was lost. It was kept out, so it "stayed behind", and the movers went on talking to it in the old call for up to 15 s. Nobody was warned | Fixed in `5be21b5`, whose author also found that it is sent the winner's ticket. That is now cancelled, but [a quick thief can use it](../docs/design/security.md) |
 | `db3d86c` | That tablet is never told why it is alone | **Open.** The threat model states it. The tablet is refused by the winner, but to hang up on that word alone would let any card holder end a cut-off peer's call. The refusal would have to carry the signed notice |
 | `db3d86c` | The log had no `ended` row after a hang-up in a frozen call | Fixed in `7275518` |
 | `dbd4a46` | If two views came together as a device entered another call of its channel, its log began at the second. Its own joining was missing, from the audit too | Fixed in `7275518` |

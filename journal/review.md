@@ -63,7 +63,7 @@ own two seeds, but seeds 104, 105 and 108 lost up to 80 ms without any of this. 
 
 ## Left as limits
 
-These are in the [threat model](../docs/threat-model.md). They follow from reading, and have no test.
+These are in the [threat model](../docs/design/security.md). They follow from reading, and have no test.
 
 - **Trust when far behind is the weakest point.** It needs no real lag: it is enough to cut a peer off and
   offer it a chain that it cannot verify. A former member can do so, even one expelled since the cut.

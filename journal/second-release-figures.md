@@ -1,15 +1,15 @@
 # The second release's figures
 
 These stood in the manual of `8284b24`, and were measured at several commits on the way to it. They are kept as they were
-written: "the release" is the first, `09203b5`, and "today" means then. [Performance](../docs/performance.md) has the latest.
+written: "the release" is the first, `09203b5`, and "today" means then. [Performance](../docs/reference/performance.md) has the latest.
 
 Figures come from a release build on a 32-core AMD EPYC virtual machine (2.6 GHz, Linux). Compare them
-only within one table. [The report](../docs/report.md) defines each, and
+only within one table. [The report](../crates/lab/README.md#the-report) defines each, and
 [another entry](earlier-figures.md) keeps those of earlier commits.
 
 ## Radio scenarios
 
-Each file in `scenarios/radio` is played with `muster lab sim FILE --out DIR --seed N`, on the lab's [model of a radio](../docs/scenarios.md#radio).
+Each file in `scenarios/radio` is played with `muster lab sim FILE --out DIR --seed N`, on the lab's [model of a radio](../crates/lab/README.md#radio).
 Cells are the median and range at `b31411b`, then the scenario's bound. Seeds count from 1.
 **`shared_radio` meets every bound on about half of its seeds, and `camp` on none.**
 Under [the release](radio-baseline.md) none of these calls worked, and

@@ -17,7 +17,7 @@ Who shares a way out and who hears multicast are two facts. The first comes from
 | Both | Chosen. Nothing is sent to learn them, and two bytes in the clear do not give them away |
 
 On top of it, talk and views cross once, all who share no site count as one, a silent site is lost and found as one, and the leader is watched from another. Those were measured only
-together, in the first row below. [Convoys](../docs/protocol.md#a-join) came later.
+together, in the first row below. [Convoys](../docs/design/membership.md#the-vote) came later.
 
 ## The rest of the storm
 

@@ -41,7 +41,7 @@ whole documents. The RFCs were read in their working groups' own source files, a
 | SFrame | Labels, the 8-byte key id and the suite number 4 in the key schedule. No counter is sealed twice. It proves no sender, so the link does. A test holds the published vector |
 | HPKE | An all-zero shared secret aborts, and a test lends to such a key. The borrower's key is used for one stretch and dropped |
 | Noise | `psk0` sends an ephemeral key before any ciphertext. The nonce is four zeros and a little-endian counter. Answers sign the handshake hash, and not the chaining key |
-| Opus | Configuration 9 is wideband speech of 20 ms, in the top five bits. A constant rate is what it advises for sensitive encrypted speech. The redundant copy is of the sound just before, so it [crosses a join](../docs/threat-model.md). `opus-pure` conceals when there is no copy |
+| Opus | Configuration 9 is wideband speech of 20 ms, in the top five bits. A constant rate is what it advises for sensitive encrypted speech. The redundant copy is of the sound just before, so it [crosses a join](../docs/design/security.md). `opus-pure` conceals when there is no copy |
 | AWS-LC, `aead.h` and `mem.c` | AES-128-GCM is among the ciphers whose context threads may share. A failed open gives no partial output. Freeing wipes |
 | fsync(2), rename(2) | A new name needs its folder synced. `fdatasync` covers a change of size. A rename replaces in one step. A failed sync is never retried: a whole new file follows |
 | sendmmsg(2), recvmmsg(2) | A short count means that the rest may be tried again, and an error that none left. The code then skips one datagram |

@@ -36,7 +36,7 @@ the searches for relays fill. Two cures for that did nothing, and were removed: 
 
 ## Faults of the lab
 
-Each demanded what the design forbids. [The report's page](../docs/report.md#where-a-promise-is-not-demanded) lists what is excused.
+Each demanded what the design forbids. [The report's page](../crates/lab/README.md#where-a-promise-is-not-demanded) lists what is excused.
 
 - A speaker who only listened in a relative owed frames there before its press, which `secrecy` would then have flagged.
   This was the commonest failure on channels.

@@ -20,7 +20,7 @@ Three raised an alarm of safety, and each was read:
 | Seed | Alarm | Reading |
 | --- | --- | --- |
 | 196012245 | `one_view` | True. [A thief posed as a call that a member had left by a merge](bugs/remote-ancestor-on-trust.md). Fixed. On the first 16,839 seeds the fix changed no other verdict |
-| 196034196 | `secrecy` | A member who was alone in its call barred somebody, and came back from an older disk. No other device had seen that view. [The threat model](../docs/threat-model.md#what-no-design-can-do) excepts this, and the checker does not |
+| 196034196 | `secrecy` | A member who was alone in its call barred somebody, and came back from an older disk. No other device had seen that view. [The threat model](../docs/design/security.md#what-no-design-can-do) excepts this, and the checker does not |
 | 196002153 | `minority` | A member had asked for a seat in a regroup, and hung up before it heard that it had one. It later lent that call its vote, for a view that only renewed both seats. Its person did not move there. The checker counts that as a seat unasked, and is unchanged |
 
 Two shorter searches came before it. One of 14,704 seeds from 194000000, at `1346fdac`, raised a `minority` alarm (194007429): a request that was made while the device held no call was granted late, by a leader that had been paused.

@@ -17,7 +17,7 @@ listener waits least. A [site's label](sites.md) tells a radio from an uplink, w
 | A tree's bundles repeat the one before, where that fits | Two hops lose twice as much, and a repair comes too late |
 | More parity down trees | A newcomer waits for the last member, and most large trees left one short of a shard for 200 ms |
 
-These were measured only together: see [the field](../docs/performance.md#in-the-field).
+These were measured only together: see [the field](../bench/RESULTS.md#in-the-field).
 
 ## What it broke, and what else was found
 

@@ -8,7 +8,7 @@ Each is a bug unless no design could do better.
 
 | The manual's limit | Verdict |
 | --- | --- |
-| Time and the merge do not always hold | **A bug,** and open: see the [known issues](../README.md#known-issues) |
+| Time and the merge do not always hold | **A bug,** and open: see the [known issues](../docs/reference/known-issues.md) |
 | Time assumes that the talkers fit the link and the processor | No fix: a frame that cannot be carried or computed is not played. Where Muster itself fills the link or the cores, it is **a bug** |
 | Time is checked only up to 100 ms of delay, 5% loss and syncs of 250 ms | Some bound is needed, since a link may lose everything for 500 ms. Nobody has shown that these are the widest that a design could keep: **open** |
 | A call freezes if too many of its majority have restarted | The price of safety: a restarted member cannot tell that its disk is current and uncopied, and must catch up before it votes. A closing needs nobody only if every member is back, most in their own homes. With one missing, a person must regroup |
@@ -16,7 +16,7 @@ Each is a bug unless no design could do better.
 | Talkers are held on capped uplinks | No fix where they do not fit. The gaps of a crowd that talks as it joins are **a bug** |
 | The fleet of 6,000 broke time on starved hosts | **Open.** It has not been played since |
 | Windows has run only under Wine, and phones have no app | A gap in testing, and a feature |
-| One view assumes that no voting key is copied out of a running member | [No fix](../docs/threat-model.md#what-no-design-can-do) with a simple majority |
+| One view assumes that no voting key is copied out of a running member | [No fix](../docs/design/security.md#what-no-design-can-do) with a simple majority |
 | A minority that regroups admits people | No promise: its people started another call, as they always could. But that call merges back unasked, so a newcomer of the small side does get in, by the majority's later vote |
 | Cloned machines can close a call on both sides | [No fix](limits-of-secrecy.md#no-fix-is-possible) |
 | A successor may need a new ticket to merge | No fix where the winner lists none of its people and has no ticket of theirs: it would admit strangers. That a guest may need one after a blackout or a merge is **open**. So is the wait of ten minutes after a refusal, and one person's bar that keeps two calls apart is **a bug** |

@@ -17,7 +17,7 @@ install -Dm644 -t "$root/usr/lib/systemd/user" packaging/muster.service
 install -D -t "$share/muster" packaging/voice-first.sh
 install -Dm644 -t "$share/applications" packaging/muster.desktop
 install -Dm644 web/icon.svg "$share/icons/hicolor/scalable/apps/muster.svg"
-install -Dm644 -t "$share/doc/muster" README.md
+install -Dm644 -t "$share/doc/muster" README.md ARCHITECTURE.md CONTRIBUTING.md
 install -Dm644 LICENSE-MIT "$share/doc/muster/copyright"
 gzip -9nc CHANGELOG.md >"$share/doc/muster/changelog.gz"
 cp -r docs "$share/doc/muster"

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Has a Linux router send Muster's voice first on a thin link. See docs/networks.md.
+# Has a Linux router send Muster's voice first on a thin link. See docs/guide/networks.md.
 #
 #   voice-first.sh INTERFACE KBIT    for what leaves by that interface; a little under the link's rate
 #   voice-first.sh INTERFACE off

@@ -1,4 +1,4 @@
-"""Delay and processor time with real `muster` processes on loopback. See docs/performance.md."""
+"""Delay and processor time with real `muster` processes on loopback. See bench/RESULTS.md."""
 
 import json
 import os

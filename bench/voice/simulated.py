@@ -1,4 +1,4 @@
-"""Delay, intelligibility and breaks, over the lab's simulated network. See docs/performance.md."""
+"""Delay, intelligibility and breaks, over the lab's simulated network. See bench/RESULTS.md."""
 
 import argparse
 import itertools

@@ -1,4 +1,4 @@
-"""What an eavesdropper can check, by the formats in docs/formats.md."""
+"""What an eavesdropper can check, by the formats in docs/reference/formats.md."""
 
 from network import Datagram
 from scene import Scene

@@ -7,7 +7,7 @@ The reviews, trials and testers that these files name were all models. Nothing h
 
 ## Still open
 
-These files have the causes and the failed tries for each of the README's [known issues](../../README.md#known-issues).
+These files have the causes and the failed tries for each of the README's [known issues](../../docs/reference/known-issues.md).
 
 | Known issue | Files |
 | --- | --- |

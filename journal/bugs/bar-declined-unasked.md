@@ -19,7 +19,7 @@ answered again.
 ## The bar itself is no bug
 
 A replay objected that such a voter, who had restarted and whose call then froze with the question open again, barred the subject from her regroup.
-[The manual](../../docs/protocol.md#the-vote) demands that. Three of the five in her list had signed a yes, which is all that an expulsion takes, and a device keeps such a verdict as a bar
+[The manual](../../docs/design/membership.md#the-vote) demands that. Three of the five in her list had signed a yes, which is all that an expulsion takes, and a device keeps such a verdict as a bar
 until a call can act on it. Had the others died with the vote open, she would have seen the same, and the subject would have to be kept from hearing her.
 The people can lift it by saying no again.
 

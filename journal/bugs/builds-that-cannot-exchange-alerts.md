@@ -8,6 +8,6 @@
 
 **Fix.** Datagrams and tickets are of version 4, and a test pins that version's encodings.
 
-**Test.** `the_encodings_are_those_of_this_version`. It failed on a narrowed field, a new flag and a longer alias. For its limits, see [Versions](../../docs/architecture.md#versions).
+**Test.** `the_encodings_are_those_of_this_version`. It failed on a narrowed field, a new flag and a longer alias. For its limits, see [Versions](../../docs/reference/formats.md#versions).
 
 **Cost.** 0.5.0 cannot talk to 0.4.0, and refuses its tickets.

@@ -5,7 +5,7 @@
 **How it showed.** It reported a gap of 21 s, and a break of `progress`.
 
 **Cause.** A majority had voted the listener out, and the call had no quorum left to expel it. The speaker rightly
-sent it nothing, as [the protocol](../../docs/protocol.md#the-shut-out) demands. The checker knew only of bars in committed views.
+sent it nothing, as [the protocol](../../docs/design/membership.md#who-is-shut-out) demands. The checker knew only of bars in committed views.
 
 **Fix.** `check/voted_out.rs`. One speaker owes one listener no audio while both of these hold:
 

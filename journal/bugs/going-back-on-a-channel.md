@@ -7,7 +7,7 @@
 Peers 1 and 4 restart on old disks, hang up, and ask for the channel again, which leads them to its call. They close that at their old view, and then learn that it has gone on.
 A split takes the successor's quorum, and peer 4 goes back to the call, with no vote.
 
-**That is the rule** for [a closing at a past view](../../docs/protocol.md#closing), and the checker's list of exceptions has it too. The person had asked for that very call.
+**That is the rule** for [a closing at a past view](../../docs/design/membership.md#restarts), and the checker's list of exceptions has it too. The person had asked for that very call.
 
 **Why the alarm came.** `Consents::advance` keeps a consent through a closing only if it came from a restored record, a seat or a ticket. The hang-up had spent the record's.
 The new one came from the channel's answer, which is a `Moved`, and so was spent at the closing.

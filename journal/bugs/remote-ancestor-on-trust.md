@@ -5,7 +5,7 @@
 **How it showed.** A cut-off member followed an offer of a call five moves back, and took a forged view 6 of it. It was never seated there, and sent no frame.
 
 **Cause.** An ancestor must prove itself from the view at which we parted. But a charter lists only the original and the last three. An
-earlier one passed for any other relative, where [a mover believes whoever of its own list leads it there](../../docs/threat-model.md). The thief had
+earlier one passed for any other relative, where [a mover believes whoever of its own list leads it there](../../docs/design/security.md). The thief had
 the disk of a member who was listed as dropped, and not barred.
 
 **Fix.** A peer keeps the partings that fall off its charter, up to 64, in the call's record, and demands the same proof for them. The first fix held them only in memory,

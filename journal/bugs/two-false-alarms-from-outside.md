@@ -23,7 +23,7 @@ judge objects to nothing.
 
 **How it showed.** `tablet_in_a_split` demanded that a revoked tablet still hears both members of a cut-off side, and it heard one.
 
-**Cause.** The claim was older than [the rule](../../docs/protocol.md#the-shut-out) that it is sent no unicast. Whether it hears depends on
+**Cause.** The claim was older than [the rule](../../docs/design/membership.md#who-is-shut-out) that it is sent no unicast. Whether it hears depends on
 whether a speaker happens to use multicast.
 
 **Fix.** The story still demands the warning. It now also demands that the two talk on, and that the tap sees no unicast audio from them to the tablet.

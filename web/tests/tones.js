@@ -5,7 +5,7 @@ import { takeGiven } from "./speech.js";
 
 /** @import { Page } from "playwright-core" */
 
-/** Each tone's pitches in turn, as docs/page.md describes them. */
+/** Each tone's pitches in turn, as docs/guide/calls.md describes them. */
 const TONES = {
   "on the air": [660, 880, 1320],
   "off the air": [880, 660, 440],

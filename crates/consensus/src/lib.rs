@@ -1,6 +1,6 @@
 //! The rules by which the members of one view decide the next: all that agreement rests on.
 //!
-//! Nothing here knows a clock, a link or who is in touch. `docs/protocol.md` tells the story.
+//! Nothing here knows a clock, a link or who is in touch. See `docs/design/membership.md`.
 //!
 //! Three types carry the argument. A [`View`] has passed [`View::check`]. A [`Voter`] alone holds a
 //! seat key, and signs only what the rules allow. A [`Chosen`] comes only from a quorum's votes.

@@ -1,5 +1,5 @@
 //! The checker: records in, report out. It shares no logic with the protocol, and has its own
-//! quorum rule, certificate check and SFrame. `docs/report.md` states what it computes, and
+//! quorum rule, certificate check and SFrame. The lab's README states what it computes, and
 //! `check/exceptions.md` what it excuses.
 //!
 //! Calls share nothing, so each is judged alone. Its records give the [`chain`] of committed views.

@@ -1,4 +1,4 @@
-//! What the checker found: the fields of `report.json`, which `docs/report.md` explains.
+//! What the checker found: the fields of `report.json`, which the lab's README explains.
 
 mod air;
 mod figure;

@@ -1,6 +1,6 @@
 //! A scenario: who is in which call, what the network does, and what goes wrong when.
 //!
-//! `docs/scenarios.md` describes the file.
+//! The lab's README describes the file.
 
 mod calls;
 mod channels;

@@ -1,7 +1,7 @@
 //! Views, ballots and liveness of one call. Nothing here does I/O or reads a clock.
 //!
 //! The members of view N decide view N+1 by single-decree Paxos, and each view is one MLS epoch.
-//! [`Membership`] is the state machine; `docs/protocol.md` tells the story.
+//! [`Membership`] is the state machine; `docs/design/membership.md` tells the story.
 
 mod acts;
 mod agenda;

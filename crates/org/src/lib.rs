@@ -3,7 +3,7 @@
 //! The [`Authority`] is the organisation's key, and is never needed online. It makes a secret
 //! [`Card`] for each person, which holds a public [`Credential`], and a public [`Notice`] for each
 //! device that is lost. A card may bear a [`Warrant`] for more rights. A deputy signs [`Deed`]s, which add up to the [`Plan`].
-//! `docs/organisation.md` tells the story.
+//! `docs/guide/organisation.md` tells the story.
 
 mod armour;
 mod authority;

@@ -117,7 +117,7 @@ fn the_encodings_are_those_of_this_version() {
     let [old, new] = [pinned.difference(&now), now.difference(&pinned)].map(Vec::from_iter);
     assert!(
         pinned == now,
-        "raise WIRE_VERSION, as docs/architecture.md#versions says: {old:#?} has become {new:#?}"
+        "raise WIRE_VERSION, as CONTRIBUTING.md says: {old:#?} has become {new:#?}"
     );
 }
 

@@ -2,7 +2,7 @@
 //! person whom they ring. Those addresses are only hints. One whose person agrees is also a *carrier*,
 //! and passes sealed datagrams between them.
 //!
-//! `docs/networks.md` tells the story.
+//! `docs/guide/networks.md` tells the story.
 
 mod apart;
 mod beckoning;

@@ -1,6 +1,6 @@
 //! Ringing: finding one person of the organisation by name, and a call of two if they answer.
 //!
-//! `docs/channels.md` tells the story.
+//! `docs/guide/calls.md` tells the story.
 
 mod lines;
 mod naming;

@@ -1,4 +1,4 @@
-//! A certificate's bytes and signatures, as `docs/formats.md` specifies them.
+//! A certificate's bytes and signatures, as `docs/reference/formats.md` specifies them.
 
 use aws_lc_rs::digest::{SHA256, digest};
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
