@@ -48,9 +48,10 @@ test("a revoked device, its caller and an unasked voter are told the truth", asy
   await sees(guests, /Ben Okafor \(B-2\) is still in this call\. It cannot hear you/);
   guest.ask("vote", "yes");
 
+  await sees(bens, "Card revoked");
+  assert.doesNotMatch(await bens.innerText("#channels"), /Expelled/);
   await button(bens, "MED-1 Refused").waitFor();
   assert.doesNotMatch(await bens.innerText("body"), /You can be rung/);
-  await sees(bens, "Card revoked");
   await shoot(bens, "card-revoked");
   const { stderr } = spawnSync(MUSTER, ["ring", "okafor", `--home=${ana.home}`]);
   assert.match(String(stderr), /the card of B-2 has been revoked/);
