@@ -81,7 +81,9 @@ impl Desk {
                 (None, ChannelPlace::Out) => (ChannelPlace::Out, Mood::Calm, "Not joined".into()),
                 (None, ChannelPlace::Refused) => {
                     let why = glance.put_out.iter().find(|(name, _)| *name == channel.channel);
-                    let is_barred = why.is_some_and(|(_, why)| why.reason == Reason::Barred);
+                    // A revoked device is barred too, and a guest can tell it no more than that.
+                    let is_barred =
+                        !glance.revoked && why.is_some_and(|(_, why)| why.reason == Reason::Barred);
                     (
                         ChannelPlace::Refused,
                         Mood::Bad,
