@@ -224,6 +224,21 @@ fn the_alarm_sounds_once_and_just_when_a_press_has_gone_unheard_for_a_second() {
 }
 
 #[test]
+fn a_held_speaker_is_told_to_go_ahead_once_somebody_hears_it() {
+    let look = |voice, why| hearing(Standing::Seated, voice, &[why]);
+    let (unheard, heard) = (look(Voice::Sent, Some(Why::Losing)), look(Voice::Sent, None));
+    for (keeps_pressing, go_ahead) in [(true, Some(Tone::OnAir)), (false, None)] {
+        let mut watch = Watch::default();
+        let mut tone = |ms, hearing: &Hearing, is_pressed| {
+            watch.tone(at(ms), hearing, Input { is_pressed, ..Input::default() })
+        };
+        assert_eq!(tone(0, &look(Voice::Held, None), true), Some(Tone::Busy));
+        assert_eq!(tone(100, &unheard, keeps_pressing), None);
+        assert_eq!([200, 300].map(|ms| tone(ms, &heard, true)), [go_ahead, None]);
+    }
+}
+
+#[test]
 fn a_microphone_that_is_slow_to_start_is_told_of() {
     let input = Input { is_pressed: true, ..Input::default() };
     // It starts at once, is held up and then comes in a burst, or starts late.

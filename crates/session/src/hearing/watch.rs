@@ -34,6 +34,8 @@ pub struct Watch {
     /// Whether the last tone for the call's standing rose.
     is_up: bool,
     is_held: bool,
+    /// Whether this press has been told to wait, and not yet to go ahead.
+    waits: bool,
     /// Since when the person talks unheard, and whether that has sounded.
     unheard: Option<(Time, bool)>,
 }
@@ -111,12 +113,15 @@ impl Watch {
         self.unheard = is_unheard.then_some((since, has_sounded || is_overdue));
         let was_up = std::mem::replace(&mut self.is_up, is_up);
         let was_held = std::mem::replace(&mut self.is_held, is_held);
+        // The listeners' reports may come some looks after the room does.
+        let goes_ahead = self.waits && input.is_pressed && hearing.can_be_heard();
+        self.waits = is_held || self.waits && input.is_pressed && !goes_ahead;
         let tones = [
             (was_up && !is_up, Tone::OffAir),
             (is_held && !was_held, Tone::Busy),
             (is_unheard && is_overdue && !has_sounded, Tone::Unheard),
             (is_up && !was_up && !is_held && !is_unheard, Tone::OnAir),
-            (was_held && input.is_pressed && hearing.can_be_heard(), Tone::OnAir),
+            (goes_ahead, Tone::OnAir),
         ];
         tones.into_iter().find_map(|(is_due, tone)| is_due.then_some(tone))
     }
