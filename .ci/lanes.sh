@@ -24,9 +24,11 @@ lane() {
     rm "$log"
 }
 
-# The lines of a lane's output that say what failed, or else its end.
+# The lines of a lane's output that say what failed and where, or else its end.
 causes() {
-    grep -E -A 1 -m 20 '\.\.\. FAILED$|^ +FAIL \[|^ *✖|BROKEN|^error|failed with status' "$1" || tail "$1"
+    local what='\.\.\. FAILED$|^ +FAIL \[|^ *✖|BROKEN|^error|failed with status'
+    local where='panicked at|^ +at .*\.test\.js:|^ +- waiting for'
+    grep -E -A 1 -m 40 "$what|$where" "$1" || tail "$1"
 }
 
 # Ends the run if any lane has failed.
