@@ -130,6 +130,7 @@ test("channels are opened, joined muted, talked on, left and joined again", asyn
   ana.ask("join", "SEARCH-AND-RESCUE-NORTH-VALLEY-2", "--open");
   await bens.getByRole("dialog").waitFor({ state: "hidden" });
   await button(anas, /^LOG-1/).tap();
+  await sees(anas, "Hold to talk on LOG-1");
 
   // An open microphone moves to a rung call, and afterwards is back on its channel, muted.
   await button(anas, "Keep microphone open").tap();

@@ -193,6 +193,7 @@ test("an old position is shown with its own time and age", async (t) => {
   ben.ask("roll-call");
   await button(caller, "Roll call").tap();
   await caller.locator(".places", { hasText: "48.11730" }).waitFor();
+  await caller.locator(".missing", { hasText: "Ana" }).waitFor();
   const clock = new Date(taken).toTimeString().slice(0, 5);
   assert.match(await caller.innerText(".places"), new RegExp(`Ana.*48.11730.* at ${clock}`, "s"));
   assert.match(await caller.innerText(".missing"), /Ana.*in touch, at 48.11730.*(9|1\d) min ago/s);

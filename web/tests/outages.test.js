@@ -97,6 +97,7 @@ test("a press on all channels is said again where it was missed", async (t) => {
   const page = await ana.page();
   await button(page, "LOG-1 2 on the air").waitFor();
   await button(page, "MED-1 2 on the air").press("Enter");
+  await sees(page, "Hold to talk on MED-1");
   await eventually("Cy listens", () => ana.ask("status", "--call=LOG-1").calls[0].listeners.length);
   await button(page, /^Mixer/).press("Enter");
   await page.locator("#mixer .all").press("Enter");

@@ -90,7 +90,16 @@ export class Peer {
     this.test.after(() => child.kill("SIGKILL"));
     await once(child.stdout, "data");
     child.stdout.resume();
+    if (args[0] === "call") await this.seated();
     return this;
+  }
+
+  /** Waits for its seat, and until its disk has the view: some commands are refused before that. */
+  seated() {
+    return eventually(`${this.name} is seated`, () => {
+      const [call] = this.ask("status").calls;
+      return call?.phase === "live" && call.number;
+    });
   }
 
   /** @param {NodeJS.Signals} signal */
@@ -109,7 +118,7 @@ export class Peer {
   /** Has a new device join, and waits for its seat. @param {string} name @param {string[]} args */
   async admit(name, ...args) {
     const peer = await this.invite(name, ...args);
-    await eventually(`${name} is seated`, () => peer.ask("status").calls[0]?.phase === "live");
+    await peer.seated();
     return peer;
   }
 

@@ -103,6 +103,7 @@ test("neither a long line of speakers nor an alarm moves a tile", async (t) => {
   await button(page, "MED-1 2 on the air").tap();
   await button(bens, /^SEARCH.* 2 on the air/).tap();
   await sees(page, "Hold to talk on MED-1");
+  await sees(bens, "Hold to talk on SEARCH");
   // Until both pages play, the list marks who cannot hear.
   await page.locator("#channels [data-mood=good]").nth(1).waitFor();
   await page.getByText("cannot hear").first().waitFor({ state: "detached" });

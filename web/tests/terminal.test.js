@@ -49,6 +49,7 @@ test("the terminal shows the call, takes its keys, and is restored by Ctrl-C", a
   await terminal.shows(/Let Ben#\w+ into Ana's call\? .* y1: yes/);
   terminal.type("Y", "1");
   await terminal.shows(/Listening only\. 2 in the call/);
+  await ben.seated();
   terminal.type("s");
   await terminal.shows(new RegExp(ben.ask("status").calls[0].safety_codes[0].code));
   terminal.type("q", "Down", "Down", "x");
