@@ -4,7 +4,8 @@ import { confirm } from "./dialogs.js";
 import { find, findButton } from "./draw.js";
 import { isHandset } from "./secret.js";
 
-/** @import { Act, Scene, Send, ShownCard } from "./scene.js" */
+/** @import { Gesture, Scene } from "./scene.js" */
+/** @import { Send, ShownCard } from "./types.js" */
 
 /** How long the peer may take to show it before the person is told that it has not. */
 const PATIENCE_MS = 700;
@@ -46,7 +47,7 @@ export function wireAlert(parent, send, call) {
     });
 }
 
-/** Takes each act, and whether there was a line for it. @param {Act} act @param {boolean} hasGone */
+/** Takes each act, and whether there was a line for it. @param {Gesture} act @param {boolean} hasGone */
 export function followAlert(act, hasGone) {
   if (hasGone) sent++;
   if (typeof act === "string") return;

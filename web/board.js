@@ -3,7 +3,8 @@
 import { show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 
-/** @import { Scene, Send, TeamBoard, Tile } from "./scene.js" */
+/** @import { Scene, TeamBoard, Tile } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 const ASK_EVERY_MS = 1000;
 /** After this long with no answer, no row can be trusted. */

@@ -4,7 +4,8 @@ import { drawBanner, find, findButton, write } from "./draw.js";
 import { hint } from "./hint.js";
 import { takeBackSpace, unfinishedBox } from "./typing.js";
 
-/** @import { Send, TalkButton } from "./scene.js" */
+/** @import { Button } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 /** How long after a key has pressed a button, Space may still be meant for that button. */
 const AGAIN_MS = 3000;
@@ -117,7 +118,7 @@ export function wireButton(send) {
   document.addEventListener("visibilitychange", () => release());
   open.onclick = () => send(mutes ? "mute" : { on: [call, "open"] });
 
-  /** @param {TalkButton} button */
+  /** @param {Button} button */
   return (button) => {
     const { state, urgent } = button;
     mutes = state === "open";

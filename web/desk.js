@@ -5,7 +5,8 @@ import { confirm, show } from "./dialogs.js";
 import { drawBanner, drawList, find, findAs, findButton, write } from "./draw.js";
 import { drawMixer } from "./mixer.js";
 
-/** @import { Desk, Ring, Send, Tile } from "./scene.js" */
+/** @import { Desk, RingScene, Tile } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 const dial = findAs(document, "#dial", HTMLDialogElement);
 const ringing = findAs(document, "#ringing", HTMLDialogElement);
@@ -104,7 +105,7 @@ function drawTile(button, tile, send) {
 /**
  * A ring takes the place of whatever covers the calls. No button of it gets the keyboard, so that
  * Space goes on talking and never answers.
- * @param {Ring | null} ring @param {Send} send
+ * @param {RingScene | null} ring @param {Send} send
  */
 export function drawRing(ring, send) {
   if (!ring) return;

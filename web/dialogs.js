@@ -2,7 +2,7 @@
 
 import { drawList, find, findAs, findButton, write } from "./draw.js";
 
-/** @import { Call, Invitation, Scene } from "./scene.js" */
+/** @import { CallScene, Invitation, Scene } from "./scene.js" */
 /** @typedef {{verb: string, act: (typed: string) => void}} Choice */
 
 /** @typedef {(scene: Scene) => unknown} Applies Whether a dialog still makes sense. */
@@ -14,7 +14,7 @@ const [confirmation, invitation, safety] = [
 ];
 const typed = findAs(confirmation, "input", HTMLInputElement);
 typed.onkeyup = ({ key }) => key === "Enter" && findButton(confirmation, ".danger").click();
-/** The call whose codes are up, as it was then. @type {Call | undefined} */
+/** The call whose codes are up, as it was then. @type {CallScene | undefined} */
 let compared;
 
 /** That of the dialog that is open. @type {Applies} */
@@ -85,7 +85,7 @@ export function drawCode(canvas, modules) {
   canvas.getContext("2d")?.putImageData(image, 0, 0);
 }
 
-/** @param {Invitation} invitation @param {Call} call */
+/** @param {Invitation} invitation @param {CallScene} call */
 export function showInvitation({ ticket, modules }, { id, ticket_round }) {
   write(find(invitation, ".ticket"), ticket);
   drawCode(findAs(invitation, "canvas", HTMLCanvasElement), modules);
@@ -108,7 +108,7 @@ export function hideInvitation() {
 
 /**
  * The codes hold still while they are read out, however fast the list changes.
- * @param {Call} call
+ * @param {CallScene} call
  */
 export function showSafetyCodes(call) {
   compared = call;

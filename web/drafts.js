@@ -2,7 +2,7 @@
 // browser shares them. Only the peer's showing a text, or the person, takes them away: whatever has
 // no box to be in is on a card.
 
-/** @import { Board, Notes } from "./scene.js" */
+/** @import { BoardScene, NotesScene } from "./scene.js" */
 
 /**
  * @typedef {object} Words
@@ -41,7 +41,7 @@ export function keepDraft({ origin, name }, text) {
   });
 }
 
-/** @param {Board} board @param {string} text */
+/** @param {BoardScene} board @param {string} text */
 export function noteSent({ origin, name, texts }, text) {
   const [id, known] = [crypto.randomUUID(), texts.map((row) => row.id)];
   update((all) => [...all, { id, origin, name, text, state: "sent", known }]);
@@ -67,13 +67,13 @@ export function takeBack() {
   });
 }
 
-/** What the person would otherwise not know to be unsent. @param {Board[]} boards */
+/** What the person would otherwise not know to be unsent. @param {BoardScene[]} boards */
 export function unsent(boards) {
   const hasBox = (/** @type {Words} */ it) => boards.some(({ origin }) => origin === it.origin);
   return load().all.filter((it) => it.state === "doubted" || !hasBox(it));
 }
 
-/** Lets go of what the peer has taken, and of all that was somebody else's. @param {Notes} notes */
+/** Lets go of what the peer has taken, and of all that was somebody else's. @param {NotesScene} notes */
 export function settle({ device, boards }) {
   if (device !== load().device) return update(() => [], device);
   update((all) =>

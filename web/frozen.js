@@ -3,14 +3,15 @@
 import { confirm, show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 
-/** @import { Call, Send } from "./scene.js" */
+/** @import { CallScene } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 const list = findAs(document, "#regroups", HTMLDialogElement);
 
-/** @param {Call} call */
+/** @param {CallScene} call */
 const isFrozenAside = (call) => call.aside && call.regroup !== null;
 
-/** @param {Call} call @param {Send} send */
+/** @param {CallScene} call @param {Send} send */
 export function askToRegroup({ id, name, regroup }, send) {
   confirm({
     question: `Regroup ${name}?`,
@@ -20,7 +21,7 @@ export function askToRegroup({ id, name, regroup }, send) {
   });
 }
 
-/** @param {Call[]} calls @param {Send} send */
+/** @param {CallScene[]} calls @param {Send} send */
 export function drawFrozen(calls, send) {
   const [card, frozen] = [find(document, "#frozen"), calls.filter(isFrozenAside)];
   const [first, button] = [frozen[0], findButton(card, "button")];

@@ -4,7 +4,7 @@ import { connect } from "./line.js";
 import { secret } from "./secret.js";
 import { ASKING, explain, openMicrophone, playFallingTone } from "./sound.js";
 
-/** @import { Act, TalkButton } from "./scene.js" */
+/** @import { Button, Gesture } from "./scene.js" */
 
 /** The peer sends its time twice a second. */
 const PATIENCE_MS = 3000;
@@ -27,7 +27,7 @@ export class HandsetSound {
   #onLost;
   /** The peer's number for the scenes' socket, and how many acts have gone into that. */
   #socket = { number: 0, acts: 0 };
-  /** Those that the peer may not have, by their numbers. @type {[number, Act][]} */
+  /** Those that the peer may not have, by their numbers. @type {[number, Gesture][]} */
   #undone = [];
   /** @type {RTCDataChannel | undefined} */
   #channel;
@@ -85,7 +85,7 @@ export class HandsetSound {
 
   /**
    * The laptop gets silence unless the microphone is live, however late it hears of a release.
-   * @param {Act} sent
+   * @param {Gesture} sent
    */
   follow(sent) {
     const act = typeof sent === "object" && "on" in sent ? sent.on[1] : sent;
@@ -106,7 +106,7 @@ export class HandsetSound {
     this.#undone.splice(0);
   }
 
-  /** Has an act go beside the sound too, since its socket may be seconds behind. @param {Act} act */
+  /** Has an act go beside the sound too, since its socket may be seconds behind. @param {Gesture} act */
   hurry(act) {
     const number = ++this.#socket.acts;
     if (JSON.stringify(act).length > LONGEST_ACT) return;
@@ -119,7 +119,7 @@ export class HandsetSound {
     this.#channel.send(JSON.stringify([this.#socket.number, this.#undone.slice(0, MOST_ACTS)]));
   }
 
-  /** @param {TalkButton} button */
+  /** @param {Button} button */
   draw({ state, urgent }) {
     this.#open = state === "open" || urgent;
     this.#gate();

@@ -3,7 +3,8 @@
 import { show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, write } from "./draw.js";
 
-/** @import { Level, Send, Tile } from "./scene.js" */
+/** @import { LevelChange, Tile } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 /** One tap's change of volume, which is also the least. */
 const STEP = 10;
@@ -44,7 +45,7 @@ export function drawMixer(tiles, send) {
 
 /** @param {HTMLElement} strip @param {Tile} tile @param {Send} send */
 function drawStrip(strip, { name, call, place, chosen, also, muted, volume, ear }, send) {
-  const change = (/** @type {Partial<Level>} */ level) => send({ listen: [name, level] });
+  const change = (/** @type {LevelChange} */ level) => send({ listen: [name, level] });
   write(find(strip, "bdi"), name);
   write(find(strip, "output"), `Volume ${volume}`);
   const mute = findButton(strip, ".mute");

@@ -6,7 +6,8 @@ import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 import { hint } from "./hint.js";
 import { wireTexts } from "./texts.js";
 
-/** @import { Board, Call, Card, NoteRequest, Notes, Row, Scene, Send, ShownCard } from "./scene.js" */
+/** @import { BoardScene, CallScene, Card, NoteRequest, NotesScene, Row, Scene } from "./scene.js" */
+/** @import { Send, ShownCard } from "./types.js" */
 
 /** How often a position that has not changed is given to the peer again. */
 const REFIX_MS = 20_000;
@@ -16,7 +17,7 @@ const [talks, roll] = [
   findAs(document, "#roll", HTMLDialogElement),
 ];
 
-/** @type {Notes} */
+/** @type {NotesScene} */
 export const NO_NOTES = {
   cards: [],
   boards: [],
@@ -47,7 +48,7 @@ export function wireNotes(send) {
   for (const dialog of [talks, roll]) findButton(dialog, ".close").onclick = () => dialog.close();
   wireAlert(find(document, "#tickets"), send);
 
-  /** @param {HTMLDialogElement} dialog @param {Board} of */
+  /** @param {HTMLDialogElement} dialog @param {BoardScene} of */
   function open(dialog, { origin }) {
     opened = origin;
     show(dialog, (scene) => scene.notes.boards.some((it) => it.origin === origin));
@@ -115,7 +116,7 @@ export function wireNotes(send) {
     if (roll.open) drawRoll(shown);
   }
 
-  /** @param {Board} shown */
+  /** @param {BoardScene} shown */
   function drawTalks(shown) {
     write(find(talks, "h2"), `Said on ${shown.name}`);
     find(talks, ".none").hidden = shown.talks.length > 0;
@@ -136,7 +137,7 @@ export function wireNotes(send) {
     });
   }
 
-  /** @param {Board} shown */
+  /** @param {BoardScene} shown */
   function drawRoll(shown) {
     write(find(roll, "h2"), `Roll call on ${shown.name}`);
     write(
@@ -196,7 +197,7 @@ export function wireNotes(send) {
       followPosition();
     },
 
-    /** The buttons in a call's section. @param {HTMLElement} section @param {Call} call */
+    /** The buttons in a call's section. @param {HTMLElement} section @param {CallScene} call */
     drawButtons(section, { id, name }) {
       const own = notes.boards.find(({ call }) => call === id);
       if (!own) return;

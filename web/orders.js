@@ -4,12 +4,13 @@ import { confirm, show } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 import { openMicrophone } from "./sound.js";
 
-/** @import { Card, OrderRequest, Orders, Send, StandingOrder } from "./scene.js" */
+/** @import { Card, OrderRequest, OrdersScene, StandingOrder } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 /** The longest voice, and the peer's sample rate. */
 const [LONGEST_S, RATE] = [15, 16_000];
 
-/** @type {Orders} */
+/** @type {OrdersScene} */
 export const NO_ORDERS = { waiting: [], may_send: false, standing: [] };
 
 const dialog = findAs(document, "#orders", HTMLDialogElement);
@@ -36,7 +37,7 @@ export function wireOrders(send, showProblem) {
   findButton(dialog, ".close").onclick = () => dialog.close();
   dialog.addEventListener("close", () => stop?.());
 
-  /** @param {{question: string, detail: string, verb: string}} asking @param {OrderRequest} request */
+  /** @param {{question: string, detail: string, verb: string}} asking @param {Exclude<OrderRequest, "list">} request */
   function ask({ question, detail, verb }, request) {
     dialog.close();
     const act = () => {
@@ -124,7 +125,7 @@ export function wireOrders(send, showProblem) {
     answer.onclick = () => send({ note: [null, { acknowledge: first.id }] });
   }
 
-  /** @param {Orders} next */
+  /** @param {OrdersScene} next */
   return (next) => {
     orders = next;
     const isSent = (/** @type {StandingOrder} */ it) => it.count && !before?.includes(it.id);

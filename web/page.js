@@ -25,7 +25,8 @@ import { Sound } from "./sound.js";
 import { takeBearings } from "./steady.js";
 import { wireUrgent } from "./urgent.js";
 
-/** @import { Ask, Banner, Call, Order, Scene, Send, Word } from "./scene.js" */
+/** @import { Ask, Banner, CallRequest, CallScene, Scene, ToPage } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 /** How long the reason for a failed act stays up. */
 const PROBLEM_MS = 8000;
@@ -119,7 +120,7 @@ document.addEventListener("submit", () => tellProblem(""), { capture: true });
 
 /** @param {string | ArrayBuffer} data */
 function handle(data) {
-  /** @type {Word} */
+  /** @type {ToPage} */
   const word = JSON.parse(String(data));
   if ("receipt" in word) {
     noteReceipt(word.receipt.done);
@@ -265,7 +266,7 @@ function draw(scene) {
 /**
  * What no dialog covers and no list scrolls away: how the call that is talked on stands, and who
  * speaks in any call.
- * @param {Call | undefined} own @param {Call[]} calls
+ * @param {CallScene | undefined} own @param {CallScene[]} calls
  */
 function drawStatus(own, calls) {
   const status = find(document, "#status");
@@ -282,7 +283,7 @@ function drawStatus(own, calls) {
   write(line, speakers.length ? `Speaking: ${speakers.join(", ")}` : "Nobody is speaking");
 }
 
-/** The votes of all calls, first those that wait for an answer. @param {Call[]} calls */
+/** The votes of all calls, first those that wait for an answer. @param {CallScene[]} calls */
 function drawQuestions(calls) {
   const all = calls.flatMap((call) => call.questions);
   all.sort((a, b) => Number(b.answerable) - Number(a.answerable) || a.number - b.number);
@@ -300,9 +301,9 @@ function drawQuestions(calls) {
   drawList(find(document, "#questions"), "question", all, key, drawQuestion);
 }
 
-/** @param {HTMLElement} section @param {Call} call @param {boolean} own @param {boolean} several */
+/** @param {HTMLElement} section @param {CallScene} call @param {boolean} own @param {boolean} several */
 function drawCall(section, call, own, several) {
-  const order = (/** @type {Order} */ order) => send({ order: [call.id, order] });
+  const order = (/** @type {CallRequest} */ order) => send({ order: [call.id, order] });
   const later = (/** @type {Scene} */ { calls }) => calls.find(({ id }) => id === call.id);
   section.ariaLabel = call.name;
   section.hidden = call.aside;

@@ -4,12 +4,13 @@ import { focusTalk } from "./button.js";
 import { confirm } from "./dialogs.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 
-/** @import { Call, Person, Send } from "./scene.js" */
+/** @import { CallScene, MemberRow } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 /** A list of up to this many is taken in at a glance. */
 const FEW = 8;
 
-/** @param {HTMLElement} section @param {Call} call @param {Send} send */
+/** @param {HTMLElement} section @param {CallScene} call @param {Send} send */
 export function drawPeople(section, call, send) {
   const search = findAs(section, "input", HTMLInputElement);
   search.hidden = call.people.length <= FEW && !search.value;
@@ -43,7 +44,7 @@ function plain(text) {
     .toLowerCase();
 }
 
-/** @param {HTMLButtonElement} button @param {Person} person @param {Call} call @param {Send} send */
+/** @param {HTMLButtonElement} button @param {MemberRow} person @param {CallScene} call @param {Send} send */
 function drawPerson(button, person, call, send) {
   const { id, name, cited, callsign, holder, vouched_by, marks, me, speaking, away } = person;
   const notes = [holder && `keys with ${holder}`, vouched_by && `vouched for by ${vouched_by}`];

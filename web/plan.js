@@ -4,7 +4,7 @@ import { ask, turnTo } from "./dialogs.js";
 import { find, findAs, findButton, write } from "./draw.js";
 import { scan, textOf } from "./scan.js";
 
-/** @import { DeputyAct, PlanWords } from "./scene.js" */
+/** @import { DeputyAct, PlanWords } from "./types.js" */
 
 const dialog = findAs(document, "#plan", HTMLDialogElement);
 /** @param {string} name */

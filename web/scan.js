@@ -3,7 +3,7 @@
 import { show } from "./dialogs.js";
 import { find, findAs, findButton, write } from "./draw.js";
 
-/** @import { Scanned } from "./scene.js" */
+/** @import { Scanned } from "./types.js" */
 /** @typedef {(picture: ArrayBuffer) => Promise<Scanned>} Read */
 
 export const SEVERAL =

@@ -1,303 +1,42 @@
-// What the peer and the page say to each other. The peer's side is in src/screen.
+// Written by `cargo test -p muster-screen write_the_page_s_types -- --ignored`.
 
-export interface Scene {
-  me: string;
-  button: TalkButton;
-  alarm: string | null;
-  notes: Notes;
-  orders: Orders;
-  may_watch: boolean;
-  desk: Desk | null;
-  ring: Ring | null;
-  standby: Banner | null;
-  calls: Call[];
-  sound: boolean;
-  notices: string[];
-  ending: Banner | null;
-}
-
-export interface Banner {
-  mood: "calm" | "good" | "doubtful" | "bad";
-  headline: string;
-  detail: string;
-}
-
-export interface TalkButton extends Banner {
-  state: "muted" | "pressed" | "open" | "unattended" | "missing" | "waiting" | "useless";
-  urgent: boolean;
-  call: string | null;
-}
-
-export interface TeamBoard {
-  totals: string;
-  teams: (Banner & { id: string })[];
-}
-
-export interface Orders {
-  waiting: Card[];
-  may_send: boolean;
-  standing: StandingOrder[];
-}
-
-export interface StandingOrder {
-  id: string;
-  heading: string;
-  text: string;
-  count: string;
-  teams: { id: string; mood: Banner["mood"]; detail: string }[];
-  more: string;
-}
-
-export type OrderRequest =
-  | { send: { text: string; to: string[]; replaces: string[] | null } }
-  | { cancel: { names: string[]; source: null } };
-
-export interface Desk {
-  channels: Tile[];
-  missed: { callsign: string; text: string }[];
-}
-
-export interface Level {
-  muted: boolean;
-  volume: number;
-  ear: "both" | "left" | "right";
-}
-
-export interface Tile extends Level {
-  name: string;
-  mood: Banner["mood"];
-  state: string;
-  place: "out" | "refused" | "waiting" | "in";
-  call: string | null;
-  speaking: boolean;
-  chosen: boolean;
-  also: boolean;
-  note: string;
-  heard: string | null;
-}
-
-export interface Ring extends Banner {
-  id: number;
-  answerable: boolean;
-  refusal: string;
-}
-
-export interface Call {
-  id: string;
-  name: string;
-  chosen: boolean;
-  banner: Banner;
-  people: Person[];
-  questions: Ask[];
-  regroup: string | null;
-  side: string | null;
-  leaving: { verb: string; detail: string };
-  aside: boolean;
-  seated: boolean;
-  ticket_round: number;
-  safety_codes: { view: number; code: string }[];
-}
-
-export interface Person {
-  id: string;
-  name: string;
-  cited: string;
-  spelling: string;
-  callsign: string | null;
-  holder: string | null;
-  vouched_by: string | null;
-  marks: string[];
-  me: boolean;
-  speaking: boolean;
-  urgent: boolean;
-  away: boolean;
-}
-
-export interface Ask {
-  number: number;
-  question: string;
-  tally: string;
-  answerable: boolean;
-}
-
-export interface Notes {
-  cards: Card[];
-  boards: Board[];
-  device: string;
-  raised: boolean | null;
-  sharing: boolean;
-  position: string;
-  wants_fix: boolean;
-}
-
-export interface Card extends Banner {
-  id: string;
-  call: string;
-  choices: { verb: string; request: NoteRequest }[];
-}
-
-/** A card as the page draws it. Some are its own. */
-export interface ShownCard extends Banner {
-  id: string;
-  choices: { verb: string; act: () => void }[];
-}
-
-export interface Board {
-  call: string;
-  origin: string;
-  name: string;
-  texts: (Row & { text: string; mine: boolean; read: boolean; again: boolean })[];
-  unread: number;
-  earlier: string | null;
-  talks: (Row & { number: number; mine: boolean; playing: boolean })[];
-  roll: string | null;
-  missing: Row[];
-  unaware: Row[];
-  places: Row[];
-}
-
-export interface Row {
-  id: string;
-  who: string;
-  detail: string;
-}
-
-export interface Position {
-  latitude: number;
-  longitude: number;
-  height: number | null;
-  accuracy: number | null;
-  age: number;
-}
-
-// The page only passes on the requests that a card brings.
-export type NoteRequest =
-  | "alert"
-  | "cancel_alert"
-  | "roll_call"
-  | "end_roll_call"
-  | "stop_replay"
-  | { text: string }
-  | { text_again: string }
-  | { read: string }
-  | { alert_saying: string }
-  | { acknowledge: string }
-  | { replay: number }
-  | { say_again: number }
-  | { share: { on: boolean } }
-  | { fix: Position };
-
-export interface Invitation {
-  call: string;
-  ticket: string;
-  modules: boolean[][];
-}
-
-export type Word =
-  | { receipt: { socket: number; done: number } }
-  | { scene: Scene }
-  | { invitation: Invitation }
-  | { board: TeamBoard }
-  | { problem: string };
-
-export type Order = "urgent" | "invite" | "leave" | "regroup" | { expel: string };
-
-export type Act =
-  | { on: [string, "press" | "open"] }
-  | "release"
-  | "mute"
-  | "start"
-  | "board"
-  | "stop_watching"
-  | { ticket: string }
-  | { choose: string }
-  | { also: [call: string, isOn: boolean] }
-  | { listen: [channel: string, Partial<Level>] }
-  | { vote: { number: number; yes: boolean } }
-  | { join: string }
-  | { open_channel: string }
-  | { ring: string }
-  | { dial: "clear_missed" | { answer: number } | { decline: number } }
-  | { note: [call: string | null, NoteRequest] }
-  | { orders: [OrderRequest, voice: string | null] }
-  | { order: [call: string, Order] };
-
-/** The peer's side of these is in the program's src/settings. */
-export interface Settings {
-  shift: "begin" | "end" | null;
-  deputy: boolean;
-  /** Whether a deputy can be asked for a card, and the one that is offered. */
-  walk_in: { offer: { id: string; words: string } | null } | null;
-  handsets: { id: string; name: string; paired: boolean }[] | null;
-  buttons: (Record<Role, { words: string; chosen: boolean }> & { trouble: string | null }) | null;
-}
-
-export type Role = "talk" | "alert";
-
-export interface Pairing {
-  id: string;
-  name: string;
-  certificate: { address: string; modules: boolean[][] };
-  fingerprint: string;
-  page: { address: string; modules: boolean[][] };
-}
-
-export interface PlanWords {
-  done: string;
-  overview: string;
-}
-
-export type DeputyAct =
-  | "show"
-  | { sheet: [text: string, only: boolean] }
-  | {
-      sign:
-        | { place: { who: string; on: string[]; off: string[] }[] }
-        | { revoke: string }
-        | { close: string[] }
-        | { enrol: { code: string; name: string; callsign: string | null; on: string[] } };
-    };
-
-export type SettingsWord =
-  | { plan: PlanWords }
-  | { code: { text: string; modules: boolean[][] } }
-  | { state: Settings; lasting: string | null }
-  | { scanned: Scanned }
-  | { problem: string }
-  | { loss: string }
-  | { may_end_shift: true }
-  | { pairing: Pairing }
-  | { restarting: boolean };
-
-export type SettingsAct =
-  | { card: string }
-  | { deputy: DeputyAct }
-  | "show_code"
-  | "hide_code"
-  | { take_offer: string }
-  | { anyway: [SettingsAct, string] }
-  | "may_end_shift"
-  | "end_shift"
-  | "stop_picking"
-  | { add_handset: string }
-  | { pair: string }
-  | { remove_handset: string }
-  | { pick_button: Role }
-  | { forget_button: Role };
-
-export type Send = (act: Act) => void;
-
-// TypeScript's libraries leave out the globals of an audio worklet.
-declare global {
-  const sampleRate: number;
-  class AudioWorkletProcessor {
-    readonly port: MessagePort;
-  }
-  function registerProcessor(name: string, processor: new () => AudioWorkletProcessor): void;
-}
-
-/** What a picture held. It has a text only if it has exactly one code. */
-export interface Scanned {
-  text: string | null;
-  several: boolean;
-}
+export type Ask = { number: number, question: string, tally: string, answerable: boolean, };
+export type Banner = { mood: Mood, headline: string, detail: string, };
+export type BoardLine = { id: string, mood: Mood, headline: string, detail: string, };
+export type BoardScene = { call: string, origin: string, name: string, texts: Array<TextRow>, unread: number, earlier: string | null, talks: Array<TalkRow>, roll: string | null, missing: Array<Row>, unaware: Array<Row>, places: Array<Row>, };
+export type Button = { state: Switch, urgent: boolean, call: string | null, mood: Mood, headline: string, detail: string, };
+export type CallRequest = "invite" | "cancel_tickets" | { "expel": string } | { "let_in": string } | "list_polls" | { "vote": { yes: boolean, about: string | null, to: MotionReport | null, question: number | null, } } | "talk" | "talk_on" | "urgent" | "leave" | "regroup";
+export type CallScene = { id: string, name: string, chosen: boolean, banner: Banner, people: Array<MemberRow>, questions: Array<Ask>, regroup: string | null, leaving: Leaving, aside: boolean, seated: boolean, ticket_round: number, safety_codes: Array<SafetyCode>, };
+export type Card = { id: string, call: string, mood: Mood, headline: string, detail: string, choices: Array<Choice>, };
+export type ChannelPlace = "out" | "refused" | "waiting" | "in";
+export type Choice = { verb: string, request: NoteRequest, };
+export type Desk = { channels: Array<Tile>, missed: Array<MissedRow>, };
+export type Dial = { "ring": string } | { "answer": number | null } | { "decline": number | null } | "cancel" | "clear_missed";
+export type Ear = "both" | "left" | "right";
+export type Gesture = "press" | "release" | "open" | "mute" | { "on": [string, Gesture] } | { "choose": string } | { "also": [string, boolean] } | { "listen": [string, LevelChange] } | { "order": [string, CallRequest] } | { "note": [string | null, NoteRequest] } | { "orders": [OrderRequest, string | null] } | "board" | "stop_watching" | { "vote": { number: number, yes: boolean, } } | "start" | { "ticket": string } | { "join": string } | { "open_channel": string } | { "ring": string } | { "dial": Dial };
+export type Invitation = { call: string, ticket: string, modules: Array<Array<boolean>>, };
+export type Leaving = { verb: string, detail: string, };
+export type LevelChange = { muted?: boolean | null, volume?: number | null, ear?: Ear | null, };
+export type MemberRow = { id: string, name: string, cited: string, spelling: string, callsign: string | null, holder: string | null, vouched_by: string | null, marks: Array<string>, me: boolean, speaking: boolean, urgent: boolean, away: boolean, };
+export type MissedRow = { callsign: string, text: string, };
+export type Mood = "calm" | "good" | "doubtful" | "bad";
+export type MotionReport = "admit" | "expel";
+export type NewOrder = { text: string, to: Array<string>, voice?: Array<number> | null, replaces?: Array<string> | null, source?: string | null, };
+export type NoteRequest = "alert" | { "alert_saying": string } | "cancel_alert" | { "acknowledge": string | null } | { "clear": string | null } | { "clear_lost": Array<string> } | { "text": string } | { "text_again": string | null } | { "read": string } | "roll_call" | { "answer_roll_call": string | null } | "end_roll_call" | "transmissions" | { "replay": number | null } | "stop_replay" | { "say_again": number | null } | { "let_be": number } | { "share": Sharing } | { "fix": Position };
+export type NotesScene = { cards: Array<Card>, boards: Array<BoardScene>, device: string, raised: boolean | null, sharing: boolean, position: string, wants_fix: boolean, };
+export type OrderRequest = { "send": NewOrder } | { "cancel": { names: Array<string>, source: string | null, } } | "list";
+export type OrdersScene = { waiting: Array<Card>, may_send: boolean, standing: Array<StandingOrder>, };
+export type Position = { latitude: number, longitude: number, height: number | null, accuracy: number | null, age: number, };
+export type RingScene = { id: number, answerable: boolean, refusal: string, mood: Mood, headline: string, detail: string, };
+export type Row = { id: string, who: string, detail: string, };
+export type SafetyCode = { view: number, code: string, };
+export type Scene = { me: string, button: Button, alarm: string | null, notes: NotesScene, orders: OrdersScene, may_watch: boolean, desk: Desk | null, ring: RingScene | null, standby: Banner | null, calls: Array<CallScene>, sound: boolean, notices: Array<string>, ending: Banner | null, };
+export type Sharing = { on?: boolean | null, gpsd?: string | null, cot?: string | null, };
+export type StandingOrder = { id: string, heading: string, text: string, count: string, teams: Array<TeamRow>, more: string, };
+export type Switch = "muted" | "pressed" | "open" | "unattended" | "missing" | "waiting" | "useless";
+export type TalkRow = { number: number, mine: boolean, playing: boolean, id: string, who: string, detail: string, };
+export type TeamBoard = { totals: string, teams: Array<BoardLine>, };
+export type TeamRow = { id: string, mood: Mood, detail: string, };
+export type TextRow = { text: string, mine: boolean, read: boolean, again: boolean, id: string, who: string, detail: string, };
+export type Tile = { name: string, mood: Mood, state: string, place: ChannelPlace, call: string | null, chosen: boolean, speaking: boolean, also: boolean, note: string, heard: string | null, muted: boolean, volume: number, ear: Ear, };
+export type ToPage = { "receipt": { socket: number, done: number, } } | { "scene": Scene } | { "invitation": Invitation } | { "board": TeamBoard } | { "problem": string };

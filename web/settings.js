@@ -9,7 +9,7 @@ import { greyPicture, SEVERAL, scan, textOf } from "./scan.js";
 import { keepLasting, secret } from "./secret.js";
 import { drawWalkIn, showCode } from "./walk-in.js";
 
-/** @import { Pairing, Scanned, Send, Settings, SettingsAct, SettingsWord } from "./scene.js" */
+/** @import { Pairing, Scanned, Send, Settings, SettingsAct, SettingsWord } from "./types.js" */
 
 /** How long the peer may take to start again as somebody else. */
 const RESTART_MS = 10_000;

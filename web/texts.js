@@ -14,7 +14,8 @@ import {
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 
 /** @import { Words } from "./drafts.js" */
-/** @import { Board, NoteRequest, Notes, Scene, Send, ShownCard } from "./scene.js" */
+/** @import { BoardScene, NoteRequest, NotesScene, Scene } from "./scene.js" */
+/** @import { Send, ShownCard } from "./types.js" */
 
 /** So near to its end, the list follows new texts. */
 const NEAR_PX = 8;
@@ -24,7 +25,7 @@ const [list, input] = [find(dialog, "ul"), findAs(dialog, "input", HTMLInputElem
 
 /** @param {Send} send */
 export function wireTexts(send) {
-  /** @type {Board[]} */
+  /** @type {BoardScene[]} */
   let boards = [];
   /** Whose the page is. Until a peer has said so, no kept words are shown. */
   let device = "";
@@ -36,10 +37,10 @@ export function wireTexts(send) {
   const begun = new WeakSet();
 
   const board = () => boards.find(({ origin }) => origin === opened.origin);
-  /** @param {Board} on @param {NoteRequest} request */
+  /** @param {BoardScene} on @param {NoteRequest} request */
   const ask = (on, request) => send({ note: [on.call, request] });
 
-  /** @param {Board} on @param {string} text */
+  /** @param {BoardScene} on @param {string} text */
   function sendText(on, text) {
     noteSent(on, text);
     ask(on, { text });
@@ -127,7 +128,7 @@ export function wireTexts(send) {
     const on = boards.find((it) => it.origin === origin);
     const hasEnded = !on && !ending && !desk?.channels.some((it) => it.name === name);
     const where = hasEnded ? ", and its call has ended" : ` on ${name}`;
-    const again = (/** @type {Board} */ on) => {
+    const again = (/** @type {BoardScene} */ on) => {
       discard(id);
       sendText(on, text);
     };
@@ -146,7 +147,7 @@ export function wireTexts(send) {
   }
 
   return {
-    /** @param {Board} of */
+    /** @param {BoardScene} of */
     open(of) {
       [opened, follows] = [of, true];
       show(dialog, (scene) => scene.notes.boards.some((it) => it.origin === of.origin));
@@ -154,7 +155,7 @@ export function wireTexts(send) {
       input.focus();
     },
 
-    /** With no `device`, there is no peer. @param {Notes} notes */
+    /** With no `device`, there is no peer. @param {NotesScene} notes */
     draw(notes) {
       boards = notes.boards;
       if (!notes.device) doubtSent();

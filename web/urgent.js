@@ -3,7 +3,8 @@
 
 import { findButton, write } from "./draw.js";
 
-/** @import { Call, Send, TalkButton } from "./scene.js" */
+/** @import { Button, CallScene } from "./scene.js" */
+/** @import { Send } from "./types.js" */
 
 /** The second tap counts from this long after the first, */
 const BOUNCE_MS = 50;
@@ -43,7 +44,7 @@ export function wireUrgent(send) {
     draw();
   };
 
-  /** @param {TalkButton} button @param {Call | undefined} own */
+  /** @param {Button} button @param {CallScene | undefined} own */
   return (button, own) => {
     if (button.urgent || call !== (own?.id ?? "")) armedAt = -Infinity;
     call = own?.id ?? "";

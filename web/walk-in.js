@@ -3,7 +3,7 @@
 import { ask, drawCode, turnTo } from "./dialogs.js";
 import { find, findAs, findButton, write } from "./draw.js";
 
-/** @import { Settings, SettingsAct } from "./scene.js" */
+/** @import { Settings, SettingsAct } from "./types.js" */
 
 const dialog = findAs(document, "#signing-in", HTMLDialogElement);
 

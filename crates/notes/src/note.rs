@@ -95,6 +95,7 @@ enum Raising {
 
 /// A place on WGS 84.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct Position {
     /// Degrees north.
     pub latitude: f64,

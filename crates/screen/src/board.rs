@@ -6,14 +6,15 @@ use serde::Serialize;
 
 use super::scene::{Banner, Mood};
 
-/// `web/scene.d.ts` gives the same types to the page.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct TeamBoard {
     pub totals: String,
     pub teams: Vec<BoardLine>,
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct BoardLine {
     pub id: String,
     #[serde(flatten)]

@@ -10,6 +10,7 @@ use super::scene::{Banner, Mood};
 
 /// The talk button.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Button {
     pub state: Switch,
     /// Whether an urgent press is under way.
@@ -21,6 +22,7 @@ pub struct Button {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum Switch {
     Muted,

@@ -15,6 +15,7 @@ use super::button::Button;
 use super::scene::Banner;
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct CallScene {
     pub id: String,
     pub name: String,
@@ -43,12 +44,14 @@ pub struct CallScene {
 
 /// What leaving a call is called, and what comes of it.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Leaving {
     pub verb: &'static str,
     pub detail: &'static str,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct MemberRow {
     /// What to give to `Order::Expel`.
     pub id: String,
@@ -72,6 +75,7 @@ pub struct MemberRow {
 
 /// An open vote, or a question whether to let somebody in.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Ask {
     /// What an answer names it by.
     pub number: u32,

@@ -14,6 +14,7 @@ use super::scene::{Banner, Mood};
 
 /// What a person with a card can do besides talking.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Desk {
     pub channels: Vec<Tile>,
     pub missed: Vec<MissedRow>,
@@ -21,6 +22,7 @@ pub struct Desk {
 
 /// One channel of the card.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Tile {
     pub name: String,
     pub mood: Mood,
@@ -45,6 +47,7 @@ pub struct Tile {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct MissedRow {
     pub callsign: String,
     pub text: String,
@@ -52,7 +55,9 @@ pub struct MissedRow {
 
 /// The ring that is under way.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct RingScene {
+    #[cfg_attr(test, ts(as = "u32"))]
     pub id: RingId,
     #[serde(flatten)]
     pub banner: Banner,

@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 /// What a person can do on a screen.
 #[derive(Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum Gesture {
     Press,
@@ -27,7 +28,7 @@ pub enum Gesture {
     /// With no call, it means what it would as a command.
     Note(Option<String>, NoteRequest),
     /// About an order to the whole organisation, with the voice of a new one.
-    Orders(OrderRequest, Option<Message>),
+    Orders(OrderRequest, #[cfg_attr(test, ts(as = "Option<String>"))] Option<Message>),
     /// Look at every team.
     Board,
     StopWatching,

@@ -17,6 +17,8 @@ mod page;
 pub mod qr;
 mod repeat;
 pub mod scene;
+#[cfg(test)]
+mod typescript;
 
 use std::ffi::OsStr;
 use std::fmt::Display;
@@ -66,6 +68,7 @@ pub struct Screens {
 
 /// A ticket, as text and as a QR code.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Invitation {
     pub call: String,
     pub ticket: String,

@@ -18,8 +18,8 @@ const TEXT_CARDS: usize = 3;
 /// The rank of those cards.
 const TEXT: u8 = 4;
 
-/// `web/scene.d.ts` gives the same types to the page.
 #[derive(Clone, Default, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct NotesScene {
     /// What stays up whatever else is open, the gravest first.
     pub cards: Vec<Card>,
@@ -37,6 +37,7 @@ pub struct NotesScene {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Card {
     pub id: String,
     pub call: String,
@@ -48,12 +49,14 @@ pub struct Card {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Choice {
     pub verb: &'static str,
     pub request: NoteRequest,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct BoardScene {
     pub call: String,
     pub origin: String,
@@ -75,6 +78,7 @@ pub struct BoardScene {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Row {
     pub id: String,
     pub who: String,
@@ -82,6 +86,7 @@ pub struct Row {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct TextRow {
     #[serde(flatten)]
     pub row: Row,
@@ -93,6 +98,7 @@ pub struct TextRow {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct TalkRow {
     #[serde(flatten)]
     pub row: Row,

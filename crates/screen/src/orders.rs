@@ -13,8 +13,8 @@ use super::scene::Mood;
 const MAX_TEAMS: usize = 300;
 const MAX_NAMES: usize = 60;
 
-/// `web/scene.d.ts` gives the same types to the page.
 #[derive(Clone, Default, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct OrdersScene {
     /// Those that wait for the person, newest first.
     pub waiting: Vec<Card>,
@@ -25,6 +25,7 @@ pub struct OrdersScene {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct StandingOrder {
     pub id: String,
     pub heading: String,
@@ -37,6 +38,7 @@ pub struct StandingOrder {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct TeamRow {
     pub id: String,
     pub mood: Mood,

@@ -16,8 +16,8 @@ use super::desk::{self, Desk, RingScene};
 use super::notes::{Card, Choice, NotesScene};
 use super::orders::{self, OrdersScene};
 
-/// `web/scene.d.ts` gives the same types to the page.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Scene {
     pub me: String,
     pub button: Button,

@@ -399,6 +399,7 @@ pub struct PollReport {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum MotionReport {
     Admit,
@@ -523,6 +524,7 @@ pub struct ChannelState {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum ChannelPlace {
     /// The person stays out of it.
@@ -536,6 +538,7 @@ pub enum ChannelPlace {
 
 /// Digits that are the same for everybody who has this view of this call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct SafetyCode {
     pub view: u32,
     pub code: String,

@@ -7,7 +7,7 @@ mod handset;
 mod keys;
 mod launch;
 mod settings;
-mod sockets;
+pub(crate) mod sockets;
 
 use std::collections::VecDeque;
 use std::io::{self, Write};

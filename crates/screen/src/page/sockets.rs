@@ -37,6 +37,7 @@ impl<T: Read + Write> Wire for T {}
 
 /// What the peer tells a page.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum ToPage<'a> {
     /// This socket's number, and how many of its acts have been carried out.

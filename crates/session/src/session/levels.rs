@@ -13,6 +13,7 @@ use crate::report::Report;
 pub const VOLUMES: std::ops::RangeInclusive<u8> = 10..=100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(default)]
 pub struct Level {
     pub muted: bool,
@@ -21,6 +22,7 @@ pub struct Level {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum Ear {
     Both,
@@ -30,6 +32,7 @@ pub enum Ear {
 
 /// What is not given stays as it is.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields = nullable))]
 pub struct LevelChange {
     pub muted: Option<bool>,
     pub volume: Option<u8>,

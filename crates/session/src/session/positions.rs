@@ -33,6 +33,7 @@ const REMIND: Duration = Duration::from_secs(10);
 
 /// The person's choices. In a request, what is left out stays as it is, and an empty address removes one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields = nullable))]
 #[serde(default)]
 pub struct Sharing {
     pub on: Option<bool>,

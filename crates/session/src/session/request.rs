@@ -65,6 +65,7 @@ pub enum ControlRequest {
 
 /// A request that concerns exactly one call.
 #[derive(Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum CallRequest {
     Invite,

@@ -20,12 +20,13 @@ const CROSSED: &str = "the ring had been answered already, so you are in the cal
 
 /// What a person does about ringing. A screen names the ring that it showed.
 #[derive(Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum Dial {
-    Ring(Name),
-    Answer(Option<RingId>),
+    Ring(#[cfg_attr(feature = "typescript", ts(as = "String"))] Name),
+    Answer(#[cfg_attr(feature = "typescript", ts(as = "Option<u32>"))] Option<RingId>),
     /// Declines a ring, or cancels one that was placed here.
-    Decline(Option<RingId>),
+    Decline(#[cfg_attr(feature = "typescript", ts(as = "Option<u32>"))] Option<RingId>),
     /// Cancels one that was placed here.
     Cancel,
     ClearMissed,

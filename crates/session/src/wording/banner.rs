@@ -4,6 +4,7 @@ use serde::Serialize;
 
 /// A state in words. Its colour only repeats them.
 #[derive(Clone, PartialEq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct Banner {
     pub mood: Mood,
     pub headline: String,
@@ -11,6 +12,7 @@ pub struct Banner {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum Mood {
     Calm,

@@ -14,6 +14,7 @@ use crate::session::{Session, Subscriber};
 /// A request about alerts, texts, roll calls, replay or positions. An id or a number that is left
 /// out means all that fit, or for a text or a transmission the latest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum NoteRequest {
     Alert,

@@ -16,6 +16,7 @@ const ANSWERS: Duration = Duration::from_millis(1_500);
 /// An order is named by the start of its id, or by its [source](NewOrder::source). Any one of a list of
 /// names will do, and an empty list means the only order that stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
 pub enum OrderRequest {
     Send(NewOrder),
@@ -24,10 +25,12 @@ pub enum OrderRequest {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields = nullable))]
 #[serde(default)]
 pub struct NewOrder {
     pub text: String,
     /// With none it is for everybody, or for the same channels as the order that it replaces.
+    #[cfg_attr(feature = "typescript", ts(as = "Vec<String>"))]
     pub to: Vec<Channel>,
     /// From [`muster_voice::Clip::pack`].
     pub voice: Option<Vec<u8>>,
