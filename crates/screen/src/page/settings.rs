@@ -14,7 +14,7 @@ pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Room for a picture of a QR code: see [`Settings::scan`].
 pub const MAX_MESSAGE: usize = 2 + 1_600 * 1_600;
 
-/// What only the program around the peer can do. `web/scene.d.ts` has the forms of these values.
+/// What only the program around the peer can do. `web/types.d.ts` has the forms of these values.
 pub trait Settings: Send + Sync {
     fn state(&self) -> Value;
     /// Returns what to tell the page.
