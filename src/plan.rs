@@ -82,6 +82,7 @@ impl PeerCommand {
             Self::Answer(_) => (ControlRequest::Dial(Dial::Answer(None)), None),
             Self::Decline(_) => (ControlRequest::Dial(Dial::Decline(None)), None),
             Self::Events(_) => (ControlRequest::Events, None),
+            Self::Report(_) => (ControlRequest::History, None),
             Self::Page { .. } => (ControlRequest::Page, None),
             Self::Via { addresses, .. } => {
                 // A name's present address goes with it, for the reply.

@@ -26,6 +26,7 @@ mod page;
 mod recorder;
 mod records;
 mod replay;
+mod report;
 mod restarts;
 mod rings;
 mod saved_homes;

@@ -156,6 +156,7 @@ fn answer(
     let undoing = request.as_ref().ok().and_then(ControlRequest::undoing);
     let outcome = request.and_then(move |request| match request {
         ControlRequest::Page => page().map(|address| _ = sink.send(Report::Page { address })),
+        ControlRequest::History => Ok(_ = sink.send(crate::history::report())),
         request => session.call(|session, cx| session.serve(cx, request, sink))?,
     });
     let relayed = match outcome {

@@ -6,6 +6,7 @@ pub mod control;
 #[cfg_attr(any(not(unix), feature = "portable"), path = "tcp_door.rs")]
 mod door;
 mod gpsd;
+pub mod history;
 mod map;
 pub mod network;
 mod services;

@@ -13,6 +13,7 @@ mod disk;
 mod doubts;
 mod endorsement;
 mod exclusions;
+mod explain;
 mod finder;
 mod group_key;
 mod history;

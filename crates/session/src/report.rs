@@ -296,6 +296,12 @@ pub enum Report {
     Page {
         address: String,
     },
+    /// The reply to `report`: what the peer has lately been through, with no name, secret or speech.
+    History {
+        release: String,
+        system: String,
+        lines: Vec<String>,
+    },
     /// The reply to `via`.
     Via {
         addresses: Vec<std::net::SocketAddr>,

@@ -163,6 +163,9 @@ impl Narrator {
             }
             Report::Sound(state) => return Some(state.message.clone()),
             Report::Page { address } => return Some(address.clone()),
+            Report::History { release, system, lines } => {
+                return Some(format!("Muster {release} on {system}\n{}", lines.join("\n")));
+            }
             Report::NoPage(why) => return Some(sentence(&why.message)),
             Report::Via { addresses } => {
                 return Some(format!("Also looking at {}.", network::list(addresses)));

@@ -24,6 +24,7 @@ impl Outlet<'_> {
     pub fn carry_out(&mut self, app: &mut impl App, cx: &mut Context) -> io::Result<()> {
         let (now, has_spoken) = (cx.now, cx.peer.has_spoken());
         if let Some(network) = cx.network.take() {
+            tracing::info!("the network has changed");
             self.socket.set_network(now, &network);
             self.ways.iter_mut().for_each(|ways| ways.set_network(now, &network));
         }
@@ -34,6 +35,7 @@ impl Outlet<'_> {
             if !app.permits(cx, &action) {
                 continue;
             }
+            super::explain::action(&action);
             let write = match action {
                 Action::Save(call, write) => DiskJob::Save(call, write),
                 Action::Forget(call) => DiskJob::Forget(call),

@@ -38,6 +38,8 @@ pub enum ControlRequest {
     Network,
     /// Never reaches the session: the screens answer it.
     Page,
+    /// Nor does this, so a peer that is stuck can still explain itself.
+    History,
     Status {
         call: Option<String>,
     },

@@ -111,7 +111,7 @@ impl Session {
                 fail_unless_kept(cx, sink);
                 return Ok(());
             }
-            ControlRequest::Page => return Ok(()),
+            ControlRequest::Page | ControlRequest::History => return Ok(()),
             ControlRequest::Status { call } => ControlReply::Now(self.status(cx, call)?),
             ControlRequest::Addressee { call } => {
                 let call = self.addressee(cx, call)?;
