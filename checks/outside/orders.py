@@ -162,8 +162,12 @@ def spread(scene: Scene, people: list[Peer], orders: dict[str, Order]) -> None:
 
 def settle(scene: Scene, people: list[Peer], orders: dict[str, Order]) -> None:
     spread(scene, people, orders)
+    # One command answers one order, and no more can wait than were given.
     for peer in people:
-        answer(peer, orders)
+        for _ in orders:
+            if all(order["acknowledged"] for order in held(peer).values()):
+                break
+            answer(peer, orders)
     for words, order in orders.items():
         if order.is_ended:
             continue
