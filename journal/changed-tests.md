@@ -1306,3 +1306,14 @@ These were read by another model, which wrote none of them.
 | `e91ae321`, two tests of the set that a driver sleeps on | **As strict,** for the new interface. One case is gone: a member that is quiet again once it has been read. One is new: a number that is closed while a copy is readable |
 | `0363ef3a`, two tests that read their counts through `Roll` | **As strict.** No assertion changed |
 | `d8c95239`, a ticket's selector | **As strict** |
+
+A third tester, which wrote none of the product, read these.
+
+| Change | Verdict |
+| --- | --- |
+| `15e8287f`, the stages of a new seat move from `check/air.rs` to `entrance.rs` | **As strict.** The choice of view and the clock are the same, and no verdict reads them. With *saved* made to copy *chosen*, one of the checker's 169 tests fails |
+| `3a14a39a`, marks look for their titles in the reference | **As strict.** The whole page counts and not one section, but the page is only that list |
+| `64058317`, a revoked device's page | **Stricter.** No assertion went, and it must not read *Expelled* |
+| `49a67489`, waits in the browser tests | **As strict.** No assertion or limit changed. No browser test now gives a command between a call's start and its first save |
+| The judge's own: `orders_in_turmoil` answers until no order waits | **As strict.** It still wants every count complete. On seed 880031 the old story broke 7 of 156 claims, and the new none, on one build. Nobody else has judged it |
+| The judge's own: promises M144 and N263 | They follow the manual. No rule judges either |
