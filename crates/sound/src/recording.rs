@@ -211,6 +211,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(windows, ignore = "Windows deletes no folder that holds an open file")]
     fn a_recording_whose_folder_is_taken_away_goes_on_in_a_new_file() {
         let top = tempfile::tempdir().unwrap();
         let path = |name: &str| top.path().join("day").join(name);

@@ -8,7 +8,7 @@ pub(super) fn action(action: &Action) {
     match action {
         Action::Event(call, it) => event(*call, it),
         Action::Forget(call) => info!(branch = format_args!("{call:.4}"), "forgotten"),
-        Action::TryDisk => info!("trying the disk"),
+        Action::TryDisk => info!("a test write"),
         _ => {}
     }
 }
