@@ -155,6 +155,12 @@ impl LogWriter {
             self.add_late(lacking);
             self.arrears.insert(owed.file);
         }
+        // Writing that talk may push out old files. The first message says which calls go on.
+        if self.talking.is_some()
+            && let Ok(saved) = queue.recv()
+        {
+            self.take(saved);
+        }
         let mut due = (self.talking.is_some() || !self.arrears.is_empty()).then(Instant::now);
         loop {
             let wake = self.tail.as_mut().and_then(OpenLog::note_end).into_iter().chain(due).min();
