@@ -114,6 +114,7 @@ def talk_beside_the_barred(scene: Scene) -> None:
         bring_up([outcast, eli])
         ana.start("up")
         need("she is told of him", lambda: ana.last("shut_out"), 20)
+        need("her disk has her seat", lambda: ana.last("view"), 20)
         reply = ana.command("talk", "--urgent", form=(), limit=4)
         said, frames = (reply.out + reply.error).strip(), eli.frames(ana)
         leaked = outcast.frames(ana)
