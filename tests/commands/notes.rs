@@ -116,7 +116,9 @@ fn a_text_reaches_those_who_were_seated_and_the_rest_only_if_its_author_says_so(
 
     let mut ann = devices[0].start(&["join"]);
     ann.until("delivered", |count| count["got"] == 2);
-    assert_eq!(state(&devices[0], "texts")[0]["away"], json!(["Dee", "Eve"]));
+    // The count may come before the view that names the newcomers.
+    let away = || Some(state(&devices[0], "texts")[0]["away"].take()).filter(|it| *it != json!([]));
+    assert_eq!(eventually(away), json!(["Dee", "Eve"]));
     assert_eq!(devices[0].ask(&["text", "--again"])["of"], 4);
     assert_eq!(newcomer.next("text")["text"], words);
     assert_eq!(state(&devices[2], "texts").len(), 1);

@@ -139,9 +139,13 @@ fn the_browser_is_given_a_private_file_and_never_the_key() {
     assert!(!argument.contains(&page.key));
     assert_eq!(fs::metadata(&argument).unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(scene(&mut page.watch(), |_| true)["me"], "Ann");
+    let mut output = BufReader::new(caller.child.stdout.take().unwrap());
+    let mut printed = String::new();
+    // It has a ticket to print only once its disk has the call.
+    while !printed.contains("muster join") && output.read_line(&mut printed).unwrap() > 0 {}
     ann.ask(&["leave"]);
     assert_eq!(caller.exit(), 0);
-    let printed = std::io::read_to_string(caller.child.stdout.take().unwrap()).unwrap();
+    output.read_to_string(&mut printed).unwrap();
     assert!(printed.contains("muster join") && !printed.contains(&page.key));
     assert!(!fs::exists(argument).unwrap());
 }

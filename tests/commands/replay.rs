@@ -21,7 +21,7 @@ fn what_was_missed_is_told_to_both_ends_and_can_be_said_again_and_played_again()
     eventually(|| {
         (ann.ask(&["status"])["calls"][0]["listeners"].as_array()?.len() == 2).then_some(())
     });
-    anns.next("hearing");
+    anns.view_of(&["Ann", "Bob", "Cy"]);
     bob.run(&["replay"]).fails(3, "not_possible");
 
     cys.signal(Signal::SIGSTOP);

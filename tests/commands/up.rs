@@ -42,6 +42,8 @@ fn up_goes_back_muted_and_talk_lasts_only_as_long_as_its_command() {
     up.hears(&["Ann"]);
     assert_eq!(ben.ask(&["status"])["calls"][0]["heard_by"], json!(null));
 
+    // Ann may have heard him before his restart.
+    anns.next("moved");
     anns.hears(&[]);
     let talk = ben.run(&["talk"]);
     anns.hears(&["Ben"]);

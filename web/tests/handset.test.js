@@ -234,6 +234,7 @@ test("a handset takes a card, and comes on its channel with the longest of names
   lan.install(certificate);
   const phone = await lan.browse(page);
   await sees(phone, "Hal");
+  await button(phone, "Take a card").waitFor();
   await phone.setInputFiles("#card .file", join(office.home, "cards/A-1.card"));
   await button(phone, "MED-1 2 on the air").waitFor();
   assert.deepEqual(Object.values(ben.ask("status").calls[0].holders), [`${"Л".repeat(10)}…`]);

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { button, confirm, enrolAll, eventually, isUsable, Peer, sees, shoot } from "./rig.js";
 import { forget, hearsTone } from "./tones.js";
 
@@ -25,6 +26,9 @@ test("an order fills the page until it is acknowledged, and its sender sees each
   await sees(sender, "knows no channel MDE");
   await sender.getByLabel("Channels, with").fill("");
   await button(sender, "Record a voice").tap();
+  await sees(sender, "Stop recording");
+  // A recording that is stopped at once may hold no sound, and is then refused.
+  await sleep(1500);
   await button(sender, "Stop recording").tap();
   await sees(sender, "Drop the voice");
   await confirm(sender, "Send");
