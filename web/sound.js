@@ -53,6 +53,7 @@ export class Sound {
   #elsewhere = false;
   #stopped = false;
   #resting = false;
+  #failures = 0;
 
   /** @param {(trouble: string) => void} onTrouble Gets "" for none. */
   constructor(onTrouble) {
@@ -68,8 +69,7 @@ export class Sound {
   /** Starts the sound, or takes it back from another window. */
   async start() {
     this.#stopped = this.#resting = false;
-    await this.#context.audioWorklet.addModule("/worklet.js");
-    if (this.#stopped || this.#resting) return;
+    if (!(await this.#load()) || this.#stopped || this.#resting) return;
     if (!this.#headset) {
       const mono = /** @type {const} */ ({ channelCount: 1, channelCountMode: "explicit" });
       this.#headset = new AudioWorkletNode(this.#context, "headset", {
@@ -109,6 +109,19 @@ export class Sound {
     this.#worker?.terminate();
     this.#drop("");
     playFallingTone(this.#context);
+  }
+
+  /** It fails if the peer goes meanwhile. A browser never fetches a name again that has failed. */
+  async #load() {
+    const failures = this.#failures;
+    try {
+      await this.#context.audioWorklet.addModule(`/worklet.js#${failures}`);
+      return true;
+    } catch {
+      this.#failures = Math.max(this.#failures, failures + 1);
+      if (!this.#resting) this.#drop("The sound could not be started.");
+      return false;
+    }
   }
 
   async #listen() {
