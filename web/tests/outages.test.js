@@ -31,6 +31,29 @@ test("a page opens no sockets to a dead peer, which would have the browser hold 
   await sees(page, "Standing by");
 });
 
+test("a page has its sound again, though its peer died while that was loading", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const [ben, page] = [await ana.admit("Ben"), await ana.page()];
+  await page.addInitScript(() => {
+    const { addModule } = Worklet.prototype;
+    Worklet.prototype.addModule = async function (address) {
+      Worklet.prototype.addModule = addModule;
+      await new Promise((load) => Object.assign(window, { load }));
+      return addModule.call(this, address).finally(() => Object.assign(window, { tried: true }));
+    };
+  });
+  await page.reload();
+  await page.waitForFunction(() => "load" in window);
+  await ana.stop("SIGKILL");
+  await page.evaluate("load()");
+  await page.waitForFunction(() => "tried" in window);
+  await sees(page, "Muster is not answering");
+  const listeners = () => ben.ask("status").calls[0].listeners.length;
+  await eventually("she is missed", () => !listeners());
+  await ana.start("join");
+  await eventually("she listens", listeners);
+});
+
 test("the refusal of one card goes when another is taken", async (t) => {
   const [, office] = enrolAll(t, ["Ana,A-1,"]);
   assert(office);

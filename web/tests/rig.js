@@ -191,7 +191,8 @@ export async function browse(test, address, { microphone = "file", args = [], pr
   page.on("pageerror", (error) => errors.push(error));
   test.after(async () => {
     await browser.close();
-    if (errors[0]) throw errors[0];
+    // A hook that throws skips the later ones, and a peer that is left would hold the file open.
+    if (errors[0]) test.after(() => Promise.reject(errors[0]));
   });
   await page.goto(address);
   return page;
