@@ -181,6 +181,14 @@ fn an_order_passes_by_the_shut_out_and_comes_back_to_a_sender_that_lost_its_disk
     assert_eq!(report.exit_status(), 0, "{report}");
 }
 
+#[test]
+fn a_count_that_leaves_out_the_dropped_is_caught() {
+    let text = include_str!("../../../scenarios/orders/troubles.toml");
+    let report = play(text, 1, Some(Sabotage::ListOnlyTheSeated)).check();
+    let says = |it: &str| it.contains("without peer 8, its team had answered");
+    assert!(report.violations.iter().any(|it| says(&it.detail)), "{report}");
+}
+
 /// Plays a scenario that the search once invented.
 fn assert_holds(text: &str) {
     let report = Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run().check();

@@ -472,6 +472,9 @@ pub enum Sabotage {
     /// A device talks to those whom the deputies' plan excludes.
     #[cfg(feature = "sabotage")]
     TalkToTheExcluded,
+    /// A call's list for an order leaves out the dropped.
+    #[cfg(feature = "sabotage")]
+    ListOnlyTheSeated,
 }
 
 /// What the lab may see and break. The default sees and breaks nothing.

@@ -144,6 +144,10 @@ impl Peer {
             members.extend(elsewhere.map(|it| member(it.stay.device, &it.name, it.is_person)));
         }
         members.retain(|it| !membership.shuts_out(&it.device));
+        #[cfg(feature = "sabotage")]
+        if self.who.probe.breaks(crate::Sabotage::ListOnlyTheSeated) {
+            members.retain(|it| view.is_none_or(|view| view.seat(&it.device).is_some()));
+        }
         Team { channel, seats, seniors, members }
     }
 }

@@ -1,15 +1,19 @@
 //! An order is shown to all whom it is for and to nobody else, and never reaches the shut out. Its count says
 //! nothing untrue, and comes to have every answer. What is owed is judged within one call at a time.
 
-use muster_node::OrderId;
+use std::collections::BTreeMap;
+
+use muster_node::{CallId, OrderId};
 
 use super::Round;
+use crate::check::chain::Commit;
 use crate::check::findings::{Findings, Measure, Timing};
 use crate::check::orders::{Given, OrderBook};
 use crate::check::revoked::known_outcasts;
 use crate::check::spans::Spans;
 use crate::check::witness::{CLOCK_ERROR, CastIndex};
 use crate::check::{Case, Micros, NEVER, SECOND};
+use crate::record::entry::Note;
 use crate::record::orders::{OrderMemo, Reply, Standing, digits};
 use crate::record::{Deed, PeerIndex};
 use crate::report::Promise;
@@ -121,6 +125,7 @@ impl Trial<'_> {
                     .map(|peer| format!("without peer {peer}, the count was complete for")),
                 OrderMemo::Team(_, Standing::Answered) => self
                     .left_out(it.at)
+                    .or_else(|| self.left_off_the_list(it.at))
                     .map(|peer| format!("without peer {peer}, its team had answered")),
                 _ => None,
             };
@@ -146,6 +151,58 @@ impl Trial<'_> {
         let mut left_out =
             waiting.filter(|who| everybody().filter(has_had).all(|it| is_beside(*who, it)));
         left_out.next().map(|who| self.peer(who))
+    }
+
+    /// Somebody who has not acknowledged it, and has been on the list of everybody who has had it here, if only as dropped.
+    fn left_off_the_list(&self, at: Micros) -> Option<PeerIndex> {
+        let everybody = 0..self.case.cast.len();
+        let is_waiting = |who: &CastIndex| {
+            self.acknowledged_at(self.peer(*who)) > at + CLOCK_ERROR
+                && !self.round.post.is_accused(*who)
+        };
+        let mut waiting = Vec::from_iter(everybody.clone().filter(is_waiting));
+        let has_had = |who: &CastIndex| {
+            let first = self.book.memos(self.peer(*who), self.id).first();
+            first.is_some_and(|it| it.at <= at + CLOCK_ERROR)
+        };
+        let mut views = BTreeMap::new();
+        for holder in everybody.filter(has_had) {
+            let (call, number) = self.stays_from(holder, at)?;
+            views.entry(call).and_modify(|it| *it = number.min(*it)).or_insert(number);
+        }
+        for Commit { call, id, view, proposed, .. } in &self.case.chain.commits {
+            if views.get(call).is_some_and(|first| id.number >= *first)
+                && *proposed <= at + CLOCK_ERROR
+            {
+                waiting.retain(|who| {
+                    let device = &self.case.cast[*who].device;
+                    view.seat(device).is_some()
+                        || view.absentee(device).is_some_and(|it| it.dropped)
+                });
+            }
+        }
+        waiting.first().filter(|_| !views.is_empty()).map(|who| self.peer(*who))
+    }
+
+    /// The call and the number of the view that a peer had a second before the order, if it has
+    /// neither restarted nor had to do with any other call, nor left, by `until`.
+    fn stays_from(&self, who: CastIndex, until: Micros) -> Option<(CallId, u32)> {
+        let (witness, from) = (&self.case.cast[who], self.given.at - SECOND);
+        let (first, view) =
+            witness.notes_until(from).iter().rev().find_map(|it| match it.note {
+                Note::Installed(view, _) => Some((it, view)),
+                _ => None,
+            })?;
+        let until = until + CLOCK_ERROR;
+        let mut since = witness.notes_from(first.at).iter().take_while(|it| it.at <= until);
+        let stays = since.all(|it| {
+            it.call == first.call
+                && !matches!(
+                    it.note,
+                    Note::Leaving | Note::Ended | Note::Forgot | Note::Moved(_) | Note::Scouts(_)
+                )
+        });
+        (stays && witness.part.life_at(until) == first.life).then_some((first.call, view.number))
     }
 
     /// Any holder owes the order and its end. Whoever sits with its sender owes their answer.
