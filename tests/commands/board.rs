@@ -58,6 +58,10 @@ fn a_post_with_no_seat_sees_who_is_missing_and_takes_no_silence_for_good_news() 
     [&ann, &bo].into_iter().for_each(|it| it.signal(Signal::SIGCONT));
     first(&post, |it| it["state"] == "missing");
 
+    let guest = Device::new("Gus");
+    let _guest = guest.start(&["join", &team[0].invite(&["MED"])]);
+    first(&post, |it| it["guests"] == 1);
+
     drop(server);
     assert_eq!(post.ask(&["board", "--stop"])["event"], "stopped_watching");
     eventually(|| (team[1].ask(&["status"])["watched_by"] == json!([])).then_some(()));

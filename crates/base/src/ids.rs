@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::fmt;
 
-use aws_lc_rs::digest;
+use aws_lc_rs::{digest, hmac};
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
@@ -110,5 +110,12 @@ impl Digest {
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
         let hash = digest::digest(&digest::SHA256, &wire::encode_for(purpose, value));
         Self(hash.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+
+    /// The same with HMAC, so that only a holder of the `key` can make it.
+    pub fn keyed<T: Serialize + ?Sized>(key: &[u8], purpose: &str, value: &T) -> Self {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, key);
+        let tag = hmac::sign(&key, &wire::encode_for(purpose, value));
+        Self(tag.as_ref().try_into().expect("SHA-256 has 32 bytes"))
     }
 }

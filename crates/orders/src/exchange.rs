@@ -8,6 +8,9 @@ mod choosing;
 mod fetching;
 mod pen_pal;
 mod reporting;
+#[cfg(test)]
+mod tests;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -211,7 +214,10 @@ impl<L: Copy + Ord> Exchange<L> {
         let clients = self.around.as_ref().map_or(0, |it| it.clients.len());
         let Some(pal) = self.pals.get_mut(&from) else { return };
         let (organisation, ours) = (pal.organisation, pal.epoch);
-        if let OrderMessage::Letter { epoch, .. } | OrderMessage::Got { epoch, .. } = message {
+        if let OrderMessage::Letter { epoch, .. }
+        | OrderMessage::Got { epoch, .. }
+        | OrderMessage::Enclosure { epoch, .. } = message
+        {
             if !pal.hear(now, epoch) {
                 let ways = self.ways.iter().filter(|(_, link)| **link == from);
                 ways.for_each(|(id, _)| shelf.hand_afresh(*id));
@@ -220,7 +226,9 @@ impl<L: Copy + Ord> Exchange<L> {
         }
         let mut arrived = Vec::new();
         match message {
-            OrderMessage::Letter { number, words, .. } if pal.is_in_order(number) => {
+            OrderMessage::Letter { number, .. } if !pal.is_in_order(number) => {}
+            OrderMessage::Letter { number, words, .. }
+            | OrderMessage::Enclosure { number, words, .. } => {
                 self.outbox.push_back((from, OrderMessage::Got { epoch: ours, number }));
                 for word in words {
                     match word {
@@ -247,7 +255,6 @@ impl<L: Copy + Ord> Exchange<L> {
                 self.chosen.extend(pal.depends.then_some(from));
                 self.find_ways(shelf, Some(from));
             }
-            OrderMessage::Letter { .. } => {}
             OrderMessage::Got { number, .. } => {
                 let (sent_at, words) = pal.confirm(now, number);
                 for word in words {
@@ -262,6 +269,7 @@ impl<L: Copy + Ord> Exchange<L> {
                         _ => {}
                     }
                 }
+                self.enclose(now, shelf, from, is_full);
             }
             OrderMessage::Want(thing, index) if holds_for(shelf, thing.id(), organisation) => {
                 let piece = self.fetches.serve(now, shelf, (thing, index), clients, is_full);
@@ -290,6 +298,7 @@ impl<L: Copy + Ord> Exchange<L> {
 
     /// Sends the letter that `link` is owed, if any.
     fn write(&mut self, now: Time, shelf: &mut Shelf, link: L) -> bool {
+        self.pals.entry(link).and_modify(|pal| pal.window.expire(now));
         let Some(pal) = self.pals.get(&link).filter(|it| it.may_write(now)) else { return false };
         let (mut words, mut room) = (Vec::new(), ROOM);
         let ours = || shelf.live().filter(|it| it.order.warrant.organisation == pal.organisation);
@@ -312,9 +321,8 @@ impl<L: Copy + Ord> Exchange<L> {
             self.gatherers.contains(&link) && ours().any(HeldOrder::is_answered);
         for held in ours().filter(|it| self.ways.get(&it.order.id()) == Some(&link)) {
             is_counted_on |= !held.tally.teams.is_empty();
-            let part = held.tally.next_part(&mut room).into_iter();
-            words.extend(part.map(|lines| OrderWord::Lines(held.order.id(), lines)));
         }
+        words.extend(self.lines(shelf, link, pal.window.words(), &mut room));
         for id in self.ways.iter().filter(|it| *it.1 == link).map(|it| *it.0) {
             let Some(held) = shelf.get_mut(id) else { continue };
             room = room.saturating_sub(size_of::<OrderId>() + 2);

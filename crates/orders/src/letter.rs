@@ -1,5 +1,6 @@
 //! What two exchanges say to each other. Each message is one datagram.
 
+use muster_base::wire;
 use serde::{Deserialize, Serialize};
 
 use crate::posts::PostNews;
@@ -31,6 +32,17 @@ pub(crate) enum OrderMessage {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
+    /// Lines for which a letter has no room. It is got as a letter is, but in any order, and is never repeated.
+    Enclosure {
+        epoch: u64,
+        number: u64,
+        words: Vec<OrderWord>,
+    },
+}
+
+/// Whether these words leave little room in their datagram.
+pub(crate) fn fill_datagram(words: &[OrderWord]) -> bool {
+    wire::encode(words).len() > ROOM / 2
 }
 
 /// What can be fetched.

@@ -10,8 +10,10 @@ use std::time::Duration;
 use muster_base::{Digest, Time, ms, wire};
 use serde::{Deserialize, Serialize};
 
+use crate::Pulse;
+
 /// The most bytes in a sealed summary.
-pub const MAX_POST: usize = 850;
+pub const MAX_POST: usize = 866;
 const MAX_POSTS: usize = 8_192;
 /// The unit of ages on the wire.
 const TICK: Duration = ms(100);
@@ -40,8 +42,9 @@ pub struct Post {
     pub sealed: Arc<[u8]>,
     /// When it was made.
     pub made: Age,
-    /// When it was last known to hold.
+    /// When it was last said to hold. [`crate::Pulses`] tells whether its poster said so.
     pub fresh: Age,
+    pub(crate) pulse: Pulse,
     print: Print,
     /// What the next holder has confirmed, and how fresh that was.
     handed: Option<(Print, Age)>,
@@ -52,13 +55,16 @@ pub struct Post {
 pub struct Age(Time, Duration);
 
 /// Tells a poster's summaries apart.
-type Print = [u8; 3];
+type Print = [u8; 8];
 
 /// A beat, or with `whole` the summary itself and its age. Ages are in [`TICK`]s.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PostNews {
     key: PostKey,
+    /// For its writer to know what has been confirmed. A reader takes a beat to be for the summary that it has.
+    #[serde(skip)]
     print: Print,
+    pulse: Pulse,
     age: u32,
     whole: Option<(u32, serde_bytes::ByteBuf)>,
 }
@@ -69,23 +75,25 @@ impl Posts {
         self.all.iter().map(|(key, post)| (*key, post))
     }
 
-    /// Takes a summary of our own, or with none says that the last one holds.
-    pub(crate) fn post(&mut self, now: Time, key: PostKey, sealed: Option<Vec<u8>>) {
-        let print = match &sealed {
-            Some(sealed) => Some(prefix(Digest::of("muster post", sealed))),
-            None => self.all.get(&key).map(|it| it.print),
-        };
-        let whole = sealed.map(|it| (0, it.into()));
-        print.into_iter().for_each(|print| {
-            self.take(now, PostNews { key, print, age: 0, whole: whole.clone() })
-        });
+    /// The summary that it has of that poster, sealed.
+    pub fn sealed(&self, key: PostKey) -> Option<&[u8]> {
+        self.all.get(&key).map(|it| &*it.sealed)
     }
 
-    pub(crate) fn take(&mut self, now: Time, PostNews { key, print, age, whole }: PostNews) {
+    /// Takes a summary of our own, which may be the last one again.
+    pub(crate) fn post(&mut self, now: Time, key: PostKey, sealed: Vec<u8>, pulse: Pulse) {
+        let (print, whole) = (Print::default(), Some((0, sealed.into())));
+        self.take(now, PostNews { key, print, pulse, age: 0, whole });
+    }
+
+    pub(crate) fn take(&mut self, now: Time, PostNews { key, pulse, age, whole, .. }: PostNews) {
         let (fresh, has_room) = (Age(now, TICK * age), self.all.len() < MAX_POSTS);
-        match (self.all.get_mut(&key), whole) {
+        let old = self.all.get_mut(&key);
+        let print = whole.as_ref().map(|(_, sealed)| prefix(Digest::of("muster post", sealed)));
+        let Some(print) = print.or(old.as_ref().map(|it| it.print)) else { return };
+        match (old, whole) {
             (Some(post), _) if post.print == print && fresh.at(now) < post.fresh.at(now) => {
-                post.fresh = fresh
+                (post.fresh, post.pulse) = (fresh, pulse)
             }
             // One that has come a longer way may be the earlier, though rounding makes it seem as new.
             (old, Some((made, sealed)))
@@ -95,7 +103,7 @@ impl Posts {
             {
                 let (sealed, made) = (sealed.into_vec().into(), Age(now, TICK * made));
                 let handed = old.and_then(|it| it.handed);
-                self.all.insert(key, Post { sealed, made, fresh, print, handed });
+                self.all.insert(key, Post { sealed, made, fresh, pulse, print, handed });
             }
             _ => return,
         }
@@ -121,7 +129,8 @@ impl Posts {
         let (before, mut part) = (*room, Vec::new());
         for (key, post) in &due {
             let whole = is_whole(post).then(|| (ticks(post.made), post.sealed.to_vec().into()));
-            let news = PostNews { key: **key, print: post.print, age: ticks(post.fresh), whole };
+            let Post { print, pulse, .. } = **post;
+            let news = PostNews { key: **key, print, pulse, age: ticks(post.fresh), whole };
             let Some(left) = room.checked_sub(wire::encode(&news).len()) else { break };
             part.push(news);
             *room = left;
@@ -177,16 +186,39 @@ fn prefix<const N: usize>(digest: Digest) -> [u8; N] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Heart, Pulses};
+
+    #[test]
+    fn only_a_new_pulse_of_its_poster_s_vouches_for_a_summary() {
+        let (mut heart, mut forger) = (Heart::new([1; 32]), Heart::new([2; 32]));
+        let (key, other) = (heart.key(&"MED"), forger.key(&"MED"));
+        let (mut posts, mut pulses, mut now) =
+            (Posts::default(), Pulses::default(), Time::default());
+        let mut is_taken = |sealed: &[u8], pulse| {
+            now = now + ms(3_000);
+            posts.post(now, PostKey([0; 5]), sealed.to_vec(), pulse);
+            pulses.take(key, posts.iter().next().unwrap().1)
+        };
+        let first = heart.beat(key, b"well");
+        assert!(is_taken(b"well", first) && !is_taken(b"well", first));
+        assert!((0..1_000).all(|_| !is_taken(b"well", forger.beat(other, b"well"))));
+        let (withheld, later) = (heart.beat(key, b"well"), heart.beat(key, b"alert"));
+        assert!(!is_taken(b"well", later) && is_taken(b"alert", later));
+        assert!(!is_taken(b"well", withheld));
+        assert!(is_taken(b"alert", heart.beat(key, b"alert")));
+    }
 
     #[test]
     fn the_posts_of_1500_calls_stay_fresh_on_100_kbit_s() {
         let (mut carrier, mut watcher) = (Posts::default(), Posts::default());
         let (mut bytes, mut filled_at, mut oldest) = ([0; 12], None, Duration::ZERO);
+        let mut heart = Heart::new([0; 32]);
         for step in 0..12_000_u32 {
             let now = Time::default() + ms(10) * step;
             for poster in (step % 300..1_500).step_by(300) {
-                let sealed = (step < 300).then(|| poster.to_le_bytes().repeat(50));
-                carrier.post(now, PostKey::of(&poster), sealed);
+                let sealed = poster.to_le_bytes().repeat(54);
+                let pulse = heart.beat(heart.key(&poster), &sealed);
+                carrier.post(now, PostKey::of(&poster), sealed, pulse);
             }
             let part = carrier.next_part(now, &mut 1_000);
             if !part.is_empty() {

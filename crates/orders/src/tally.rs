@@ -4,7 +4,7 @@
 //! A tally is handed on in parts, and the lines of those who have acknowledged go last. So whoever
 //! finds that all in a team have acknowledged has not merely yet to hear of the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use muster_base::{DeviceId, Name};
@@ -89,10 +89,14 @@ impl Tally {
         is_news
     }
 
-    /// What the next holder lacks, as far as it fits the `room` that is left.
-    pub(crate) fn next_part(&self, room: &mut usize) -> Vec<Lines> {
+    /// What the next holder lacks, as far as it fits the `room` that is left. It passes over the teams that are `on_the_way`.
+    pub(crate) fn next_part(
+        &self,
+        room: &mut usize,
+        on_the_way: &BTreeSet<&Channel>,
+    ) -> Vec<Lines> {
         let mut part = Vec::new();
-        for (channel, sheet) in &self.teams {
+        for (channel, sheet) in self.teams.iter().filter(|it| !on_the_way.contains(it.0)) {
             let due = sheet.lines.iter().filter(|(_, line)| line.handed != Some(line.answer));
             let mut due = Vec::from_iter(due);
             due.sort_by_key(|(_, line)| line.answer);
@@ -172,7 +176,7 @@ mod tests {
                 };
                 let (channel, lines) = ("MED".parse().unwrap(), (0..60).map(line).collect());
                 near.merge(Lines { channel, length: 0, lines });
-                let part = near.next_part(&mut 200);
+                let part = near.next_part(&mut 200, &BTreeSet::new());
                 assert!(wire::encode(&part).len() <= 200);
                 for lines in part {
                     let fate = random.below(4);

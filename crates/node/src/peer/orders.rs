@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use muster_base::{DeviceId, Time};
 use muster_net::{Net, Work};
-use muster_orders::{Draft, Exchange, Member, Neighbour, Order, OrderError, Shelf, Survey, Team};
+use muster_orders::{
+    Draft, Exchange, Heart, Member, Neighbour, Order, OrderError, Shelf, Survey, Team,
+};
 
 use super::{Action, Branch, Contact, Peer, Way};
 use crate::{Card, Channel, OrgId};
@@ -17,13 +19,21 @@ pub(super) struct Orders {
     pub exchange: Exchange<Contact>,
     /// For summaries. It is made when it is first needed.
     pub letterbox: Option<muster_keys::Letterbox>,
+    /// So is this, for their beats.
+    pub heart: Option<Heart>,
     /// The sum of the numbers of the calls' views, when it last worked.
     views: u64,
 }
 
 impl Orders {
     pub fn new(me: DeviceId) -> Self {
-        Self { shelf: Shelf::new(me), exchange: Exchange::default(), letterbox: None, views: 0 }
+        Self {
+            shelf: Shelf::new(me),
+            exchange: Exchange::default(),
+            letterbox: None,
+            heart: None,
+            views: 0,
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

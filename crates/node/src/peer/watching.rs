@@ -3,14 +3,14 @@
 
 use muster_base::{DeviceId, Digest, Signature, Time, wire};
 use muster_keys::Letterbox;
-use muster_orders::{Order, OrderError, OrderId, PostKey};
+use muster_orders::{Heart, Order, OrderError, OrderId, PostKey, PulseKey};
 
 use super::Peer;
 use crate::{Channel, OrgId};
 
 const PURPOSE: &str = "muster summary";
-/// The most bytes in a summary, which leaves room for its seal and its signature.
-pub const MAX_SUMMARY: usize = muster_orders::MAX_POST - 190;
+/// The most bytes in a summary, which leaves room for its seal, its signature and the key of its beats.
+pub const MAX_SUMMARY: usize = muster_orders::MAX_POST - 206;
 
 /// A summary that has been opened, and whose signature holds.
 pub struct OpenSummary {
@@ -18,6 +18,8 @@ pub struct OpenSummary {
     pub poster: DeviceId,
     /// What it is about.
     pub channel: Channel,
+    /// What proves its beats.
+    pub pulse_key: PulseKey,
     /// What it says.
     pub bytes: Vec<u8>,
 }
@@ -45,22 +47,27 @@ impl Peer {
         self.orders.exchange.gathered()
     }
 
-    /// Sends a watcher how `channel` stands. With no `summary`, the last one holds still.
+    /// Tells a watcher how `channel` stands. Unless the summary `is_news`, that is by a beat for the last one, if that is still held.
     pub fn post_summary(
         &mut self,
         now: Time,
-        watch: OrderId,
-        channel: &Channel,
-        summary: Option<&[u8]>,
+        (watch, channel): (OrderId, &Channel),
+        summary: &[u8],
+        is_news: bool,
     ) {
-        let Some(key) = self.orders().get(watch).and_then(|it| it.order.watch) else { return };
-        let sealed = summary.and_then(|bytes| {
-            let signature = self.who.identity.sign(PURPOSE, &(watch, channel, bytes));
-            let letter = wire::encode(&(self.device(), signature, channel, bytes));
-            self.letterbox().seal_for(&key, &letter)
-        });
         let poster = PostKey::of(&(self.device(), channel));
-        self.orders_mut().post(now, watch, poster, sealed);
+        let Some(held) = self.orders().get(watch) else { return };
+        let last = held.posts.sealed(poster).filter(|_| !is_news).map(Vec::from);
+        let (reader, key) = (held.order.watch, self.heart().key(&(watch, channel)));
+        let sealed = last.or_else(|| {
+            let signature = self.who.identity.sign(PURPOSE, &(watch, channel, key, summary));
+            let letter = wire::encode(&(self.device(), signature, channel, key, summary));
+            self.letterbox().seal_for(&reader?, &letter)
+        });
+        if let Some(sealed) = sealed {
+            let pulse = self.heart().beat(key, &sealed);
+            self.orders_mut().post(now, watch, poster, sealed, pulse);
+        }
     }
 
     /// Opens one of the posts of this device's own `watch`.
@@ -70,11 +77,20 @@ impl Peer {
         key: PostKey,
         sealed: &[u8],
     ) -> Option<OpenSummary> {
-        let (poster, signature, channel, bytes): (DeviceId, Signature, Channel, Vec<u8>) =
-            wire::decode(&self.letterbox().open(sealed)?)?;
+        let (poster, signature, channel, pulse_key, bytes): (
+            DeviceId,
+            Signature,
+            Channel,
+            PulseKey,
+            Vec<u8>,
+        ) = wire::decode(&self.letterbox().open(sealed)?)?;
         let is_good = key == PostKey::of(&(poster, &channel))
-            && poster.signed(PURPOSE, &(watch, &channel, &bytes), &signature);
-        is_good.then_some(OpenSummary { poster, channel, bytes })
+            && poster.signed(PURPOSE, &(watch, &channel, pulse_key, &bytes), &signature);
+        is_good.then_some(OpenSummary { poster, channel, pulse_key, bytes })
+    }
+
+    fn heart(&mut self) -> &mut Heart {
+        self.orders.heart.get_or_insert_with(|| Heart::new(self.random.bytes()))
     }
 
     fn letterbox(&mut self) -> &Letterbox {

@@ -119,3 +119,32 @@ fn a_revoked_device_gets_no_order_and_a_revoked_sender_s_goes_no_further() {
     assert!(held(&lan, newcomer, id).is_none());
     assert!(held(&lan, 1, id).is_some_and(|it| it.is_disowned && it.stands()));
 }
+
+#[test]
+fn a_watcher_who_was_long_away_gets_a_summary_that_has_not_changed() {
+    let mut lan = Lan::of(&[], 0);
+    let card = dispatcher(&lan.authority, "watch");
+    start(&mut lan, card);
+    enrol(&mut lan, "Ana", &["MED"]);
+    via(&mut lan, 1, POST);
+    lan.act(POST, |peer, _| peer.set_watching(true)).unwrap();
+    let (watch, channel) =
+        (lan.devices[POST].peer.watches().next().unwrap().id(), "MED".parse().unwrap());
+    let is_watched = |lan: &Lan| lan.devices[1].peer.watches().count() == 1;
+    let mut pulses = Pulses::default();
+    for is_news in [true, false] {
+        lan.within(60_000, is_watched);
+        lan.act(1, |peer, now| peer.post_summary(now, (watch, &channel), b"well", is_news));
+        lan.advance(1_000);
+        let peer = &mut lan.devices[POST].peer;
+        let (key, post) = peer.orders().own_watch().unwrap().posts.iter().next().unwrap();
+        let opened = peer.open_summary(watch, key, &post.sealed.clone()).unwrap();
+        let (_, post) = peer.orders().own_watch().unwrap().posts.iter().next().unwrap();
+        assert!(opened.bytes == b"well" && pulses.take(opened.pulse_key, post));
+
+        lan.unplugged.insert(POST);
+        lan.advance(90_000);
+        assert!(!is_watched(&lan));
+        lan.unplugged.clear();
+    }
+}

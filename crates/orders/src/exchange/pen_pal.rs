@@ -6,7 +6,8 @@ use std::time::Duration;
 use muster_base::{DeviceId, Time, ms};
 use muster_org::OrgId;
 
-use crate::letter::{Holding, OrderMessage, OrderWord};
+use super::window::{Enclosure, Window};
+use crate::letter::{Holding, OrderMessage, OrderWord, fill_datagram};
 use crate::{Neighbour, OrderId};
 
 /// The least and the most that the first try of a letter waits for its answer, and the most that any does.
@@ -41,6 +42,7 @@ pub(super) struct PenPal {
     /// What it has confirmed of ours. None if a letter may have changed that.
     told: BTreeMap<OrderId, Option<Holding>>,
     flight: Option<Flight>,
+    pub window: Window,
     /// The tries since it was last heard.
     unanswered: u32,
     heard_at: Time,
@@ -69,6 +71,7 @@ impl PenPal {
             holds,
             told,
             flight,
+            window: Window::default(),
             unanswered,
             heard_at,
             patience: PATIENCE[0],
@@ -95,7 +98,7 @@ impl PenPal {
         (self.heard_at, self.unanswered) = (now, 0);
         let remembers = self.theirs.get_or_insert((epoch, 0)).0 >= epoch;
         if !remembers {
-            (self.theirs, self.flight) = (Some((epoch, 0)), None);
+            (self.theirs, self.flight, self.window) = (Some((epoch, 0)), None, Window::default());
             self.told.clear();
         }
         remembers
@@ -166,13 +169,35 @@ impl PenPal {
         Some((OrderMessage::Letter { epoch: self.epoch, number, words }, again_at))
     }
 
-    /// Takes the answer to a letter, and gives when that was first sent, and its words.
+    /// The enclosure with these `words`, and when it counts as lost.
+    pub fn enclose(
+        &mut self,
+        now: Time,
+        number: u64,
+        words: Vec<OrderWord>,
+    ) -> (OrderMessage, Time) {
+        let lost_at = now + self.patience;
+        self.window.add(Enclosure { number, words: words.clone(), sent_at: now, lost_at });
+        (OrderMessage::Enclosure { epoch: self.epoch, number, words }, lost_at)
+    }
+
+    /// Those of the letter and the enclosures that are on their way.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &OrderWord> {
+        self.flight.iter().flat_map(|it| &it.words).chain(self.window.words())
+    }
+
+    /// Takes the answer to a letter or an enclosure, and gives when that was first sent, and its words.
     pub fn confirm(&mut self, now: Time, number: u64) -> (Time, Vec<OrderWord>) {
+        if let Some(Enclosure { words, sent_at, .. }) = self.window.take(number) {
+            self.window.note_answer(now - sent_at, true);
+            return (sent_at, words);
+        }
         let Some(flight) = self.flight.take_if(|it| it.number == number) else {
             // It answers, but later than we wait.
             self.patience = (self.patience * 2).min(PATIENCE[1]);
             return (now, Vec::new());
         };
+        self.window.note_answer(now - flight.sent_at, fill_datagram(&flight.words));
         self.patience = ((now - flight.sent_at) * 2).clamp(PATIENCE[0], PATIENCE[1]);
         for word in &flight.words {
             if let OrderWord::Holds(id, holding) = word {

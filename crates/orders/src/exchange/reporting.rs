@@ -4,9 +4,11 @@
 
 use std::collections::BTreeMap;
 
+use muster_base::Time;
 use muster_org::{Channel, OrgId};
 
 use super::Exchange;
+use crate::letter::{OrderWord, ROOM, fill_datagram};
 use crate::tally::Lines;
 use crate::{Answer, HeldOrder, OrderId, Shelf, Team, Who};
 
@@ -71,6 +73,47 @@ impl<L: Copy + Ord> Exchange<L> {
         }
         for (id, lines) in sheets.into_iter().filter(|it| !it.1.lines.is_empty()) {
             shelf.count(id, |tally| tally.merge(lines));
+        }
+    }
+
+    /// The lines that are due to `link`, as far as they fit the `room`. A team that is in any of the words `on_the_way` waits for those.
+    pub(super) fn lines<'a>(
+        &self,
+        shelf: &Shelf,
+        link: L,
+        on_the_way: impl Iterator<Item = &'a OrderWord>,
+        room: &mut usize,
+    ) -> Vec<OrderWord> {
+        let (on_the_way, mut words) = (Vec::from_iter(on_the_way), Vec::new());
+        for held in shelf.live().filter(|it| self.ways.get(&it.order.id()) == Some(&link)) {
+            let id = held.order.id();
+            let teams = on_the_way.iter().filter_map(|word| match word {
+                OrderWord::Lines(of, lines) if *of == id => Some(&lines.channel),
+                _ => None,
+            });
+            let part = held.tally.next_part(room, &teams.collect());
+            words.extend(part.into_iter().map(|lines| OrderWord::Lines(id, lines)));
+        }
+        words
+    }
+
+    /// `link` has answered. If many lines are due to it, one enclosure takes the place of what it has got, and one more may widen the window.
+    pub(super) fn enclose(
+        &mut self,
+        now: Time,
+        shelf: &Shelf,
+        link: L,
+        is_full: &dyn Fn() -> bool,
+    ) {
+        for _ in 0..2 {
+            let Some(pal) = self.pals.get(&link).filter(|it| it.window.has_room()) else { return };
+            let words = self.lines(shelf, link, pal.unconfirmed(), &mut { ROOM });
+            let is_due = fill_datagram(&words) && !is_full();
+            let Some(pal) = self.pals.get_mut(&link).filter(|_| is_due) else { return };
+            self.counter += 1;
+            let (enclosure, lost_at) = pal.enclose(now, self.counter, words);
+            self.repeats.insert((lost_at, link));
+            self.outbox.push_back((link, enclosure));
         }
     }
 

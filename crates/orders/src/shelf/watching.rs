@@ -5,7 +5,7 @@ use muster_org::{Card, Right};
 
 use super::{HeldOrder, Shelf};
 use crate::order::OrderContent;
-use crate::{Order, OrderError, OrderId, PostKey, Posts};
+use crate::{Order, OrderError, OrderId, PostKey, Posts, Pulse};
 
 impl Shelf {
     /// Begins to watch, or stops. Summaries are sealed for `key`.
@@ -42,8 +42,10 @@ impl Shelf {
             .find(|it| it.order.watch.is_some() && it.order.sender() == self.me && it.is_answered())
     }
 
-    /// Takes a sealed summary for that watch. With none, the last one holds still.
-    pub fn post(&mut self, now: Time, watch: OrderId, key: PostKey, sealed: Option<Vec<u8>>) {
-        self.get_mut(watch).into_iter().for_each(|it| it.posts.post(now, key, sealed.clone()));
+    /// Takes a sealed summary for that watch, or the last one again.
+    pub fn post(&mut self, now: Time, watch: OrderId, key: PostKey, sealed: Vec<u8>, pulse: Pulse) {
+        if let Some(held) = self.get_mut(watch) {
+            held.posts.post(now, key, sealed, pulse);
+        }
     }
 }

@@ -24,6 +24,8 @@ pub struct BoardRow {
     pub present: u32,
     /// With those who have gone silent, and have not hung up.
     pub expected: u32,
+    /// How many of those have no card.
+    pub guests: u32,
     /// How many have a card for it.
     pub cards: Option<u32>,
     /// As many as its summary has room for, and so with the alerts.

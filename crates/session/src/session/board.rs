@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{Channel, Context, DeviceId, PostKey};
+use muster_node::{Channel, Context, DeviceId, PostAge, PostKey, PulseKey, Pulses};
 
 use self::posting::Posting;
 use self::summary::Summary;
@@ -25,14 +25,25 @@ const POOR: (u8, u32) = (15, 1_500);
 /// What the session keeps beside the peer's watches.
 #[derive(Default)]
 pub struct Watching {
-    /// What has been made of each post of this device's watch.
-    opened: BTreeMap<PostKey, (Arc<[u8]>, Option<Opened>)>,
+    posters: BTreeMap<PostKey, Poster>,
     posting: Posting,
+}
+
+/// What has been made of one post of this device's watch.
+#[derive(Default)]
+struct Poster {
+    /// The latest to come, and what is in it.
+    sealed: Arc<[u8]>,
+    opened: Option<Arc<Opened>>,
+    pulses: Pulses,
+    /// The latest with a true pulse, when it was made, and when that was. The board shows nothing else.
+    proved: Option<(Arc<Opened>, PostAge, PostAge)>,
 }
 
 struct Opened {
     poster: DeviceId,
     channel: Channel,
+    pulse_key: PulseKey,
     /// None once its poster no longer sums that channel up.
     summary: Option<Summary>,
 }
@@ -56,13 +67,11 @@ impl Session {
         let roll = cx.peer.roll();
         let channels = roll.teams.keys();
         let mut parts = BTreeMap::from_iter(channels.map(|it| (it, Vec::new())));
-        for (key, post) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
-            let Some((_, Some(Opened { poster, channel, summary }))) =
-                self.watching.opened.get(&key)
-            else {
-                continue;
-            };
-            let (made, age) = (post.made.at(cx.now), post.fresh.at(cx.now));
+        for (key, _) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
+            let proved = self.watching.posters.get(&key).and_then(|it| it.proved.as_ref());
+            let Some((opened, made, fresh)) = proved else { continue };
+            let Opened { poster, channel, summary, .. } = &**opened;
+            let (made, age) = (made.at(cx.now), fresh.at(cx.now));
             let summary = summary.as_ref().filter(|_| !roll.revoked.contains(poster));
             parts.entry(channel).or_default().extend(summary.map(|summary| Part {
                 summary,
@@ -89,20 +98,31 @@ impl Session {
     fn open_summaries(&mut self, cx: &mut Context) {
         let Some(watch) = cx.peer.orders().own_watch() else { return };
         let is_new = |key: &PostKey, sealed| {
-            self.watching.opened.get(key).is_none_or(|it| !Arc::ptr_eq(&it.0, sealed))
+            self.watching.posters.get(key).is_none_or(|it| !Arc::ptr_eq(&it.sealed, sealed))
         };
         let new = watch.posts.iter().filter(|(key, post)| is_new(key, &post.sealed));
         let (id, new) =
             (watch.order.id(), Vec::from_iter(new.map(|(key, post)| (key, post.sealed.clone()))));
         for (key, sealed) in new {
             let opened = cx.peer.open_summary(id, key, &sealed).and_then(|it| {
-                Some(Opened {
-                    poster: it.poster,
-                    channel: it.channel,
+                let (poster, channel, pulse_key) = (it.poster, it.channel, it.pulse_key);
+                Some(Arc::new(Opened {
+                    poster,
+                    channel,
+                    pulse_key,
                     summary: Summary::read(&it.bytes)?,
-                })
+                }))
             });
-            self.watching.opened.insert(key, (sealed, opened));
+            let poster = self.watching.posters.entry(key).or_default();
+            (poster.sealed, poster.opened) = (sealed, opened);
+        }
+        for (key, post) in cx.peer.orders().own_watch().into_iter().flat_map(|it| it.posts.iter()) {
+            if let Some(Poster { opened: Some(opened), pulses, proved, .. }) =
+                self.watching.posters.get_mut(&key)
+                && pulses.take(opened.pulse_key, post)
+            {
+                *proved = Some((opened.clone(), post.made, post.fresh));
+            }
         }
     }
 }
@@ -148,7 +168,7 @@ fn row(channel: &Channel, cards: Option<u32>, mut parts: Vec<Part>) -> BoardRow 
         .unwrap_or_default()
         .max(row.alerts.len() as u32);
     (row.frozen, row.has_call) = (summary.is_frozen, !summary.calls.is_empty());
-    row.is_silent = !is_heard;
+    (row.is_silent, row.guests) = (!is_heard, summary.guests);
     row.apart =
         is_heard && (has_silent_part || parts.iter().any(|it| !summary.follows(it.summary)));
     let is_poor = row.loss_percent >= POOR.0 || row.round_trip_ms >= POOR.1;

@@ -61,7 +61,10 @@ pub fn detail(row: &BoardRow) -> String {
         row.frozen.then(|| "The call is cut off from its majority.".into()),
         row.apart.then(|| "The channel has another call, apart from this.".into()),
         (is_heard && !row.has_call).then(|| "No call yet.".into()),
-        row.cards.filter(|it| *it > row.expected).map(|it| format!("{it} with a card.")),
+        (row.guests > 0).then(|| format!("Guests among them: {}.", row.guests)),
+        row.cards
+            .filter(|it| *it > row.expected.saturating_sub(row.guests))
+            .map(|it| format!("{it} with a card.")),
         (row.present > 1)
             .then(|| format!("Worst link: {}% lost, {} ms.", row.loss_percent, row.round_trip_ms)),
         row.release.as_ref().map(|it| format!("Release {}.", printable(it))),

@@ -42,8 +42,8 @@ impl Session {
                     last => {
                         let summary = self.sum_up(cx, status);
                         let last = last.map(|it| it.0).filter(|last| summary.is_like(last));
-                        let bytes = last.is_none().then(|| Summary::write(Some(summary.clone())));
-                        cx.peer.post_summary(cx.now, *watch, channel, bytes.as_deref());
+                        let bytes = Summary::write(Some(summary.clone()));
+                        cx.peer.post_summary(cx.now, (*watch, channel), &bytes, last.is_none());
                         (last.unwrap_or(summary), cx.now + BEAT)
                     }
                 };
@@ -52,7 +52,9 @@ impl Session {
         }
         for ((watch, channel), told) in before {
             match watches.iter().any(|it| it.0 == watch) {
-                true => cx.peer.post_summary(cx.now, watch, &channel, Some(&Summary::write(None))),
+                true => {
+                    cx.peer.post_summary(cx.now, (watch, &channel), &Summary::write(None), true)
+                }
                 // It may have stopped summing up by the time that this watcher is back.
                 false => {
                     _ = self.watching.posting.0.insert((watch, channel), (told.0, Time::default()))
@@ -66,7 +68,10 @@ impl Session {
         let (origin, view) = (status.call.origin(), status.view.as_deref());
         let lost = self.hearing(cx, status).lost;
         let people = view.into_iter().flat_map(|it| &it.seats).filter(|it| it.kind.is_person());
-        let present = people.filter(|seat| lost.iter().all(|it| it.who != seat.device)).count();
+        let present =
+            people.map(|seat| &seat.device).filter(|seat| lost.iter().all(|it| it.who != **seat));
+        let is_guest = |it: &&_| self.notes.people.get(&origin).is_some_and(|all| all.is_guest(it));
+        let guests = present.clone().chain(lost.iter().map(|it| &it.who)).filter(is_guest).count();
         let missing = lost.iter().map(|it| {
             (self.somebody(origin, &it.who, None).subject, it.seconds.map(|it| it as u32))
         });
@@ -86,7 +91,7 @@ impl Session {
         let loss = links().filter_map(|it| it.route_loss).fold(0.0, f32::max);
         Summary {
             calls: calls.map(|it| std::array::from_fn(|at| it.0[at])).collect(),
-            present: if view.is_some() { present as u32 } else { 1 },
+            present: if view.is_some() { present.count() as u32 } else { 1 },
             lost: lost.len() as u32,
             missing: missing.collect(),
             alert_count: alerts.len() as u32,
@@ -99,6 +104,7 @@ impl Session {
                 .unwrap_or_default(),
             release: env!("CARGO_PKG_VERSION").into(),
             other_release: !self.whereabouts.other_versions.is_empty(),
+            guests: guests as u32,
         }
     }
 }

@@ -22,6 +22,8 @@ pub(super) struct Summary {
     /// Its poster's, and whether a neighbour runs one that cannot talk with that.
     pub release: String,
     pub other_release: bool,
+    /// How many of the present and the lost have no card.
+    pub guests: u32,
 }
 
 impl Summary {

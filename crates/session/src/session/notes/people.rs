@@ -166,6 +166,10 @@ impl People {
         seats.filter(|seat| seat.kind.is_person()).map(|seat| &seat.device)
     }
 
+    pub fn is_guest(&self, device: &DeviceId) -> bool {
+        self.known.get(device).is_some_and(|it| it.is_guest && it.callsign.is_none())
+    }
+
     pub fn is_present(&self, device: &DeviceId) -> bool {
         self.known.get(device).is_some_and(|it| it.is_present)
     }
