@@ -111,6 +111,71 @@ fn an_order_for_one_channel_is_shown_only_there_and_can_be_complete() {
 }
 
 #[test]
+fn orders_that_stood_side_by_side_each_end_in_the_record_and_are_not_counted_anew() {
+    let ([ann, bo, _cy], [sender, mut middle, _far], _) = incident();
+    let ids = ["A", "B", "C"].map(|it| {
+        ann.ask(&["order", it]);
+        order(&mut middle, "given")["id"].as_str().unwrap().to_owned()
+    });
+    eventually(|| (bo.words(&["log"]).matches("ORDER #").count() == 3).then_some(()));
+    drop(middle);
+    ann.ask(&["order", "--cancel", &ids[0]]);
+    ann.ask(&["order", "--cancel", &ids[1]]);
+    ann.ask(&["order", "D", &format!("--replace={}", ids[2])]);
+    eventually(|| ann.words(&["log"]).contains("replaced with").then_some(()));
+    let homes = [&ann, &bo].map(|it| it.home.to_str().unwrap());
+    let form = ann.words(&["ics309", "--csv", homes[0], homes[1]]);
+    for (id, end) in ids.iter().zip(["cancelled", "cancelled", "replaced"]) {
+        assert_eq!(form.matches(&format!("#{id:.6} {end}")).count(), 1, "{form}");
+    }
+
+    drop(sender);
+    let _sender = ann.up(&[]);
+    let held = ann.ask(&["order"])["orders"].take();
+    let has_count = held.as_array().unwrap().iter().map(|it| it["count"].is_object());
+    assert_eq!(Vec::from_iter(has_count), [false, false, false, true]);
+}
+
+#[test]
+fn an_audit_shows_orders_and_their_ends_only_as_they_were_signed() {
+    let ([ann, bo, _cy], [_sender, mut middle, _far], _) = incident();
+    ann.ask(&["order", "Evacuate now"]);
+    order(&mut middle, "given");
+    bo.ask(&["acknowledge"]);
+    ann.ask(&["order", "--cancel"]);
+    let audit = eventually(|| {
+        let audit = bo.words(&["log", "--export", "--texts"]);
+        audit.contains(r#""state":"cancelled""#).then_some(audit)
+    });
+    assert!(!bo.words(&["log", "--export"]).contains("Evacuate"));
+    // With no seal, only the orders' own signatures can tell.
+    let is_order = |line: &&str| line.contains(r#""entry":"order""#);
+    let orders = String::from_iter(audit.lines().filter(is_order).flat_map(|it| [it, "\n"]));
+    let file = bo.home.with_file_name("audit.log");
+    let verify = ["log", "--verify", file.to_str().unwrap()];
+    fs::write(&file, &audit).unwrap();
+    let shown = ann.words(&verify);
+    let verdict = format!("organisation #{}: 2", authority().id());
+    for part in ["[verified] Ann", ": Evacuate now", "cancelled by Ann (A1)", &verdict] {
+        assert!(shown.contains(part) && !shown.contains("acknowledged"), "{shown}");
+    }
+
+    let bare = format!("{{\"muster_log\":4}}\n{orders}");
+    fs::write(&file, &bare).unwrap();
+    let shown = ann.words(&verify);
+    assert!(shown.contains(&verdict) && !shown.contains("[verified]"), "{shown}");
+    for (true_part, forged) in [
+        ("Evacuate now", "Stay put"),
+        (r#""to":[]"#, r#""to":["MED"]"#),
+        (r#""state":"raised""#, r#""state":"cancelled""#),
+        (r#""by":"Ann"#, r#""by":"Bo"#),
+    ] {
+        fs::write(&file, bare.replace(true_part, forged)).unwrap();
+        assert!(ann.run(&verify).fails(50, "bad_log").contains("not as its sender signed it"));
+    }
+}
+
+#[test]
 fn a_gateway_airs_an_order_s_voice_and_is_not_waited_for() {
     let ([ann, bo, _cy], _peers, _) = incident();
     let (radio, air) = (Device::new("Radio"), UdpSocket::bind("127.0.0.1:0").unwrap());

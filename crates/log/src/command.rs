@@ -41,7 +41,7 @@ pub struct LogCommand {
     export: bool,
     // Gains an export from which a third party can verify what was written. Off, because an export
     // would then give away every text. Turn it on if the inquiry is to read them. See journal/log-of-facts.md.
-    /// Put the texts and alerts into the export too
+    /// Put the texts, alerts and orders into the export too
     #[arg(long, requires = "export")]
     texts: bool,
 }
@@ -142,6 +142,7 @@ impl LogCommand {
         });
         let verified =
             stories.iter().filter(|(_, it)| self.verify && sound && !it.stretches.is_empty());
+        let orders = print::signed_orders(stories).into_iter().filter(|_| sound);
         let zone = TimeZone::system();
         if self.csv {
             print::csv(&rows, &zone, out)?;
@@ -154,6 +155,10 @@ impl LogCommand {
                 }
                 writeln!(out, "{verdict}")?;
             }
+            for (organisation, signed) in orders {
+                let verdict = json!({"event": "verified_orders", "organisation": organisation, "signed": signed});
+                writeln!(out, "{verdict}")?;
+            }
         } else if rows.is_empty() && sound {
             writeln!(out, "Nothing has been logged yet.")?;
         } else {
@@ -161,6 +166,12 @@ impl LogCommand {
                 .try_for_each(|row| writeln!(out, "{}", print::words(row, &zone, self.verify)))?;
             for (call, story) in verified {
                 writeln!(out, "{}", print::verdict(call, story))?;
+            }
+            for (organisation, signed) in orders {
+                writeln!(
+                    out,
+                    "Orders and their ends, as signed by cards of the organisation #{organisation}: {signed}"
+                )?;
             }
         }
         Ok(())

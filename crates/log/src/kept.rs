@@ -51,7 +51,7 @@ pub fn distil(lines: &[LogLine], doomed: usize, held: &[CallId]) -> Vec<LogLine>
     let mut counted = std::collections::BTreeSet::new();
     let counts = of(Happening::OrderCount).filter(|row| counted.insert(&row.note.id));
     let orders = of(Happening::Order).chain(counts).filter(|row| row.line < doomed);
-    kept.fill(ALERTS, orders.map(|row| Excerpt::from([log.copy(row.line, &row.call)])));
+    kept.fill_with_proofs(ALERTS, orders.map(|row| Excerpt::from([log.copy(row.line, &row.call)])));
     let texts = of(Happening::Text).filter(|row| row.line < doomed);
     kept.fill_with_proofs(TEXTS, texts.map(|row| log.press(row)));
     let deeds = of(Happening::Plan).filter(|row| row.line < doomed);
@@ -96,8 +96,11 @@ impl<'a> Selection<'a> {
         let mut left = self.fill(room, excerpts.inspect(|it| places.extend(it.keys().copied())));
         for place @ (at, ..) in places {
             if let Some(signed) = self.lines[at].entry.proof()
-                && let Some(LogEntry::Text { proof, .. } | LogEntry::Alert { proof, .. }) =
-                    self.chosen.get_mut(&place).map(|it| &mut it.entry)
+                && let Some(
+                    LogEntry::Text { proof, .. }
+                    | LogEntry::Alert { proof, .. }
+                    | LogEntry::Order { proof, .. },
+                ) = self.chosen.get_mut(&place).map(|it| &mut it.entry)
             {
                 let length = r#","proof":"""#.len() + signed.len();
                 let Some(rest) = left.checked_sub(length) else { return };

@@ -152,6 +152,9 @@ enum LogEntry {
         by: Option<String>,
         #[serde(flatten)]
         line: orders::OrderLine,
+        /// The order as it was signed, and what has ended it, in base64.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        proof: Option<String>,
     },
     /// Who lacked an order of this device's by then. Its text is that, in words.
     OrderCount {
@@ -234,13 +237,17 @@ impl LogEntry {
 
     fn proof(&self) -> Option<&String> {
         match self {
-            Self::Alert { proof, .. } | Self::Text { proof, .. } => proof.as_ref(),
+            Self::Alert { proof, .. } | Self::Text { proof, .. } | Self::Order { proof, .. } => {
+                proof.as_ref()
+            }
             _ => None,
         }
     }
 
     fn without_proof(mut self) -> Self {
-        if let Self::Alert { proof, .. } | Self::Text { proof, .. } = &mut self {
+        if let Self::Alert { proof, .. } | Self::Text { proof, .. } | Self::Order { proof, .. } =
+            &mut self
+        {
             *proof = None;
         }
         self

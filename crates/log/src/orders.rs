@@ -1,18 +1,25 @@
 //! The lines that orders stand for. They are made here alone, from the shelf, whether an order has just
 //! come or a crash has kept it from the log. An order is of no one call, so they have a net of their own.
+//!
+//! An audit makes the line of an order or of its end again from its proof. Nobody signs an acknowledgement or a count.
 
+use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{CallId, DeviceId, HeldOrder, Order, Shelf};
+use muster_base::wire;
+use muster_node::{CallId, DeviceId, HeldOrder, Order, OrgId, Shelf};
 use muster_session::report::{AlertChange, OrderCountReport, OrderReport};
 use muster_session::wording::orders::{sender, shortfall};
 use serde::{Deserialize, Serialize};
 
-use super::{LogEntry, Provenance, Speaker, call_name};
+use super::{LogEntry, LogLine, Provenance, Speaker, call_name, files};
 
 /// Stands for the call of every order.
 pub const ORDERS: CallId = CallId([0xff; 16]);
 /// About the most bytes in the words of one count.
 const COUNT_ROOM: usize = 20_000;
+
+/// An order as it was signed, and the same of what has ended it.
+type Proof = (Vec<u8>, Option<Vec<u8>>);
 
 /// What every line of one order has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,20 +36,47 @@ pub struct OrderLine {
 
 /// All that has become of an order on the device `me`, in order.
 pub fn facts(held: &HeldOrder, (me, name): (DeviceId, &str)) -> Vec<LogEntry> {
-    let line = OrderLine::of(&held.order);
-    let fact =
-        |state, by, note| LogEntry::Order { state, by, line: OrderLine { note, ..line.clone() } };
-    let mut facts = vec![fact(AlertChange::Raised, None, line.note.clone())];
+    let mut facts = vec![signed(&held.order, None)];
     if held.is_acknowledged && held.order.sender() != me {
-        let note = Provenance { by_device: Some(me.to_string()), ..line.note.clone() };
-        facts.push(fact(AlertChange::Acknowledged, Some(name.to_owned()), note));
+        let mut line = OrderLine::of(&held.order);
+        line.note.by_device = Some(me.to_string());
+        let (state, by) = (AlertChange::Acknowledged, Some(name.to_owned()));
+        facts.push(LogEntry::Order { state, by, line, proof: None });
     }
-    if let Some(by) = held.ended_by.as_deref().map(OrderReport::of) {
-        let last = by.text.is_some().then(|| by.id.clone());
-        let note = Provenance { sent: Some(by.time), last, ..line.note.clone() };
-        facts.push(fact(AlertChange::Cancelled, Some(sender(&by)), note));
-    }
+    facts.extend(held.ended_by.as_deref().map(|end| signed(&held.order, Some(end))));
     facts
+}
+
+/// The organisation that gave its sender the right, if a line that bears a proof says what was signed.
+pub fn authority(line: &LogLine) -> Option<OrgId> {
+    let (order, end): Proof = wire::decode(&BASE64.decode(line.entry.proof()?.as_bytes()).ok()?)?;
+    let organisation = wire::decode::<Order>(&order)?.warrant.organisation;
+    let order = Order::read(&order, organisation).filter(|it| it.text.is_some())?;
+    let end = match end {
+        Some(end) => {
+            Some(Order::read(&end, organisation).filter(|it| it.ends.contains(&order.id()))?)
+        }
+        None => None,
+    };
+    let mut fact = line.entry.clone();
+    if let LogEntry::Order { line, .. } = &mut fact {
+        (line.note.recovered, line.note.own) = Default::default();
+    }
+    let is_same = files::text(&fact) == files::text(&signed(&order, end.as_ref()));
+    (is_same && line.call == ORDERS.to_string()).then_some(organisation)
+}
+
+/// The fact of an order, or of its `end`.
+fn signed(order: &Order, end: Option<&Order>) -> LogEntry {
+    let proof: Proof = (order.signed(), end.map(Order::signed));
+    let (mut line, end) = (OrderLine::of(order), end.map(OrderReport::of));
+    if let Some(end) = &end {
+        (line.note.sent, line.note.last) =
+            (Some(end.time), end.text.is_some().then(|| end.id.clone()));
+    }
+    let state = if end.is_some() { AlertChange::Cancelled } else { AlertChange::Raised };
+    let proof = Some(BASE64.encode(&wire::encode(&proof)));
+    LogEntry::Order { state, by: end.as_ref().map(sender), line, proof }
 }
 
 /// The lines of every order that has been shown, for a log that may have lost them.

@@ -1,5 +1,6 @@
 //! The rows of the log, in words and for spreadsheets.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use jiff::Timestamp;
@@ -147,6 +148,15 @@ pub fn verdict(call: &str, story: &Story) -> String {
         text += &format!("\n  Its cards are those of the organisation #{organisation}");
     }
     text
+}
+
+/// How many signed rows of orders an audit has found of each organisation.
+pub fn signed_orders(stories: &Stories) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for organisation in stories.values().flat_map(|it| it.authorities.values()) {
+        *counts.entry(organisation.to_string()).or_default() += 1;
+    }
+    counts
 }
 
 /// Who answers for an export being whole.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chain::{Auditor, LinkFacts, Outcome};
 use super::files::{EXACT_VERSION, SIGNED_VERSION};
-use super::orders::OrderLine;
+use super::orders::{self, OrderLine};
 use super::papers::{LoggedPapers, Marks, title};
 use super::stays::Stays;
 use super::{Frames, LogEntry, LogLine, NOWHERE, Provenance, Speaker, facts};
@@ -148,6 +148,8 @@ pub struct Story {
     /// How many of its links could not be followed.
     pub unread: usize,
     pub papers: LoggedPapers,
+    /// In an audit: by the line of each order, the organisation that gave its sender the right.
+    pub authorities: BTreeMap<usize, OrgId>,
     /// Those before its last link.
     gaps: usize,
     /// That of the line that is being read.
@@ -190,6 +192,13 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
     let carded = stories.values().flat_map(|story| story.papers.holders()).collect();
     let guests = stories.values().flat_map(|story| story.papers.guests.clone()).collect();
     stories.values_mut().for_each(|story| story.unmark_the_unchecked(lines, &carded, &guests));
+    // Anybody can found an organisation, and give orders in it.
+    let known = BTreeSet::from_iter(stories.values().filter_map(|it| it.papers.organisation));
+    for Story { rows, authorities, .. } in stories.values_mut() {
+        let is_foreign =
+            |row: &&mut Row| authorities.get(&row.line).is_some_and(|it| !known.contains(it));
+        rows.iter_mut().filter(is_foreign).for_each(|row| row.mark = None);
+    }
     super::gaps::mark(&mut stories);
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories
@@ -198,7 +207,13 @@ pub fn tell(lines: &[LogLine], verify: bool) -> Stories {
 impl Story {
     /// Takes the call's next line.
     fn read(&mut self, line: &LogLine, verify: bool, others: &Stories) {
-        if verify && line.entry.proof().is_some() && !facts::holds(line) {
+        if verify && matches!(line.entry, LogEntry::Order { .. }) {
+            let Some(organisation) = orders::authority(line) else {
+                self.flaw.get_or_insert("an order is not as its sender signed it".into());
+                return;
+            };
+            self.authorities.insert(self.line, organisation);
+        } else if verify && line.entry.proof().is_some() && !facts::holds(line) {
             self.flaw.get_or_insert("a text or an alert is not as its author signed it".into());
             return;
         }
@@ -288,7 +303,7 @@ impl Story {
                 text: Some(text.clone()),
                 ..self.about(line, Happening::Text, device.clone())
             },
-            LogEntry::Order { state, by, line: order } => Row {
+            LogEntry::Order { state, by, line: order, .. } => Row {
                 state: Some(*state),
                 by: by.clone(),
                 ..self.order(line, Happening::Order, order)

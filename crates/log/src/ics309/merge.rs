@@ -83,7 +83,10 @@ pub fn merge(logs: Vec<Log>, from: Option<Timestamp>) -> (Vec<Entry>, Vec<String
         {
             copies::name_presses(&mut copies, alerts);
         }
-        copies::name_cancels(&mut copies);
+        // Only an alert takes the place of its author's last. Orders stand side by side.
+        if event == Happening::Alert {
+            copies::name_cancels(&mut copies);
+        }
         returns.doubt_the_late(&mut copies);
         entries.extend(match event {
             Happening::Spoke => talk(copies),

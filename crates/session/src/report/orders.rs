@@ -50,7 +50,7 @@ pub struct OrderState {
     pub disowned: bool,
     /// What has cancelled or replaced it.
     pub ended_by: Option<OrderReport>,
-    /// Of this device's own.
+    /// Of this device's own, unless that was over before the peer last started.
     pub count: Option<Arc<OrderCountReport>>,
 }
 

@@ -96,11 +96,15 @@ impl Session {
 
     fn review_count(&mut self, cx: &Context, held: &HeldOrder) -> Option<Time> {
         let (now, id) = (cx.now, held.order.id());
+        // One that ended in an earlier life would be counted against teams that it never had. The log has its count.
+        if !held.stands() && !self.ordering.counts.contains_key(&id) {
+            return None;
+        }
         let kept = self.ordering.counts.entry(id).or_insert_with(|| KeptCount {
             report: count(cx, held),
             made_at: now,
             is_stale: false,
-            log_at: held.stands().then(|| now + LOG_AFTER[0]),
+            log_at: Some(now + LOG_AFTER[0]),
             log_after: LOG_AFTER[0],
         });
         let is_last = !held.stands() || self.is_stopping;
@@ -123,6 +127,7 @@ impl Session {
         let state = |held: &HeldOrder| {
             let (mine, kept) =
                 (held.order.sender() == self.device, self.ordering.counts.get(&held.order.id()));
+            let kept = kept.map(|it| it.report.clone());
             OrderState {
                 order: OrderReport::of(&held.order),
                 mine,
@@ -130,7 +135,7 @@ impl Session {
                 cleared: held.is_cleared,
                 disowned: held.is_disowned,
                 ended_by: held.ended_by.as_deref().map(OrderReport::of),
-                count: mine.then(|| kept.map_or_else(|| count(cx, held), |it| it.report.clone())),
+                count: kept.or_else(|| (mine && held.stands()).then(|| count(cx, held))),
             }
         };
         cx.peer.orders().all().filter(|it| it.is_shown).map(state).collect()

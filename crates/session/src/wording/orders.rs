@@ -10,6 +10,8 @@ use crate::report::{
 
 pub const DISOWNED: &str =
     "Its sender's card has been revoked since. Check it before you act on it.";
+/// They get an order to everybody, but no call hands in their answers.
+const UNCOUNTED: &str = "Whoever is on no channel is not counted.";
 /// How many of an id's digits people are shown.
 const DIGITS: usize = 6;
 
@@ -37,6 +39,8 @@ pub fn state(held: &OrderState, teams: bool) -> String {
         lines.push(totals(&count.totals));
         let shown = count.teams.iter().filter(|_| teams);
         lines.extend(shown.map(|it| format!("  {}: {}", it.channel, team(it, usize::MAX))));
+    } else if held.mine {
+        lines.push("`muster log` has its last count.".into());
     }
     lines.join("\n  ")
 }
@@ -65,7 +69,10 @@ pub fn ending(held: &OrderState) -> Option<String> {
 pub fn totals(totals: &OrderTotals) -> String {
     let OrderTotals { complete, acknowledged, listed, teams_heard, teams_silent, .. } = *totals;
     if complete {
-        return format!("Everybody has acknowledged it: {acknowledged} in {}.", teams(teams_heard));
+        return format!(
+            "All on a team have acknowledged it: {acknowledged} in {}. {UNCOUNTED}",
+            teams(teams_heard)
+        );
     }
     let all = teams(teams_heard + teams_silent);
     let parts = [
@@ -76,6 +83,7 @@ pub fn totals(totals: &OrderTotals) -> String {
         (totals.teams_short > 0)
             .then(|| format!("Some with a card are not on the air in {}.", teams(totals.teams_short))),
         (listed > 0).then(|| format!("{acknowledged} of the {listed} known have acknowledged it.")),
+        (listed > 0 && acknowledged == listed).then(|| UNCOUNTED.into()),
     ];
     Vec::from_iter(parts.into_iter().flatten()).join(" ")
 }
