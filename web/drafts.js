@@ -14,7 +14,19 @@
  * @property {string[] | null} known Once it has been sent: the texts that cannot be this one.
  */
 
-const KEY = "words";
+/**
+ * An order that has been sent, and that its peer has not shown.
+ * @typedef {object} SentOrder
+ * @property {string} id
+ * @property {string} device
+ * @property {string} text
+ * @property {string} to
+ * @property {string | undefined} replaced
+ * @property {string[]} known The orders that cannot be this one.
+ * @property {boolean} doubted
+ */
+
+const [KEY, ORDERS] = ["words", "orders"];
 
 /** @returns {{device: string, all: Words[]}} */
 const load = () => JSON.parse(localStorage.getItem(KEY) ?? "null") ?? { device: "", all: [] };
@@ -85,4 +97,13 @@ export function settle({ device, boards }) {
       return !row;
     }),
   );
+}
+
+/** @returns {SentOrder[]} */
+export const sentOrders = () => JSON.parse(localStorage.getItem(ORDERS) ?? "[]");
+
+/** @param {(all: SentOrder[]) => SentOrder[]} change */
+export function updateOrders(change) {
+  const [kept, next] = [sentOrders(), change(sentOrders())].map((it) => JSON.stringify(it));
+  if (next && next !== kept) localStorage.setItem(ORDERS, next);
 }

@@ -28,8 +28,8 @@ export const NO_NOTES = {
   wants_fix: false,
 };
 
-/** @param {Send} send */
-export function wireNotes(send) {
+/** @param {Send} send @param {() => ShownCard[]} unsentOrders */
+export function wireNotes(send, unsentOrders) {
   let notes = NO_NOTES;
   /** @type {Scene | undefined} */
   let scene;
@@ -74,7 +74,8 @@ export function wireNotes(send) {
     if (!scene) return;
     const theirs = notes.cards.map(withActs);
     const cards = [...orphanedAlert(), ...theirs];
-    cards.splice(cards.findLastIndex(({ mood }) => mood === "bad") + 1, 0, ...texts.cards(scene));
+    const unsent = [...unsentOrders(), ...texts.cards(scene)];
+    cards.splice(cards.findLastIndex(({ mood }) => mood === "bad") + 1, 0, ...unsent);
     const pile = find(document, "#cards");
     const isNew = cards[0]?.id !== pile.firstElementChild?.getAttribute("data-key");
     write(find(document, "#pile"), cards.length > 1 ? `${cards.length} alerts and messages` : "");

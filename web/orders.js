@@ -1,11 +1,12 @@
 // An order that waits for the person fills the page. A card with that right also sends them, and sees the count.
 
 import { confirm, show } from "./dialogs.js";
+import { sentOrders, updateOrders } from "./drafts.js";
 import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
 import { openMicrophone } from "./sound.js";
 
-/** @import { Card, OrderRequest, OrdersScene, StandingOrder } from "./scene.js" */
-/** @import { Send } from "./types.js" */
+/** @import { Card, OrderRequest, OrdersScene, Scene, StandingOrder } from "./scene.js" */
+/** @import { Send, ShownCard } from "./types.js" */
 
 /** The longest voice, and the peer's sample rate. */
 const [LONGEST_S, RATE] = [15, 16_000];
@@ -31,6 +32,11 @@ export function wireOrders(send, showProblem) {
   let stop;
   /** The orders that stood when one was sent. The form keeps its words until another shows. @type {string[] | undefined} */
   let before;
+  /** Whose the page is, while it has a peer. */
+  let device = "";
+
+  const doubt = () => updateOrders((all) => all.map((it) => ({ ...it, doubted: true })));
+  doubt();
 
   const open = () => show(dialog, (scene) => scene.orders.may_send);
   findButton(document, "#command").onclick = open;
@@ -42,7 +48,11 @@ export function wireOrders(send, showProblem) {
     dialog.close();
     const act = () => {
       const isNew = "send" in request;
-      if (isNew) before = orders.standing.map(idOf);
+      if (isNew) {
+        before = orders.standing.map(idOf);
+        const sent = { device, text: words.value, to: channels.value, replaced, known: before };
+        updateOrders((all) => [...all, { ...sent, id: crypto.randomUUID(), doubted: false }]);
+      }
       send({ orders: [request, isNew && voice ? inBase64(voice) : null] });
       // The question closes after this.
       setTimeout(open);
@@ -125,9 +135,43 @@ export function wireOrders(send, showProblem) {
     answer.onclick = () => send({ note: [null, { acknowledge: first.id }] });
   }
 
-  /** @param {OrdersScene} next */
-  return (next) => {
-    orders = next;
+  /** Lets go of the orders that the peer shows, and of all that were somebody else's. */
+  function settle() {
+    updateOrders((all) =>
+      all.filter((sent) => {
+        const news = orders.standing.filter((it) => it.count && !sent.known.includes(it.id));
+        const isShown = news.some((it) => !sent.doubted || it.text.trim() === sent.text.trim());
+        return sent.device === device && !isShown;
+      }),
+    );
+  }
+
+  /** One for each order that the peer may never have got. @returns {ShownCard[]} */
+  function cards() {
+    const doubted = sentOrders().filter((it) => it.doubted);
+    return doubted.map(({ id, text, to, replaced: old }) => {
+      const discard = () => updateOrders((all) => all.filter((it) => it.id !== id));
+      const edit = () => {
+        [words.value, channels.value, replaced] = [text, to, old];
+        drawDialog();
+        open();
+      };
+      const choices = device ? [{ verb: "Open it", act: edit }] : [];
+      return {
+        id,
+        mood: "doubtful",
+        headline: "This ORDER may NOT have been sent:",
+        detail: text,
+        choices: [...choices, { verb: "Discard", act: discard }],
+      };
+    });
+  }
+
+  /** @param {Scene} scene */
+  function draw(scene) {
+    [orders, device] = [scene.orders, scene.notes.device];
+    if (device) settle();
+    else doubt();
     const isSent = (/** @type {StandingOrder} */ it) => it.count && !before?.includes(it.id);
     if (before && orders.standing.some(isSent)) {
       before = voice = replaced = undefined;
@@ -138,7 +182,11 @@ export function wireOrders(send, showProblem) {
     find(document, "#command").hidden = !orders.may_send;
     drawWaiting(orders.waiting);
     drawDialog();
-  };
+  }
+
+  // The person is told of a refusal, and the form still has the words.
+  const handleRefusal = () => updateOrders((all) => all.filter((it) => it.doubted));
+  return { draw, cards, handleRefusal };
 }
 
 /** Records until it is stopped, or for as long as an order may last. @param {(stop: () => void) => void} begun */

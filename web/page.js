@@ -94,8 +94,8 @@ const send = (act) => {
 };
 const drawButton = wireButton(send);
 const drawUrgent = wireUrgent(send);
-const notes = wireNotes(send);
-const drawOrders = wireOrders(send, showProblem);
+const orders = wireOrders(send, showProblem);
+const notes = wireNotes(send, orders.cards);
 const board = wireBoard(send);
 wireTickets(send);
 const settings = line && wireSettings(send, showProblem);
@@ -133,6 +133,7 @@ function handle(data) {
   if ("board" in word) return board.take(word.board);
   if ("problem" in word) {
     notes.handleRefusal();
+    orders.handleRefusal();
     return showProblem(word.problem);
   }
   hasEnded = word.scene.ending !== null;
@@ -241,8 +242,8 @@ function draw(scene) {
   drawButton(isTakingUp ? { ...button, headline: "Starting the microphone" } : button);
   drawUrgent(button, own);
   write(find(document, "#alarm"), scene.alarm ?? "");
+  orders.draw(scene);
   notes.draw(scene);
-  drawOrders(scene.orders);
   board.draw(scene);
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);

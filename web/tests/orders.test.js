@@ -3,7 +3,18 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { button, confirm, enrolAll, eventually, isUsable, Peer, sees, shoot } from "./rig.js";
+import {
+  aim,
+  button,
+  confirm,
+  enrolAll,
+  eventually,
+  isUsable,
+  Peer,
+  sees,
+  shoot,
+  tapAt,
+} from "./rig.js";
 import { forget, hearsTone } from "./tones.js";
 
 const ROSTER = ["Ana,A-1,CMD,orders", "Ben,B-2,CMD;MED,", "Cy,C-3,MED,", "Di,D-4,SAR,"];
@@ -63,6 +74,28 @@ test("an order fills the page until it is acknowledged, and its sender sees each
   await sees(reader, "Cancelled by Ana (A-1)");
   await button(reader, "OK").tap();
   await reader.getByText("south bridge").filter({ visible: true }).waitFor({ state: "hidden" });
+});
+
+test("an order that a stalled peer never took is said to be so, and is not lost", async (t) => {
+  const [ana] = enrolAll(t, ROSTER, "name,callsign,channels,rights");
+  assert(ana);
+  const page = await (await ana.up()).page();
+  await button(page, "Orders").tap();
+  await page.getByLabel("The order").fill("Evacuate");
+  await confirm(page, "Send");
+  const send = await aim(button(page, "Send the order"));
+  ana.child?.kill("SIGSTOP");
+  await tapAt(page, send, Date.now());
+  await ana.stop("SIGKILL");
+  await sees(page, "This ORDER may NOT have been sent");
+  await ana.up();
+  await button(page, "Open it").tap();
+  assert.deepEqual(ana.ask("order").orders, []);
+
+  await confirm(page, "Send");
+  await confirm(page, "Send the order");
+  await page.getByText("may NOT have been sent").waitFor({ state: "detached" });
+  assert.equal(ana.ask("order").orders[0].text, "Evacuate");
 });
 
 test("an alert bears the words that were typed for it", async (t) => {
