@@ -7,20 +7,39 @@ use muster_node::{Home, Person, Teams};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Device, authority, eventually};
+use crate::support::{Device, authority, enrolled, eventually};
 
 /// Waits until the first row passes the `test`, and gives that.
 fn first(post: &Device, test: impl Fn(&Value) -> bool) -> Value {
     eventually(|| Some(post.ask(&["board"])["teams"][0].take()).filter(&test))
 }
 
-#[test]
-fn a_post_with_no_seat_sees_who_is_missing_and_takes_no_silence_for_good_news() {
+/// A card that may watch, and has no channel. MED has so many `cards`.
+fn post(cards: u32) -> Device {
     let (post, name) = (Device::new("Post"), "Post".parse().unwrap());
     let card =
         authority().card(&Person { name, callsign: "P1".parse().unwrap(), channels: vec![] }, 0);
-    let teams = Teams::from([("MED".parse().unwrap(), 3)]);
+    let teams = Teams::from([("MED".parse().unwrap(), cards)]);
     Home::enrol(&post.home, &authority().warrant(card, "watch".parse().unwrap(), &teams)).unwrap();
+    post
+}
+
+#[test]
+fn a_revoked_device_that_keeps_its_seat_is_not_present() {
+    let (post, team) = (post(2), enrolled([("Ann", "A1", "MED"), ("Bo", "B1", "MED")]));
+    let (_post, address) = post.up(&[]);
+    let _peers = team.each_ref().map(|it| it.up(&["--via", &address]).0);
+    first(&post, |it| it["state"] == "good" && it["present"] == 2);
+    let lost = Home::peek_card(&team[1].home).unwrap().unwrap();
+    for device in [&post, &team[0]] {
+        device.ask(&["notice", &authority().revoke(lost.credential()).text()]);
+    }
+    first(&post, |it| it["state"] != "good" && it["present"] == 1);
+}
+
+#[test]
+fn a_post_with_no_seat_sees_who_is_missing_and_takes_no_silence_for_good_news() {
+    let post = post(3);
     let (_post, address) = post.up(&[]);
     let team =
         [("Ann", "A1"), ("Bo", "B1"), ("Cy", "C1")].map(|it| Device::enrolled(it.0, it.1, "MED"));

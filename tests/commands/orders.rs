@@ -201,6 +201,25 @@ fn a_gateway_airs_an_order_s_voice_and_is_not_waited_for() {
 }
 
 #[test]
+fn an_order_s_voice_may_last_just_15_s() {
+    let ([ann, _bo, _cy], _peers, _) = incident();
+    let file = ann.home.with_file_name("voice.wav");
+    let send = ["order", "Listen", "--voice", file.to_str().unwrap()];
+    let save = |samples| {
+        let sample_format = hound::SampleFormat::Int;
+        let format =
+            hound::WavSpec { channels: 1, sample_rate: 16_000, bits_per_sample: 16, sample_format };
+        let mut wav = hound::WavWriter::create(&file, format).unwrap();
+        (0..samples).for_each(|at| wav.write_sample(at as i16).unwrap());
+        wav.finalize().unwrap();
+    };
+    save(15 * 16_000 + 1_600);
+    assert!(ann.run(&send).fails(3, "not_possible").contains("15 s"));
+    save(15 * 16_000);
+    ann.ask(&send);
+}
+
+#[test]
 fn an_alert_s_words_are_signed_and_outlast_a_raising_with_none() {
     let [ann, bo] = ["Ann", "Bo"].map(Device::new);
     let (_first, ticket) = ann.call(&[]);

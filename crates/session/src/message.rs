@@ -12,7 +12,9 @@ use crate::failure::Failure;
 const TAIL: usize = 10;
 
 /// The longest voice of an order, in seconds.
-const LONGEST_VOICE: f64 = 15.0;
+const LONGEST_VOICE: usize = 15;
+/// A file that is read may gain so many seconds of silence at its end.
+const PADDING: f64 = 0.04;
 
 /// Mono PCM at [`RATE`], 16-bit and little-endian.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,11 +40,11 @@ impl Message {
 
     /// Encodes it as the voice of an order. That takes too long for the peer's thread.
     pub fn into_voice(self) -> Result<Vec<u8>, Failure> {
-        if self.seconds() > LONGEST_VOICE {
+        if self.seconds() > LONGEST_VOICE as f64 + PADDING {
             return Err(OrderError::TooLong.into());
         }
         let samples = self.0.as_chunks().0.iter().map(|it| from_pcm(i16::from_le_bytes(*it)));
-        Ok(Clip::pack(&Vec::from_iter(samples)))
+        Ok(Clip::pack(&Vec::from_iter(samples.take(LONGEST_VOICE * RATE as usize))))
     }
 
     /// The samples of a frame, or none after the last.

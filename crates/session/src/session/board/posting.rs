@@ -68,6 +68,8 @@ impl Session {
         let (origin, view) = (status.call.origin(), status.view.as_deref());
         let lost = self.hearing(cx, status).lost;
         let people = view.into_iter().flat_map(|it| &it.seats).filter(|it| it.kind.is_person());
+        // A call of two cannot vote it out.
+        let people = people.filter(|it| !cx.peer.roll().revoked.contains(&it.device));
         let present =
             people.map(|seat| &seat.device).filter(|seat| lost.iter().all(|it| it.who != **seat));
         let is_guest = |it: &&_| self.notes.people.get(&origin).is_some_and(|all| all.is_guest(it));
