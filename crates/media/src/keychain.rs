@@ -83,9 +83,9 @@ impl Keychain {
         &self.shut_out
     }
 
-    /// Whether anybody who was last noted as shut out no longer passes `test`.
-    pub fn lets_back(&self, test: impl Fn(&DeviceId) -> bool) -> bool {
-        !self.shut_out.iter().all(test)
+    /// Those who were last noted as shut out, and no longer pass `test`.
+    pub fn to_let_back(&self, test: impl Fn(&DeviceId) -> bool) -> Vec<DeviceId> {
+        self.shut_out.iter().filter(|it| !test(it)).copied().collect()
     }
 
     /// Takes the key of a proposed view.

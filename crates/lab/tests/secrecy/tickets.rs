@@ -2,9 +2,10 @@
 //!
 //! No device can tell whether a cancel came before a join in another branch. So the order makes no difference, and a person is asked.
 
+use muster_lab::record::next_sequence;
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Incident, Options, Sim};
-use muster_node::{Peer, Sabotage, Ticket};
+use muster_node::{Frame, Peer, Sabotage, Ticket};
 
 use crate::seeds::for_seeds;
 use crate::{call_of, gather};
@@ -177,6 +178,36 @@ fn a_cancel_that_a_merge_repeats_holds_for_those_who_saw_the_first() {
         assert!(call.hears(5, 1) && call.last_played_if_any(5, 0).is_none());
         assert_eq!([0, 1].map(|it| call.asked_about(it)), [vec![5], Vec::new()]);
         call.let_in(1, 5).becomes_call_of("0-5", 1_000);
+    }
+}
+
+/// Peer 5 has a seat, and peer 0 keeps its sound from it.
+fn beside_a_doubted_guest() -> Incident {
+    let mut call = call_of(5, 6);
+    let ticket = call.advance(1_000).invite(3);
+    call.split(&["0", "1,2,4", "3,5"]).advance(5_000);
+    [0, 3].into_iter().for_each(|peer| _ = call.command(peer, Peer::regroup).unwrap());
+    cancel(enter(call.advance(1_000), &ticket), 0);
+    call.split(&["0-2,4", "3,5"]).becomes_call_of("0-2,4", 20_000).advance(3_000);
+    assert_eq!((merged(&mut call), call.asked_about(0)), (6, vec![5]));
+    assert!(!call.hears(5, 0));
+    call
+}
+
+#[test]
+fn sound_that_waited_in_a_pipe_during_a_doubt_does_not_reach_whoever_is_then_let_in() {
+    let mut call = beside_a_doubted_guest();
+    let (device, during) =
+        (call.device(0), call.fall_silent().advance(300).operate(0, |_, now| now));
+    let after = call.advance(500).let_in(0, 5).advance(100).operate(0, |_, now| now);
+    for (began, is_heard) in [(during, false), (after, true)] {
+        for _ in 0..15 {
+            call.advance(20).command(0, |peer, now, id| {
+                let frame = Frame { sequence: next_sequence(&device, now), payload: vec![7; 80] };
+                _ = peer.speak(now, id, &frame, began);
+            });
+        }
+        assert_eq!([1, 5].map(|it| call.hears(it, 0)), [true, is_heard]);
     }
 }
 

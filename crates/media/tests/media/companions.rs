@@ -146,21 +146,15 @@ fn a_speaker_that_is_back_does_not_count_the_dropped_as_hearing_it() {
 
 #[test]
 fn a_companion_who_is_let_back_is_sent_no_repair_of_what_it_was_not_to_hear() {
-    let heard = |withholds: bool| {
-        let mut call = split();
-        call.install(4..7, &call.view.clone());
-        call.run(1_000);
-        call.peers[4].media.shut_out(call.now, |it| *it == device(5));
-        let secret = call.run(200);
-        if withholds {
-            call.peers[4].media.withhold_the_past(|_| false);
-        }
-        call.peers[4].media.shut_out(call.now, |_| false);
-        let later = call.listen(1_000);
-        assert!(call.heard(4, 5, &later) > 0);
-        call.heard(4, 5, &secret)
-    };
-    assert!(heard(true) == 0 && heard(false) > 0);
+    let mut call = split();
+    call.install(4..7, &call.view.clone());
+    call.run(1_000);
+    call.peers[4].media.shut_out(call.now, |it| *it == device(5));
+    let secret = call.run(200);
+    call.peers[4].media.shut_out(call.now, |_| false);
+    let later = call.listen(1_000);
+    assert!(call.heard(4, 5, &later) > 0);
+    assert_eq!(call.heard(4, 5, &secret), 0);
 }
 
 #[test]

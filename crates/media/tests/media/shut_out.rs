@@ -75,7 +75,6 @@ fn frames_that_wait_for_a_key_do_not_reach_whoever_is_let_back_meanwhile() {
     call.install(1..=OUT, &view);
     call.tell(0, KeyEvent::Certified(view.0.clone()));
     let waiting = call.run(40);
-    call.peers[0].media.withhold_the_past(|_| false);
     shut_out(&mut call, &[]);
     call.install([0], &view);
     let later = call.listen(500);

@@ -3,6 +3,7 @@
 //! A key keeps old frames from a new seat, but not old sound: that can wait in a pipe, a device or
 //! a queue, and an encoder carries it into every later frame. So a call notes when it last gained a
 //! listener, and a frame that sound from before then has shaped goes only to the earlier ones.
+//! Somebody who ceases to be shut out is such a gain too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -251,6 +252,19 @@ impl Audience {
             });
         }
         self.view = Some(view.clone());
+    }
+
+    /// Notes that `device` is no longer shut out. Older sound goes only to the seats that are older than its own.
+    pub fn let_back(&mut self, now: Time, device: &DeviceId) {
+        let Some(view) = &self.view else { return };
+        let before = match view.seat(device) {
+            Some(seat) => ViewNumber(seat.since.0.saturating_sub(1)),
+            None if view.dropped(device) => ViewNumber::default(),
+            None => return,
+        };
+        self.mark = now;
+        self.gains.retain(|(_, earlier)| *earlier < before);
+        self.gains.push_back((now, before));
     }
 
     /// Notes whose microphone it hears. To another call's, all its seats are new.

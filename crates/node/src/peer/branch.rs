@@ -222,9 +222,7 @@ impl Branch {
     /// Call before media seals any frame.
     fn shut_out(&mut self, now: Time) {
         let is_shut_out = |device: &DeviceId| !self.membership.may_hear(device);
-        if self.membership.has_deeds() {
-            self.media.withhold_the_past(is_shut_out);
-        }
+        self.media.to_let_back(is_shut_out).iter().for_each(|it| self.audience.let_back(now, it));
         self.media.shut_out(now, is_shut_out);
     }
 
@@ -293,6 +291,10 @@ impl Branch {
             self.changing_until = now + CHANGE;
             self.handle_output(now, output, shared, actions);
             self.pass_events(now, shared, actions);
+        }
+        // The audience must know the moment, though nobody is talking.
+        if !self.media.to_let_back(|device| !self.membership.may_hear(device)).is_empty() {
+            self.shut_out(now);
         }
     }
 
