@@ -41,7 +41,7 @@ The release build of `f8d61bbc`, on fresh seeds of up to 12 peers. None had depu
 
 Each failure is counted once, under the promise that the search names for it. None but the alarm was traced.
 
-**The alarm is open:** `integrity`, on seed 1000111001288. Peers 2 and 6 hang up and at once ask back, during splits. They are shown texts that peer 3 wrote at 14.2 s only after a later one of its texts.
+**The alarm has [since been mended](bugs/holder-waives-a-text.md):** `integrity`, on seed 1000111001288. Peers 2 and 6 hang up and at once ask back, during splits. They are shown texts that peer 3 wrote at 14.2 s only after a later one of its texts.
 The author had left them out of its count for a while. `9bde6b0d` plays that seed otherwise, and holds, so it is not known whether the fault is new.
 
 ## Two checks that fail now and then

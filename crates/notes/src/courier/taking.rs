@@ -208,8 +208,11 @@ impl Courier {
                         .handle_want(now, id);
                     contact.wants.extend((contact.wants.len() < MAX_WORDS).then_some(id));
                 }
-                Some(held) => {
-                    letter.replies.extend(held.note.names(&from.device).then_some(Word::Gone(id)))
+                // Only its author knows that it is not on its way, unless that one can give nothing more.
+                Some(Held { note, .. }) => {
+                    let is_final = is_ours || !(cx.may_hear)(&note.author);
+                    let is_gone = is_final && note.names(&from.device);
+                    letter.replies.extend(is_gone.then_some(Word::Gone(id)))
                 }
                 None => {
                     let since = cx.net.health(&from.incarnation).and_then(|it| it.present_since);

@@ -633,3 +633,17 @@ fn a_text_waits_for_a_reader_whom_a_relative_lists_in_an_earlier_stay() {
     call.within(9_000, |call| texts(call, 6).len() == 1);
     call.finish();
 }
+
+/// The holders know only that the first text was struck. The second is all that they can give.
+#[test]
+fn a_text_that_is_sent_again_is_not_overtaken_by_the_next_which_another_member_brings() {
+    let mut call = Incident::with_members(5);
+    call.split(&["3", "0-2,4"]).advance(4_000).make("4", "leave").advance(3_000);
+    call.make("3", "text").advance(500).make("4", "join");
+    call.advance(2_000).heal().becomes_call_of("0-4", 8_000).advance(3_000);
+    call.split(&["4", "0-3"]).make("3", "resend").make("3", "text").advance(300);
+    call.split(&["3", "0-2,4"]).advance(9_000);
+    assert_eq!(texts(&mut call, 4), [""; 0], "it has been shown the later one first");
+    call.heal().within(9_000, |call| texts(call, 4) == texts(call, 3));
+    call.finish();
+}

@@ -60,3 +60,16 @@ fn nobody_passes_a_note_to_a_guest_whose_host_its_author_had_yet_to_learn() {
         );
     }
 }
+
+#[test]
+fn a_text_that_was_withheld_from_a_guest_is_not_overtaken_by_the_next_which_another_member_brings()
+{
+    let mut site = restarted_beside_the_barred();
+    let sent = ["bridge out", "use the ford"];
+    write(&mut site, 0, Body::Text(sent[0].into()));
+    site.heal().advance(12_000).split(&["3", "0-2,4-5"]).let_in(0, 3).advance(100);
+    write(&mut site, 0, Body::Text(sent[1].into()));
+    site.advance(300).split(&["0", "1-5"]).advance(9_000);
+    assert_eq!(texts(&mut site, 3), [""; 0], "it has been shown the later one first");
+    site.heal().within(15_000, |site| texts(site, 3) == sent);
+}
