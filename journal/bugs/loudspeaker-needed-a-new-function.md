@@ -6,4 +6,8 @@
 
 **Fix.** A loudspeaker that cannot tell is fed one block at a time, as before. The script then passes. No test in CI shows this.
 
-**Still open.** Why `say` waited, and did not fail, when no loudspeaker would open. That is not traced, and may be older.
+**Why `say` waited.** It was not its own loudspeaker. In that script nobody's would open, so every listener said that it was deaf, and a message waits until somebody can hear it. That is as old as `say`.
+
+It now exits with 12, and says why, once all the others have been in touch and deaf for 5 s before its first word. That leaves time for a page to load.
+It still waits in a call of one, while anybody is out of touch, and once it has begun: a recorder's full disk only pauses it.
+`a_message_is_refused_if_all_the_others_are_in_touch_and_none_can_play_it` was still waiting after 45 s without this.

@@ -133,6 +133,15 @@ fn what_cannot_be_said_is_refused_with_the_cause() {
 }
 
 #[test]
+fn a_message_is_refused_if_all_the_others_are_in_touch_and_none_can_play_it() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut anns = Process::spawn(peer(&ann, &["call"]));
+    let mut bobs = Process::spawn(peer(&bob, &["join", &anns.ticket(), "--audio", "none"]));
+    bobs.phase("live");
+    assert!(say_the_tune(&ann, &[]).fails(12, "unreachable").contains("loudspeaker"));
+}
+
+#[test]
 fn a_message_whose_reader_has_gone_is_still_said_whole() {
     let [ann, bob] = ["Ann", "Bob"].map(Device::new);
     let mut anns = Process::spawn(peer(&ann, &["call"]));

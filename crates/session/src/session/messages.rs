@@ -6,6 +6,7 @@ mod delivery;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_node::{CallId, Context, DeviceId, Time, Unable, View};
 use muster_voice::Spoken;
@@ -24,6 +25,10 @@ use crate::report::{MessageState, Report};
 const MAX_QUEUED: usize = 16;
 /// The frames that may have gone to nobody by the time that the last listener is missed.
 const HINDSIGHT: usize = 75;
+/// So long may all the others be unable to play sound, as while a page loads, before a message is refused.
+const DEAF_FOR: Duration = Duration::from_secs(5);
+const ALL_DEAF: &str = "the message was not said: everybody else in the call has it muted, or has no \
+    loudspeaker or recorder that works. Send a text, or say it again later";
 const UNHEARD: &str =
     "the message has gone out, but everybody who listened may have lost some of it";
 const UNVERIFIED: &str =
@@ -51,6 +56,8 @@ struct Queued {
     /// Where it last went back to. It never does so twice, so a listener who comes and goes gets to its end.
     went_back_to: Option<usize>,
     delivery: Delivery,
+    /// Since when all the others have been in touch and deaf, if it has yet to begin.
+    shunned_since: Option<Time>,
 }
 
 /// What has been played of a message since it last lacked listeners.
@@ -110,6 +117,7 @@ impl Session {
             stretch: None,
             went_back_to: None,
             delivery: Delivery::default(),
+            shunned_since: None,
         };
         sink.send(queued.report(call));
         queue.push_back(queued);
@@ -227,12 +235,26 @@ impl Session {
         }
         // Listeners who lose frames do not count as following. Pausing for them would only chop it up.
         let queued = &mut self.messages.queue[at];
-        let is_heard = cx.peer.audience(cx.now, id).values().any(|unable| match unable {
+        let audience = cx.peer.audience(cx.now, id);
+        let is_heard = audience.values().any(|unable| match unable {
             // Only talk can show that one who has given no receipt is back.
             None | Some(Unable::Silent) => true,
             Some(Unable::Losing) => queued.state == MessageState::Playing,
             Some(Unable::Deaf) => false,
         });
+        // Whoever is out of touch may come back, and then hear it.
+        let dropped = view.absent.iter().filter(|it| it.dropped).map(|it| it.device);
+        let is_deaf = |it| it == self.device || audience.get(&it) == Some(&Some(Unable::Deaf));
+        let is_shunned = queued.stretch.is_none()
+            && !(is_heard || audience.is_empty())
+            && view.members().chain(dropped).all(is_deaf);
+        queued.shunned_since = is_shunned.then(|| queued.shunned_since.unwrap_or(cx.now));
+        if queued.shunned_since.is_some_and(|since| cx.now - since >= DEAF_FOR) {
+            if let Some(waiter) = self.audience.waiter(queued.until) {
+                waiter.sink.send(Report::Error(Reason::Unreachable.because(ALL_DEAF)));
+            }
+            self.audience.dismiss(id, queued.until);
+        }
         queued.follow_listeners(view, is_heard);
         is_heard.then_some(id)
     }
