@@ -102,7 +102,7 @@ Three of its points stand:
 | 6,000 moves | Each frame asked about every listener, and each answer read all that device's moves | The answers are kept for each view |
 
 The wrong guess in the second row was that only the start of an exclusion needs care. A doubt or a suspicion can end too, and probably leaks the same 2 s to somebody who has just been cleared.
-The mend acts only on a device that holds a deed, so that other runs stay as they were.
+The mend acted only on a device that holds a deed, so that other runs stayed as they were. [It now acts on all](bugs/sound-after-a-doubt.md).
 
 ## Measured
 
@@ -112,6 +112,11 @@ The mend acts only on a device that holds a deed, so that other runs stay as the
 | 6,000 moves over 500 kbit/s, in the simulator, one seed | 169 s. A revocation overtakes them in 1 s. The call's longest gap is 47 ms |
 | `lab search --deputies`, seeds 0–59 and 1000–1799, before the mends | 1 leak, and 4 that did not settle. Those four pass now, partly because the lab gives people another address when their only introducer is revoked |
 | Seeds 2000–3999, after all but the last mend | No leak and no lost deed. 3 did not settle: 2369, 3048 and 3506. In each a leader draws ticket after ticket in vain. In the first it was traced: that leader ignores deeds |
-| From seed 4000, after all, stopped before 4400 | No leak so far. 4211 and 4269 did not settle, and are untraced |
+| From seed 4000, after all, stopped before 4400 | No leak so far. 4211 and 4269 did not settle, [for the same cause](bugs/leader-without-the-plan.md) |
 
 The search reads what each device holds from the product, and judges only sound. Nobody has tried 6,000 moves with real processes, where the log's queue holds 4,096 rows.
+
+## A move still leaves notes behind
+
+Its text cannot follow: nobody can tell it from one that was written after the move. Its cancel could, since that is signed and only ends something. It would be an optional message to an introducer,
+who passes it to its clients, and a receipt back, without which the sender's count would be untrue. That was not built. Meanwhile the alert stands, which is the safe side, and its sender is told.

@@ -194,9 +194,22 @@ fn a_ticket_can_be_given_though_the_leader_ignores_a_revocation() {
     site.edit(1, PlanEdit::Revoke("K4".into()));
     site.becomes_call_of("0-3", SOON).advance(4 * SOON);
     let ticket = site.command(2, |peer, now, call| peer.invite(now, call));
-    muster_known::issue("A leader without the plan blocks tickets", "no ticket", || {
-        assert!(ticket.is_ok(), "no ticket");
-    });
+    assert!(ticket.is_ok(), "no ticket");
+}
+
+#[test]
+fn a_minority_that_cannot_depose_such_a_leader_goes_on_cancelling_and_is_served() {
+    let mut site = Incident::by_hand(6);
+    site.issue_cards("0-5", &[MED]).commission("1", &[]);
+    [0, 2, 3].into_iter().for_each(|it| _ = site.make_heedless(it));
+    site.show_lan("0-5", 0);
+    crate::open(&mut site, 0);
+    site.go_up("1-5").becomes_call_of("0-5", SOON);
+    site.edit(1, PlanEdit::Revoke("K5".into()));
+    let before = site.advance(2 * SOON).view_number(0);
+    assert!(site.advance(6 * SOON).view_number(0) > before, "nothing is cancelled any more");
+    site.command(4, muster_node::Peer::leave).unwrap();
+    site.within(SOON, |it| !it.members(0).contains(&4));
 }
 
 #[test]

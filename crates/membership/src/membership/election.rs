@@ -160,7 +160,8 @@ impl Membership {
             .iter()
             .map(|seat| seat.device)
             .filter(|it| self.has_no_say(it) || self.excludes(it));
-        let uninformed = self.guests_beside_the_excluded(view);
+        let guests = self.guests_beside_the_excluded(view);
+        let uninformed = guests.into_iter().chain(self.enrolment.vain_draws.unfit_leader());
         self.being_expelled(view).into_iter().chain(revoked).chain(uninformed).collect()
     }
 

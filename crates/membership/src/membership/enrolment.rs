@@ -3,6 +3,7 @@
 //! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
 //! removal is still a majority's. So no view is valid or not by who holds what.
 
+mod draws;
 mod sharing;
 mod tickets;
 mod twin;
@@ -16,6 +17,7 @@ use muster_keys::Holder;
 use muster_net::{CROWD, Delivery, Fact, Jam, Net, Work};
 use muster_org::{Card, Credential, Mark, Notice, Notices, Pass, Plan};
 
+use self::draws::VainDraws;
 use self::sharing::Sharing;
 use self::twin::Twin;
 use self::warning::Warnings;
@@ -39,6 +41,7 @@ pub(super) struct Enrolment {
     sharing: Sharing,
     /// See [`Membership::close_exposed_tickets`].
     cancelling: Retry,
+    pub vain_draws: VainDraws,
     due: Time,
     /// Until then the device's budget allows no paper.
     rests_until: Time,
@@ -57,6 +60,7 @@ impl Enrolment {
             twin,
             sharing,
             cancelling,
+            vain_draws: VainDraws::default(),
             due,
             rests_until: due,
             introduced: Default::default(),
@@ -79,11 +83,6 @@ impl Membership {
         (self.enrolment.due, self.stirred) = (Time::default(), true);
     }
 
-    /// Whether the device holds any deed. Only then can an exclusion end.
-    pub fn has_deeds(&self) -> bool {
-        self.enrolment.exclusions.has_deeds()
-    }
-
     /// What to read the plan with, unless it can exclude nobody.
     fn plan_setting(&self) -> Option<Setting<'_>> {
         let Enrolment { notices, exclusions, .. } = &self.enrolment;
@@ -101,10 +100,8 @@ impl Membership {
 
     /// The guests of a channel's call, if the plan keeps out anybody whom `view` remembers. They cannot know that.
     pub(super) fn guests_beside_the_excluded(&self, view: &View) -> Vec<DeviceId> {
-        let Some(setting) = self.plan_setting().filter(|_| self.has_deeds() && self.post.is_some())
-        else {
-            return Vec::new();
-        };
+        let applies = self.enrolment.exclusions.has_deeds() && self.post.is_some();
+        let Some(setting) = self.plan_setting().filter(|_| applies) else { return Vec::new() };
         let seated = view.seats.iter().map(|it| it.device);
         let guests = Vec::from_iter(seated.clone().filter(|it| !self.has_card(it)));
         let mut listed = seated.chain(view.absent.iter().map(|it| it.device));

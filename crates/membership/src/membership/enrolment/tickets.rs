@@ -4,7 +4,7 @@
 //! A ticket is safe from a device only if it was drawn by a member who knew of the revocation. That
 //! word travels with the secret, so whoever comes later asks for it before cancelling anything.
 
-use muster_base::{DeviceId, Retry, Time, ms};
+use muster_base::{DeviceId, Time, ms};
 use muster_keys::Holder;
 
 use super::Enrolment;
@@ -94,7 +94,7 @@ impl Membership {
     }
 
     /// Takes such tickets for cancelled, so that each call that has one open is asked to cancel it,
-    /// through any restart. If the next is drawn by one who does not know, that is done ever less often.
+    /// through any restart. If the next is drawn by one who does not know, that is done ever less often, until another leads.
     pub(super) fn close_exposed_tickets(&mut self, now: Time, view: &View) {
         for (_, device) in self.exposures(view) {
             if !self.kept().revoked.contains(&device) {
@@ -115,18 +115,25 @@ impl Membership {
         let can_ask =
             || !self.tickets.is_briefed && (may_learn() || !self.ticket_givers().is_empty());
         if self.revoked_ticket_holders(view).iter().all(is_going) {
-            self.enrolment.cancelling = Retry::default();
-        } else if view.seat_of(self.me).is_some()
-            && !(self.tried_from.is_some() || self.is_disowned())
-            && !(view.tickets.iter().all(is_doomed) || can_ask())
-        {
-            if self.enrolment.cancelling.poll(now, ms(300), ms(600_000), &mut self.random) {
-                self.remember(
-                    self.me.0,
-                    Memento::Cut(view.tickets.iter().map(Into::into).collect()),
-                );
+            (self.enrolment.cancelling, self.enrolment.vain_draws) = Default::default();
+        } else if view.seat_of(self.me).is_some() && !can_ask() {
+            let cancels = !(self.tried_from.is_some()
+                || self.is_disowned()
+                || view.tickets.iter().all(is_doomed));
+            if let Some(ticket) = view.tickets.last().filter(|_| view.leader != self.me.0) {
+                self.enrolment.vain_draws.note(now, view.leader, *ticket);
             }
-            self.wake_by(self.enrolment.cancelling.due_at());
+            if cancels {
+                self.cancel_if_due(now, view);
+            }
         }
+        self.enrolment.vain_draws.expire(now).into_iter().for_each(|at| self.wake_by(at));
+    }
+
+    fn cancel_if_due(&mut self, now: Time, view: &View) {
+        if self.enrolment.cancelling.poll(now, ms(300), ms(600_000), &mut self.random) {
+            self.remember(self.me.0, Memento::Cut(view.tickets.iter().map(Into::into).collect()));
+        }
+        self.wake_by(self.enrolment.cancelling.due_at());
     }
 }
