@@ -91,6 +91,18 @@ fn an_alert_whose_sender_has_gone_stays_through_a_restart_until_it_is_cleared() 
 }
 
 #[test]
+fn an_alert_of_a_call_that_its_reader_has_left_does_not_say_that_its_sender_is_out() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [_ann, _bob, mut cy] = call_of(&devices);
+    devices[0].ask(&["alert"]);
+    alert(&mut cy, "raised");
+    devices[2].ask(&["call", "--add", "--call", "Other"]);
+    devices[2].ask(&["leave", "Ann's call"]);
+    eventually(|| devices[2].words(&["status"]).contains("no longer in that call").then_some(()));
+    assert!(!devices[2].words(&["status"]).contains("They are out"));
+}
+
+#[test]
 fn a_text_reaches_those_who_were_seated_and_the_rest_only_if_its_author_says_so() {
     let devices = ["Ann", "Bob", "Cy"].map(Device::new);
     let [ann, mut bob, cy] = call_of(&devices);

@@ -208,6 +208,9 @@ pub struct StandingState {
     pub answered: bool,
     /// Whether its sender has no seat, so that it can be cleared here.
     pub sender_gone: bool,
+    /// Whether this device is not in that call, so that it knows nothing of the sender.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reader_gone: bool,
     /// Of this device's own.
     #[serde(flatten)]
     pub count: Option<Count>,

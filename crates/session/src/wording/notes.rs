@@ -123,7 +123,11 @@ pub fn alert(alert: &StandingState) -> String {
         (None, _) if alert.answered => "You have acknowledged it.".into(),
         (None, _) => "They need help.".into(),
     };
-    let gone = if alert.sender_gone { " They are out of the call." } else { "" };
+    let gone = match (alert.reader_gone, alert.sender_gone) {
+        (true, _) => " You are no longer in that call, so it may be over.",
+        (false, true) => " They are out of the call.",
+        (false, false) => "",
+    };
     let silent = Vec::from_iter(alert.unanswered.iter().map(|it| it.who.clone()));
     let silent = match silent.is_empty() || alert.answered_by.is_empty() {
         true => String::new(),

@@ -164,6 +164,7 @@ impl Session {
             saved: held.is_saved(),
             answered: held.is_answered(),
             sender_gone: self.has_gone(note),
+            reader_gone: !mine && self.shown_call(note.origin).is_none(),
             count: mine.then(|| self.count(cx, held, name)),
             answered_by: held.answers().iter().map(|(by, said)| name(by, Some(said))).collect(),
             unanswered: if mine { self.unanswered(cx, held, name) } else { Vec::new() },
