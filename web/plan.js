@@ -81,7 +81,8 @@ export function wirePlan(send, read) {
   onSubmit("closing", () => {
     const keeps = listIn(".closing input");
     const but = keeps.length ? `, but for those on ${keeps.join(", ")}` : "";
-    ask("Close the period?", `Everybody goes back to the channels of their card${but}.`, {
+    const effect = `Everybody goes back to the channels of their card${but}.`;
+    ask("Close the period?", `${effect} Every walk-in's card ends.`, {
       verb: "Close it",
       act: () => sign({ sign: { close: keeps } }),
     });
