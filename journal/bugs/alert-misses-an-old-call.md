@@ -18,3 +18,4 @@ A pass has no name. So that is the one which the device remembers from the old c
 **What stays.** Until the sleeper taps Regroup, alerts pass neither way. Its own count then reads that nobody has it, beside the offer. In a large channel it may take long to knock at the sender.
 
 **Test.** `an_alert_reaches_or_names_a_sleeper_whose_channel_has_been_opened_afresh` has lost its mark.
+Two marked tests beside it show what stays, one for each way.

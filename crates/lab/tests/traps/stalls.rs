@@ -2,7 +2,7 @@
 
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Incident, Options, Sim};
-use muster_node::Event;
+use muster_node::{Event, Refusal};
 
 use crate::call_by_hand;
 
@@ -200,4 +200,20 @@ fn a_reply_that_has_waited_through_a_pause_holds_no_view_back() {
             assert_eq!(report.exit_status(), 0, "{report}");
         }
     }
+}
+
+#[test]
+fn a_short_stall_during_a_join_tells_nobody_that_they_are_cut_off() {
+    let is_told = |joins_after: u64| {
+        let mut call = Incident::with_members(2);
+        call.advance(3_000).take_events();
+        call.make("1", "pause").advance(joins_after).make("2", "join").advance(600 - joins_after);
+        call.make("1", "resume").becomes_call_of("0-2", 5_000);
+        let is_cut_off = |it: &Event| matches!(it, Event::Refused(Refusal::CutOff));
+        call.take_events().iter().any(|(peer, event)| *peer == 0 && is_cut_off(event))
+    };
+    let told = [0, 100, 200, 300].map(is_told);
+    muster_known::issue("A short stall can read as a cut", "told of a cut", || {
+        assert_eq!(told, [false; 4], "told of a cut");
+    });
 }

@@ -1,7 +1,7 @@
 //! Who is on a roll call, though no view lists them as dropped; and scouts.
 
 use muster_lab::sim::Incident;
-use muster_node::{Body, CallStatus, Kind, Opening, Peer};
+use muster_node::{Body, CallStatus, Kind, NoteId, Opening, Peer};
 
 /// Which of these are missing on a new roll call of the `caller`'s.
 fn missed<const N: usize>(call: &mut Incident, caller: usize, peers: [usize; N]) -> [bool; N] {
@@ -209,12 +209,12 @@ fn a_returner_knows_who_hung_up_before_a_closing_and_who_did_not() {
     }
 }
 
-#[test]
-fn an_alert_reaches_or_names_a_sleeper_whose_channel_has_been_opened_afresh() {
+/// Person 2 has slept while the others opened the channel afresh, and person 0 raised this alert.
+fn woken_beside_a_new_call() -> (Incident, NoteId) {
     let mut site = Incident::by_hand(3);
     site.issue_cards("0-2", &["MED"]).show_lan("0-2", 0);
     site.join_channel("0-2", "MED", Opening::WithCompany).becomes_call_of("0-2", 5_000);
-    let sleeper = site.make("2", "pause").device(2);
+    site.make("2", "pause");
     [0, 1].into_iter().for_each(|it| site.command(it, Peer::leave).unwrap());
     // A peer that exits forgets the call, though nobody has recorded its hang-up.
     site.advance(3_000).restart("0-1", "empty").issue_cards("0-1", &["MED"]).show_lan("0-2", 0);
@@ -226,6 +226,32 @@ fn an_alert_reaches_or_names_a_sleeper_whose_channel_has_been_opened_afresh() {
         peer.write_note(now, call, (Body::ALERT, 0), None).unwrap().id()
     });
     site.make("2", "resume").advance(15_000);
+    (site, id)
+}
+
+#[test]
+fn an_alert_reaches_a_sleeper_whose_channel_has_been_opened_afresh() {
+    let (mut site, id) = woken_beside_a_new_call();
+    muster_known::issue("Alerts miss a channel's old call", "the alert has not come", || {
+        assert!(site.peer(2).unwrap().board().get(id).is_some(), "the alert has not come");
+    });
+}
+
+#[test]
+fn the_alert_of_such_a_sleeper_reaches_the_others() {
+    let (mut site, _) = woken_beside_a_new_call();
+    let raise = |peer: &mut Peer, now, call| peer.write_note(now, call, (Body::ALERT, 0), None);
+    let id = site.command(2, raise).unwrap().id();
+    site.advance(15_000);
+    muster_known::issue("Alerts miss a channel's old call", "the alert has not come", || {
+        assert!(site.peer(0).unwrap().board().get(id).is_some(), "the alert has not come");
+    });
+}
+
+#[test]
+fn an_alert_reaches_or_names_a_sleeper_whose_channel_has_been_opened_afresh() {
+    let (mut site, id) = woken_beside_a_new_call();
+    let sleeper = site.device(2);
     let is_named =
         site.operate(0, |peer, _| peer.board().get(id).unwrap().roll().contains_key(&sleeper));
     let has_it = site.operate(2, |peer, _| peer.board().get(id).is_some());
