@@ -3,6 +3,7 @@
 mod cancels;
 mod changes;
 mod errands;
+mod few;
 mod lore;
 mod order;
 mod roll;
@@ -25,6 +26,7 @@ pub(crate) use self::changes::Bookmark;
 use self::changes::Changes;
 pub(crate) use self::errands::Errand;
 use self::errands::Errands;
+use self::few::Few;
 pub(crate) use self::lore::Fact;
 use self::lore::Lore;
 pub(crate) use self::order::Moment;
@@ -54,6 +56,10 @@ pub struct Board {
     places: BTreeMap<NoteId, u64>,
     /// The places of all that stand, and of few others.
     raised: BTreeSet<u64>,
+    unsaved: Few,
+    /// Those with receipts that wait for the disk.
+    uncounted: Few,
+    own_ends: Few,
     /// Whatever changes a held note adds it here.
     changes: Changes,
     /// Oldest first.
@@ -192,6 +198,9 @@ impl Board {
             held,
             places,
             raised: BTreeSet::new(),
+            unsaved: Few::of_kind(|_, it| !it.saved),
+            uncounted: Few::of_kind(|_, it| !it.uncounted.is_empty()),
+            own_ends: Few::of_kind(Self::is_own_end),
             changes: Changes::default(),
             gone,
             given_back: Vec::new(),
@@ -463,6 +472,10 @@ impl Board {
         self.all_standing().any(|held| held.is_like(note.origin, note.author, &note.body))
     }
 
+    fn is_own_end(&self, held: &Held) -> bool {
+        held.note.author == self.me && held.note.body == Body::End
+    }
+
     fn is_unsent(&self, held: &Held) -> bool {
         let is_alert = |id: &NoteId| self.get(*id).is_some_and(|it| it.note.body != Body::RollCall);
         let ended = |end: &Held| end.note.ends.first().and_then(|id| self.get(*id));
@@ -510,6 +523,8 @@ impl Board {
         *self.revisions.entry(held.note.origin).or_default() += 1;
         self.places.insert(held.note.id(), place);
         self.changes.add(held.note.id());
+        (!held.saved).then(|| self.unsaved.add(held.note.id()));
+        self.is_own_end(&held).then(|| self.own_ends.add(held.note.id()));
         if held.stands() {
             self.raised.retain(|place| self.held.get(place).is_some_and(Held::stands));
             self.raised.insert(place);

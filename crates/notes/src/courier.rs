@@ -69,6 +69,10 @@ pub struct Courier {
     untallied: BTreeMap<NoteId, Time>,
     /// Those whom the newest view seats, or lists as dropped.
     listed: Devices,
+    /// Those of them whose debts have yet to be looked up.
+    newly_listed: Devices,
+    /// The notes that anybody is owed, listed or not.
+    owed: Shortlist,
     /// See [`Self::open_notes`].
     open: Shortlist,
     /// Our own notes that may yet be given a moment.
@@ -195,6 +199,8 @@ impl Courier {
             recalled_at: Time::default(),
             untallied,
             listed: Devices::new(),
+            newly_listed: Devices::new(),
+            owed: Shortlist::default(),
             open: Shortlist::default(),
             untimed: Shortlist::default(),
             position,
@@ -215,9 +221,8 @@ impl Courier {
             self.newest = Some(view.clone());
             self.keys.iter_mut().for_each(|(_, until)| _ = until.get_or_insert(now + GRACE));
             let before = std::mem::replace(&mut self.listed, listed(view).collect());
-            if !self.listed.is_subset(&before) {
-                self.open.reopen();
-            }
+            self.newly_listed.extend(self.listed.difference(&before));
+            self.newly_listed.retain(|it| self.listed.contains(it));
             self.contacts.retain(|it, _| self.listed.contains(it));
         }
         let seat = view.seat_of(self.me).and_then(|_| view.index(&self.me.0));
@@ -318,10 +323,16 @@ impl Courier {
             contact.wants.retain(|id| cx.board.get(*id).is_some());
             wanted.extend(contact.wants.iter().filter_map(|id| cx.board.place_of(*id)));
         }
+        if !self.newly_listed.is_empty() {
+            let new = std::mem::take(&mut self.newly_listed);
+            let is_due = |at: &u64| cx.board.at(*at).is_some_and(|it| !it.owed().is_disjoint(&new));
+            let owed = self.owed.review(cx.board, |it| !it.owed().is_empty());
+            self.open.reopen(owed.iter().copied().filter(is_due));
+        }
         let is_open = |it: &Held| {
             it.stands()
                 || it.has_doubts() && it.note.author == self.me.0
-                || it.owed().iter().any(|it| self.listed.contains(it))
+                || !it.owed().is_disjoint(&self.listed)
                 || it.vouched_in.is_some() && !it.marks.more.predates_bar
                 || it.errands(self.me.0).any(|it| it.1 != Errand::Done)
         };

@@ -106,10 +106,11 @@ impl Board {
         device: DeviceId,
         prints: &BTreeSet<NoteId>,
     ) {
+        let ends = self.sift(|it| &mut it.own_ends);
         let is_known =
             |id: &NoteId| self.cancel_of(*id).is_some_and(|it| prints.contains(&it.print()));
-        let ends = self.all().filter(|it| it.note.author == self.me && it.note.body == Body::End);
-        let ends = ends.filter(|it| it.note.origin != origin && it.owed().contains(&device));
+        let ends =
+            self.pick(&ends).filter(|it| it.note.origin != origin && it.owed().contains(&device));
         let known = ends.filter(|it| it.note.ends.iter().all(is_known));
         for id in Vec::from_iter(known.map(|it| it.note.id())) {
             self.mark(now, id, |marks| _ = marks.memory.shown.entry(device).or_default());
@@ -119,13 +120,15 @@ impl Board {
     /// Puts each of our cancels into the lore of any call that seats somebody who lacks it, and whom
     /// its own call does not.
     pub(super) fn carry_cancels(&mut self) {
+        let ends = self.sift(|it| &mut it.own_ends);
         let seats = |origin: &Origin, device: &DeviceId| {
             self.companies.get(origin).is_some_and(|it| it.view.seat(device).is_some())
         };
         let mut due = Vec::new();
-        for end in self.all().filter(|it| it.note.author == self.me && it.note.body == Body::End) {
+        for end in self.pick(&ends) {
             let away = end.owed().iter().filter(|it| !seats(&end.note.origin, it));
-            for origin in self.companies.keys().filter(|to| away.clone().any(|it| seats(to, it))) {
+            let others = self.companies.keys().filter(|to| **to != end.note.origin);
+            for origin in others.filter(|to| away.clone().any(|it| seats(to, it))) {
                 let facts = end.note.ends.iter().filter_map(|id| self.cancel_of(*id));
                 due.extend(facts.map(|fact| (*origin, fact)));
             }

@@ -1,12 +1,15 @@
 //! What the members of a call hand on to whoever comes, so that it outlives all who saw it happen:
 //! which alerts and roll calls have been ended, and who is on a roll call that does not name them.
 
+mod facts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_base::{CallId, DeviceId, Digest, Identity, Name, Origin, Signature, Time};
 use muster_consensus::ViewNumber;
 use serde::{Deserialize, Serialize};
 
+use self::facts::Facts;
 use super::{Board, Cancel};
 use crate::note::{Note, NoteId};
 
@@ -45,9 +48,8 @@ struct Line {
     since: ViewNumber,
 }
 
-/// Each call's facts, by what they are about and by [`Fact::print`]. So a false one hides no true one.
 #[derive(Default)]
-pub(super) struct Lore(BTreeMap<Origin, BTreeMap<(NoteId, NoteId), Fact>>);
+pub(super) struct Lore(BTreeMap<Origin, Facts>);
 
 impl Fact {
     /// Tells it from every other.
@@ -86,34 +88,42 @@ impl Lore {
     /// Whether it is new. The call that has most of its kind loses its oldest.
     pub fn insert(&mut self, origin: Origin, fact: Fact) -> bool {
         let is_signed = fact.is_signed();
-        let is_like = |it: &Fact| it.is_signed() == is_signed;
-        let count = |facts: &BTreeMap<_, Fact>| facts.values().filter(|it| is_like(it)).count();
-        let facts = self.0.entry(origin).or_default();
-        let is_new = facts.insert((fact.about, fact.print()), fact).is_none();
-        if self.0.values().map(count).sum::<usize>() > MAX_FACTS
-            && let Some(most) = self.0.values_mut().max_by_key(|it| count(it))
-            && let Some((&oldest, _)) =
-                most.iter().filter(|it| is_like(it.1)).min_by_key(|(_, it)| it.rank)
+        let is_new = self.0.entry(origin).or_default().insert(fact);
+        if self.0.values().map(|it| it.count(is_signed)).sum::<usize>() > MAX_FACTS
+            && let Some(most) = self.0.values_mut().max_by_key(|it| it.count(is_signed))
         {
-            most.remove(&oldest);
+            most.remove_oldest(is_signed);
             self.0.retain(|_, facts| !facts.is_empty());
         }
         is_new
     }
 
     pub fn all(&self) -> impl Iterator<Item = (Origin, &Fact)> {
-        self.0.iter().flat_map(|(origin, facts)| facts.values().map(|it| (*origin, it)))
+        self.0.iter().flat_map(|(origin, facts)| facts.all().map(|it| (*origin, it)))
     }
 
     fn about(&self, id: NoteId) -> impl Iterator<Item = (Origin, &Fact)> {
-        let range = move || (id, NoteId([0; 8]))..=(id, NoteId([u8::MAX; 8]));
-        self.0.iter().flat_map(move |(origin, it)| it.range(range()).map(|it| (*origin, it.1)))
+        self.0.iter().flat_map(move |(origin, facts)| facts.about(id).map(|it| (*origin, it)))
     }
 }
 
 impl Board {
     pub(crate) fn facts(&self, origin: Origin) -> impl Iterator<Item = &Fact> + Clone {
-        self.lore.0.get(&origin).into_iter().flat_map(BTreeMap::values)
+        self.lore.0.get(&origin).into_iter().flat_map(Facts::all)
+    }
+
+    /// Those whose prints are not among the `known`, from the highest rank down.
+    pub(crate) fn latest_facts<'a>(
+        &'a self,
+        origin: Origin,
+        known: &BTreeSet<NoteId>,
+    ) -> impl Iterator<Item = &'a Fact> {
+        self.lore.0.get(&origin).into_iter().flat_map(|all| all.latest(|it| known.contains(it)))
+    }
+
+    /// Two who have the same facts of a call have the same sum.
+    pub(crate) fn sum_of_facts(&self, origin: Origin) -> u64 {
+        self.lore.0.get(&origin).map_or(0, Facts::sum)
     }
 
     /// How many facts have been learnt in this run.
@@ -150,8 +160,9 @@ impl Board {
     /// Whether a note that has just come is known to have been ended.
     pub(super) fn check_cancels(&mut self, note: &Note) -> bool {
         for facts in self.lore.0.values_mut() {
-            let is_false = |_: &_, it: &mut Fact| it.about == note.id() && !it.is_by(&note.author);
-            facts.extract_if(.., is_false).for_each(|_| self.saving.start_afresh());
+            if facts.remove_about(note.id(), |it| !it.is_by(&note.author)) {
+                self.saving.start_afresh();
+            }
         }
         self.cancel_of(note.id()).map(|fact| self.keep(note.origin, fact)).is_some()
     }
@@ -217,7 +228,7 @@ impl Board {
     }
 
     fn next_rank(&self, origin: Origin) -> i64 {
-        self.facts(origin).map(|it| it.rank).max().unwrap_or(0).saturating_add(1)
+        self.latest_facts(origin, &BTreeSet::new()).next().map_or(0, |it| it.rank).saturating_add(1)
     }
 
     pub(super) fn keep(&mut self, origin: Origin, mut fact: Fact) {

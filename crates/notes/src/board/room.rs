@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use muster_base::{DeviceId, Origin, Time};
 
 use super::{Board, Held};
-use crate::note::{Devices, NoteId};
+use crate::note::{Body, Devices, NoteId};
 
 /// The most notes that are kept though nobody needs them.
 pub(super) const MAX_HELD: usize = 1_000;
@@ -44,11 +44,23 @@ impl Board {
         let listed = BTreeMap::from_iter(self.companies.iter().map(|(of, it)| (*of, it.listed())));
         let needs = Vec::from_iter(self.all().map(|it| (self.need_of(it, &listed), it)));
         let with = |need| needs.iter().filter(move |it| it.0 == need).map(|it| it.1);
-        let gone = [(Need::Spare, MAX_HELD), (Need::Reserve, MAX_RESERVE)]
-            .map(|(need, most)| excess(with(need).collect(), most));
+        let gone = [(Need::Spare, MAX_HELD), (Need::Reserve, MAX_RESERVE)].map(|(need, most)| {
+            excess(with(need).collect(), most, |it| self.is_missed(it, &listed))
+        });
         for id in gone.concat() {
             self.remove(id);
             self.saving.note_gone(id);
+        }
+    }
+
+    /// Whether somebody may yet be given it. An alert, a roll call or another's cancel is of no use to
+    /// those who have gone: if they come back, the call's lore tells them what is over.
+    fn is_missed(&self, held: &Held, listed: &BTreeMap<Origin, Devices>) -> bool {
+        let outlasts_a_seat =
+            !(held.note.body.can_stand() || held.note.body == Body::End) || self.is_own_end(held);
+        match listed.get(&held.note.origin).filter(|_| !outlasts_a_seat) {
+            Some(listed) => !held.owed().is_disjoint(listed),
+            None => !held.owed().is_empty(),
         }
     }
 
@@ -78,15 +90,61 @@ impl Held {
 }
 
 /// Those of the `notes` that must go, if only the `most` may stay. The call that has most loses its
-/// oldest. Of the older half, those that everybody has go first.
-fn excess(notes: Vec<&Held>, most: usize) -> Vec<NoteId> {
+/// oldest. Of the older half, those go last that somebody still misses.
+fn excess(notes: Vec<&Held>, most: usize, is_missed: impl Fn(&Held) -> bool) -> Vec<NoteId> {
     let mut calls = BTreeMap::<Origin, Vec<&Held>>::new();
     notes.iter().for_each(|held| calls.entry(held.note.origin).or_default().push(held));
     let next = |_| {
         let notes = calls.values_mut().max_by_key(|it| it.len())?;
         let older = &notes[..notes.len().div_ceil(2)];
-        let place = older.iter().position(|it| it.owed().is_empty()).unwrap_or(0);
+        let place = older.iter().position(|it| !is_missed(it)).unwrap_or(0);
         Some(notes.remove(place).note.id())
     };
     (most..notes.len()).filter_map(next).collect()
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use std::sync::Arc;
+
+    use muster_base::{CallId, Identity};
+
+    use super::*;
+    use crate::note::{Content, Note};
+
+    fn author() -> Identity {
+        Identity::from_seed(&[1; 32])
+    }
+
+    pub fn board_of(device: u8) -> Board {
+        Board::new(DeviceId([device; 32]))
+    }
+
+    /// The `n`th of one author.
+    pub fn note(n: u32, body: Body, readers: &[u8]) -> Arc<Note> {
+        let (origin, name) = (CallId([3; 16]).origin(), "Ann".parse().unwrap());
+        let readers = vec![(None, readers.iter().map(|it| DeviceId([*it; 32])).collect())];
+        let (identity, salt, ends) = (author(), ([4; 8], n), Vec::new());
+        let author = identity.device();
+        let content = Content { origin, author, name, stamp: 0, salt, readers, ends, body };
+        Arc::new(Note::sign(&identity, content))
+    }
+
+    #[test]
+    fn only_a_text_or_our_own_cancel_is_kept_longer_for_somebody_who_has_gone() {
+        let (text, now) = (Body::Text("road".into()), Time::default());
+        let notes = [(Body::End, 9), (Body::End, 5), (text.clone(), 9), (text, 2)];
+        let notes =
+            Vec::from_iter(notes.into_iter().zip(0..).map(|(it, n)| note(n, it.0, &[2, it.1])));
+        let listed = [(notes[0].origin, [2, 5].map(|it| DeviceId([it; 32])).into())].into();
+        let first_to_go = |mut board: Board| {
+            notes.iter().for_each(|it| board.add(now, it.clone(), false));
+            board.credit(now, notes[3].id(), DeviceId([2; 32]));
+            let all = Vec::from_iter(board.all().chain(board.all()).chain(board.all()));
+            let gone = excess(all, 10, |it| board.is_missed(it, &listed));
+            Vec::from_iter(gone.iter().filter_map(|id| board.place_of(*id)))
+        };
+        assert_eq!(first_to_go(board_of(2)), [0, 3]);
+        assert_eq!(first_to_go(Board::new(author().device()))[0], 3);
+    }
 }

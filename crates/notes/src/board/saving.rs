@@ -3,7 +3,7 @@
 //! A note, and what a person has done, are written at once. So is a receipt before it is counted, since its
 //! sender may never be met again. The rest can be learnt again, and waits a moment for company.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -156,6 +156,7 @@ impl Board {
         self.order_old_texts();
         for held in self.held.values_mut() {
             held.saved = saved;
+            self.unsaved.add(held.note.id());
             if held.marks.memory.written_in.take().is_some() && held.got().is_empty() {
                 held.doubt_all();
             }
@@ -176,18 +177,19 @@ impl Board {
         let (changed, gone) =
             (std::mem::take(&mut self.saving.changed), std::mem::take(&mut self.saving.gone));
         let facts = std::mem::take(&mut self.saving.facts);
-        let some = self
-            .page(facts, &gone, |held| changed.contains(&held.note.id()).then_some(!held.saved));
+        let some = self.page(facts, &gone, self.in_order(&changed).map(|it| (it, !it.saved)));
         let replaces = some.len() > self.saving.room;
-        let entry =
-            if replaces { self.page(self.lore(), &self.gone, |_| Some(true)) } else { some };
+        let all = || self.all().map(|it| (it, true));
+        let entry = if replaces { self.page(self.lore(), &self.gone, all()) } else { some };
+        let unsaved = self.sift(|it| &mut it.unsaved);
         let saving = &mut self.saving;
         saving.room = if replaces { entry.len() + SLACK } else { saving.room - entry.len() };
-        let unsaved = self.held.values().filter(|held| !held.saved).map(|held| held.note.id());
         saving.writing =
             Some(std::mem::take(&mut saving.awaited).into_iter().chain(unsaved).collect());
         (saving.due_at, saving.looks) = (None, (0, now + LOOK));
-        self.held.values_mut().flat_map(|it| it.uncounted.values_mut()).for_each(|it| *it = true);
+        for id in self.sift(|it| &mut it.uncounted) {
+            self.receipts_of(id).values_mut().for_each(|it| *it = true);
+        }
         Some(Page { entry, replaces })
     }
 
@@ -243,7 +245,8 @@ impl Board {
     fn take_verdict(&mut self, now: Time, ids: &BTreeSet<NoteId>, saved: bool) {
         self.saving.has_failed = !saved;
         let mut told = Vec::new();
-        for held in self.held.values_mut().filter(|held| ids.contains(&held.note.id())) {
+        for place in BTreeSet::from_iter(ids.iter().filter_map(|id| self.place_of(*id))) {
+            let Some(held) = self.held.get_mut(&place) else { continue };
             let (origin, id) = (held.note.origin, held.note.id());
             (held.saved, held.is_refused) = (held.saved || saved, !saved);
             *self.revisions.entry(origin).or_default() += 1;
@@ -260,12 +263,15 @@ impl Board {
             }
         }
         told.into_iter().for_each(|id| self.mark_told(now, id));
-        let count = |held: &mut Held| {
-            let counted = held.uncounted.extract_if(.., |_, is_written| *is_written || !saved);
-            (counted.count() > 0).then(|| held.note.id())
-        };
-        let counted = Vec::from_iter(self.held.values_mut().filter_map(count));
-        counted.into_iter().for_each(|id| self.tell_count(id));
+        for id in self.sift(|it| &mut it.uncounted) {
+            let counted =
+                self.receipts_of(id).extract_if(.., |_, is_written| *is_written || !saved);
+            (counted.count() > 0).then(|| self.tell_count(id));
+        }
+    }
+
+    fn receipts_of(&mut self, id: NoteId) -> &mut BTreeMap<DeviceId, bool> {
+        &mut self.held.get_mut(&self.places[&id]).expect("it has a place").uncounted
     }
 
     /// Counts the receipt of `device`. A disk that fails cannot hold that up, and its person is told of it.
@@ -275,6 +281,7 @@ impl Board {
         let Some(held) = self.get_mut(id).filter(waits) else { return self.tell_count(id) };
         held.uncounted.insert(device, false);
         let wait = if held.owed().is_empty() { Duration::ZERO } else { GATHERING };
+        self.uncounted.add(id);
         self.save_by(now + wait, id);
     }
 
@@ -307,17 +314,16 @@ impl Board {
         self.lore.all().map(|(origin, fact)| Change::Fact(origin, fact.clone())).collect()
     }
 
-    /// `part` says of each note whether it has a part in the page, and whether that is all of it.
+    /// Each of the `notes` comes with whether the page is to have all of it, and not just its marks.
     fn page<'a>(
         &self,
         mut changes: Vec<Change>,
         gone: impl IntoIterator<Item = &'a NoteId>,
-        part: impl Fn(&Held) -> Option<bool>,
+        notes: impl Iterator<Item = (&'a Held, bool)>,
     ) -> Vec<u8> {
         changes.extend(gone.into_iter().copied().map(Change::Gone));
         let mut origins = BTreeSet::new();
-        for held in self.held.values() {
-            let Some(is_whole) = part(held) else { continue };
+        for (held, is_whole) in notes {
             origins.insert(held.note.origin);
             changes.extend(is_whole.then(|| Change::Note(held.note.clone())));
             if !is_whole || held.marks != self.first_marks(&held.note) {

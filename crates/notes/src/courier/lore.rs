@@ -51,21 +51,18 @@ impl Courier {
         if knowledge.is_whole_at == Some(lore) {
             return true;
         }
-        let unknown =
-            cx.board.facts(cx.origin).filter(|it| !knowledge.prints.contains(&it.print()));
-        let mut facts = Vec::from_iter(unknown);
-        if facts.is_empty() {
+        if cx.board.latest_facts(cx.origin, &knowledge.prints).next().is_none() {
             knowledge.is_whole_at = Some(lore);
             return true;
         }
         let on_their_way = on_their_way(cx, &seat.device, since);
-        facts.retain(|it| !on_their_way.contains(&it.about));
+        let unknown = cx.board.latest_facts(cx.origin, &knowledge.prints);
+        let batch = BATCHES[usize::from(!knowledge.prints.is_empty())];
+        let facts = unknown.filter(|it| !on_their_way.contains(&it.about)).take(batch);
+        let facts = Vec::from_iter(facts.cloned());
         if facts.is_empty() {
             return true;
         }
-        facts.sort_by_key(|it| std::cmp::Reverse(it.rank));
-        let batch = BATCHES[usize::from(!knowledge.prints.is_empty())];
-        let facts = Vec::from_iter(facts.into_iter().take(batch).cloned());
         let free_at = (cx.now + cx.net.pace(cx.now, Work::Bulk)).max(knowledge.rests_until);
         let ids = facts.iter().map(Fact::print).collect();
         if cx.now < free_at {
@@ -89,11 +86,12 @@ impl Courier {
         }
         let prints = Vec::from_iter(facts.iter().map(Fact::print));
         self.contact(from).knowledge.prints.extend(&prints);
-        Word::Learnt(prints, sum(cx))
+        Word::Learnt(prints, cx.board.sum_of_facts(cx.origin))
     }
 
     pub(super) fn take_learnt(&mut self, cx: &mut Scope, from: &Seat, some: &[NoteId], all: u64) {
-        let (is_same, ours) = (all == sum(cx), cx.board.facts(cx.origin).map(Fact::print));
+        let is_same = all == cx.board.sum_of_facts(cx.origin);
+        let ours = cx.board.facts(cx.origin).map(Fact::print);
         let prints = &mut self.contact(from).knowledge.prints;
         *prints = ours.filter(|it| is_same || some.contains(it) || prints.contains(it)).collect();
         cx.board.note_carried(cx.now, cx.origin, from.device, prints);
@@ -105,8 +103,4 @@ fn on_their_way(cx: &Scope, reader: &DeviceId, since: Time) -> BTreeSet<NoteId> 
     let ends = cx.board.notes(cx.origin).filter(|it| it.note.body == Body::End);
     let ends = ends.rev().take_while(|it| since <= it.came_at).filter(|it| it.is_for(reader));
     ends.filter_map(|it| it.note.ends.first().copied()).collect()
-}
-
-fn sum(cx: &Scope) -> u64 {
-    cx.board.facts(cx.origin).fold(0, |sum, it| sum ^ u64::from_le_bytes(it.print().0))
 }

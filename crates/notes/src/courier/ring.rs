@@ -162,7 +162,7 @@ impl Courier {
         let is_informed = first.is_some_and(|it| cx.now - it.since >= INFORMED);
         let is_open = |it: &&Held| {
             it.note.author != self.me.0
-                && it.owed().iter().any(|it| self.listed.contains(it))
+                && !it.owed().is_disjoint(&self.listed)
                 && !it.predates_bar(view, &self.me.0)
         };
         for id in Vec::from_iter(cx.board.pick(open).filter(is_open).map(|it| it.note.id())) {

@@ -9,14 +9,14 @@ use crate::{Board, Held};
 #[derive(Default)]
 pub(super) struct Shortlist {
     places: BTreeSet<u64>,
-    /// `None` if every note is to be tested.
+    /// `None` until the first review.
     bookmark: Option<Bookmark>,
 }
 
 impl Shortlist {
-    /// The test has become easier to pass.
-    pub fn reopen(&mut self) {
-        self.bookmark = None;
+    /// The test has become easier for the notes at these `places`.
+    pub fn reopen(&mut self, places: impl IntoIterator<Item = u64>) {
+        self.places.extend(places);
     }
 
     /// The places of the notes that pass the `test`.

@@ -24,6 +24,8 @@ pub struct People {
     is_enrolled: bool,
     revoked: Vec<DeviceId>,
     known: BTreeMap<DeviceId, Person>,
+    /// Who was in touch at the last look.
+    in_touch: Vec<DeviceId>,
     looked_at: Option<Time>,
     dazed_until: Time,
 }
@@ -92,7 +94,10 @@ impl People {
             phoneless.retain(|it| !listeners.contains_key(it));
         }
         let contact = (cx.now >= self.dazed_until).then_some((cx.now, date));
-        for (device, person) in &mut self.known {
+        let before = std::mem::replace(&mut self.in_touch, in_touch.clone());
+        let lost = before.iter().filter(|it| in_touch.binary_search(it).is_err());
+        for device in in_touch.iter().chain(lost) {
+            let Some(person) = self.known.get_mut(device) else { continue };
             let is_in_touch = in_touch.binary_search(device).is_ok();
             person.is_present = is_in_touch && !phoneless.contains(device);
             person.contact = contact.filter(|_| person.is_present).or(person.contact);
