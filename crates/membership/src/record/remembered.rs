@@ -118,6 +118,8 @@ pub enum Memento {
     Spares(Vec<Comer>, Vec<Comer>),
     /// See [`Remembered::revoked`].
     RevokedHost,
+    /// So many that no longer had any effect have been taken out of the saved list.
+    Omitted(usize),
 }
 
 impl Memento {

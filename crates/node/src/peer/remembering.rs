@@ -1,6 +1,8 @@
 //! What must outlive a call's record, which a hang-up or a move deletes: one list on disk, for each
 //! channel or family of calls.
 
+mod condensing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -195,6 +197,7 @@ impl Peer {
             | Memento::HungUp(..)
             | Memento::LedTo(_)
             | Memento::Invited(_)
+            | Memento::Omitted(_)
             | Memento::ExpelledFrom(_) => true,
             Memento::GuestOf(host) => held.host_of(device) == *host,
             Memento::Left(call, at, _) => held.last_view_of(*call).is_some_and(|it| it.0 >= *at),
@@ -225,6 +228,7 @@ impl Peer {
             | Memento::HungUp(..)
             | Memento::LedTo(_)
             | Memento::Invited(_)
+            | Memento::Omitted(_)
             | Memento::ExpelledFrom(_) => {}
             Memento::GuestOf(host) => {
                 held.hosts.retain(|(guest, _)| guest != device);

@@ -10,14 +10,29 @@ use super::ledger::MirroredList;
 use super::{Disk, Store};
 use crate::{Bar, Deed, Kept, Notice, OrgId};
 
-pub(crate) const NOTICES: MirroredList<Notice> =
-    MirroredList { files: ["notices.copy", "notices"], version: 3, first_format: lines };
-pub(super) const BARS: MirroredList<Bar> =
-    MirroredList { files: ["bars.copy", "bars"], version: 3, first_format: |_| None };
+pub(crate) const NOTICES: MirroredList<Notice> = MirroredList {
+    files: ["notices.copy", "notices"],
+    version: 3,
+    first_format: lines,
+    count: <[_]>::len,
+    condense: |_| None,
+};
+pub(crate) const BARS: MirroredList<Bar> = MirroredList {
+    files: ["bars.copy", "bars"],
+    version: 3,
+    first_format: |_| None,
+    count: Bar::count,
+    condense: Bar::condense,
+};
 
 /// Each is encoded by itself, so that a write need not decode them all, and one of a later kind can be skipped.
-pub(crate) const DEEDS: MirroredList<(OrgId, ByteBuf)> =
-    MirroredList { files: ["deeds.copy", "deeds"], version: 1, first_format: |_| None };
+pub(crate) const DEEDS: MirroredList<(OrgId, ByteBuf)> = MirroredList {
+    files: ["deeds.copy", "deeds"],
+    version: 1,
+    first_format: |_| None,
+    count: <[_]>::len,
+    condense: |_| None,
+};
 
 /// The deeds in that list.
 pub(crate) fn deeds(list: Vec<(OrgId, ByteBuf)>) -> impl Iterator<Item = (OrgId, Deed)> {

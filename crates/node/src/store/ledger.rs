@@ -22,6 +22,10 @@ pub(crate) struct MirroredList<T> {
     pub version: u32,
     /// Reads the other as format 1 wrote it, if there is no spare.
     pub first_format: fn(&[u8]) -> Option<Vec<T>>,
+    /// How many have ever been added. Of two copies, that with more is the later.
+    pub count: fn(&[T]) -> usize,
+    /// A much shorter list that says the same and has the same count, if there is one.
+    pub condense: fn(&[T]) -> Option<Vec<T>>,
 }
 
 /// What has yet to be done to a list.
@@ -65,10 +69,15 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
         }
         backlog.settled = false;
         let (held, tails) = self.read(|name| disk.read(name)).map_err(io::Error::other)?;
+        let shorter = (self.condense)(&[&held[..], &backlog.new].concat());
         if !(held.is_empty() && backlog.new.is_empty()) {
             self.write(disk, &held, tails, &mut backlog.new)?;
         }
         backlog.settled = true;
+        if let Some(all) = shorter {
+            // Whichever form a failure or a crash leaves in each file, it says the same.
+            let _ = self.files.iter().try_for_each(|file| self.rewrite(disk, file, &all));
+        }
         Ok(())
     }
 
@@ -121,15 +130,17 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
         });
         let files = [spare?, main?];
         let copies = [self.parse(0, &files[0])?, self.parse(1, &files[1])?];
-        let longest = copies.iter().flatten().map(|(items, _)| items).max_by_key(|it| it.len());
+        let longest =
+            copies.iter().flatten().map(|(items, _)| items).max_by_key(|it| (self.count)(it));
         let held = longest.cloned().or_else(|| match &files {
             [Found::Missing, Found::Missing] => Some(Vec::new()),
             [Found::Missing, Found::Bytes(old)] => (self.first_format)(old),
             _ => None,
         });
         let held = held.ok_or(StoreError::Damaged(self.files[1]))?;
-        let is_whole =
-            |(items, tail): &(Vec<T>, Tail)| items.len() == held.len() && tail.is_marked();
+        let is_whole = |(items, tail): &(Vec<T>, Tail)| {
+            (self.count)(items) == (self.count)(&held) && tail.is_marked()
+        };
         let tails = copies.map(|copy| copy.filter(is_whole).map(|(_, tail)| tail));
         Ok((held, tails))
     }

@@ -1,0 +1,83 @@
+//! Each hang-up adds its view to the saved list, and only the last of each branch counts.
+
+use std::collections::BTreeMap;
+
+use muster_base::{CallId, DeviceId};
+use muster_membership::Memento;
+
+use super::Bar;
+
+/// The list is let be until so many could go.
+const FEWEST: usize = 256;
+
+impl Bar {
+    /// How many have ever been added to a `list`.
+    pub(crate) fn count(list: &[Self]) -> usize {
+        let count = |it: &Self| if let Memento::Omitted(many) = it.memento { many } else { 1 };
+        list.iter().map(count).fold(0, usize::saturating_add)
+    }
+
+    /// A list that says the same and has the same [`Self::count`], if that is much shorter.
+    pub(crate) fn condense(list: &[Self]) -> Option<Vec<Self>> {
+        let mut last = BTreeMap::new();
+        for Self { gate, memento, .. } in list {
+            if let Memento::Left(call, view, _) = *memento {
+                last.entry((*gate, call)).and_modify(|it| *it = view.max(*it)).or_insert(view);
+            }
+        }
+        let counts = |it: &&Self| match it.memento {
+            Memento::Left(call, view, _) => last[&(it.gate, call)] == view,
+            _ => !matches!(it.memento, Memento::Omitted(_)),
+        };
+        let mut rest = Vec::from_iter(list.iter().filter(counts).cloned());
+        (list.len() - rest.len() >= FEWEST.max(rest.len())).then(|| {
+            let memento = Memento::Omitted(Self::count(list) - rest.len());
+            rest.push(Self { gate: CallId([0; 16]), device: DeviceId([0; 32]), memento });
+            rest
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_base::wire;
+    use muster_membership::ViewNumber;
+
+    use super::*;
+    use crate::store::kept::BARS;
+    use crate::{Disk, Folder, Kept, Store};
+
+    fn bar(device: u8, memento: Memento) -> Bar {
+        Bar { gate: CallId([1; 16]), device: DeviceId([device; 32]), memento }
+    }
+
+    fn left(call: u8, view: u32) -> Bar {
+        bar(0, Memento::Left(CallId([call; 16]), ViewNumber(view), [call; 10]))
+    }
+
+    #[test]
+    fn hang_ups_do_not_pile_up_and_a_longer_copy_from_before_hides_no_bar() {
+        let home = tempfile::tempdir().unwrap();
+        let folder = || Folder::open(home.path()).unwrap();
+        let mut store = Store::new(folder());
+        let mut keep = |bars: &[Bar]| {
+            store.keep(&Vec::from_iter(bars.iter().cloned().map(Kept::Bar))).unwrap();
+            BARS.peek(|file| folder().read(file)).unwrap()
+        };
+        let hang_ups = |from: u32| Vec::from_iter((from..from + 100).map(|view| left(2, view)));
+        keep(&[bar(1, Memento::Barred), bar(2, Memento::Barred), left(3, 7)]);
+        keep(&hang_ups(0));
+        let old = folder().read("bars").unwrap();
+        keep(&[bar(2, Memento::Lifted), bar(3, Memento::Barred)]);
+        for from in (100..2_100).step_by(100) {
+            assert!(keep(&hang_ups(from)).len() < FEWEST + 8);
+        }
+        folder().replace("bars", &old).unwrap();
+        let all = BARS.peek(|file| folder().read(file)).unwrap();
+        let [barred, lifted] =
+            [Memento::Barred, Memento::Lifted].map(|it| move |n| bar(n, it.clone()));
+        let omitted = Bar::condense(&[vec![left(2, 0); 2_099], vec![left(2, 1)]].concat()).unwrap();
+        let rest = [barred(1), barred(2), left(3, 7), lifted(2), barred(3), left(2, 2_099)];
+        assert_eq!(wire::encode(&all), wire::encode(&[&rest[..], &omitted[1..]].concat()));
+    }
+}
