@@ -15,6 +15,8 @@ use crate::{View, ViewNumber};
 
 /// The most bytes of pages, and of closed calls' pages.
 const ARCHIVE_BYTES: usize = 8 * 1024 * 1024;
+/// The file is written afresh once the dropped pages in it have as many bytes as the rest, or so many.
+const MOST_DROPPED: usize = 2 * 1024 * 1024;
 /// A page ends once it has this many bytes of steps, or this many steps.
 const PAGE_BYTES: usize = 32 * 1024;
 const PAGE_VIEWS: usize = 128;
@@ -199,7 +201,8 @@ impl Archive {
         if self.unwritten.is_empty() && self.closed.iter().all(|(_, it)| it.unwritten.is_empty()) {
             return None;
         }
-        let afresh = self.written > 2 * (self.bytes + self.closed_bytes()) + 4 * PAGE_BYTES;
+        let held = self.bytes + self.closed_bytes();
+        let afresh = self.written > held + held.min(MOST_DROPPED) + 4 * PAGE_BYTES;
         let bytes = self.take_frames(afresh);
         let offset = if afresh { 0 } else { self.written };
         self.written = offset + bytes.len();
@@ -210,8 +213,10 @@ impl Archive {
     fn take_frames(&mut self, all: bool) -> Vec<u8> {
         let unwritten = std::mem::take(&mut self.unwritten);
         let due = self.pages.iter().filter(|(views, _)| all || unwritten.contains(views));
-        let closed = self.closed.iter_mut().flat_map(|(_, closed)| closed.take_frames(all));
-        closed.chain(due.flat_map(|(_, page)| frame(page))).collect()
+        let mut frames = Vec::with_capacity(if all { self.bytes + PAGE_BYTES } else { 0 });
+        self.closed.iter_mut().for_each(|(_, closed)| frames.extend(closed.take_frames(all)));
+        due.for_each(|(_, page)| frames.extend(frame(page)));
+        frames
     }
 
     fn closed_bytes(&self) -> usize {
