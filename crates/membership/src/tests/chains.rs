@@ -253,7 +253,7 @@ fn past_8_mb_the_oldest_of_the_chain_goes_and_is_not_fetched_again() {
         if let Some(Pages { offset, bytes }) = archive.poll_write() {
             file.splice(offset as usize.., bytes);
         }
-        assert!(file.len() < 17 * MB);
+        assert!(file.len() < 11 * MB);
     }
     let mut restored = Archive::default();
     restored.restore(view.call(), &file);
