@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 
 use aws_lc_rs::{digest, hmac};
 use data_encoding::HEXLOWER;
@@ -18,8 +19,17 @@ macro_rules! id {
         $(#[$doc])*
         ///
         /// Displays as hex. A precision shortens it: `{:.8}`.
-        #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
         pub struct $name(pub [u8; $len]);
+
+        /// As words, which a hasher takes in far fewer steps than a slice and its length.
+        impl Hash for $name {
+            #[inline]
+            fn hash<H: Hasher>(&self, hasher: &mut H) {
+                let words = self.0.as_chunks().0.iter();
+                words.for_each(|word| hasher.write_u64(u64::from_le_bytes(*word)));
+            }
+        }
 
         /// The order of the bytes. Maps are searched for every frame, and comparing a word at a
         /// time spares a call to `memcmp`.

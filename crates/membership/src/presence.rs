@@ -48,6 +48,8 @@ pub(crate) struct Presence {
     words: IdMap<Incarnation, Word>,
     /// The last survey: one for each seat of the newest view.
     seats: Vec<Reach>,
+    /// The one before, whose room the next one takes.
+    seats_before: Vec<Reach>,
     /// When that was made and of which view, unless a bulletin has come since.
     surveyed: Option<(Time, Digest)>,
     /// No contact has shown a sign of a newer view.

@@ -71,6 +71,9 @@ pub trait Net: Any + Send {
     /// How well the link to `peer` works. `None` if it is not open.
     fn health(&self, peer: &Incarnation) -> Option<Health>;
 
+    /// The part of that which is asked of every seat whenever anything happens.
+    fn signs(&self, peer: &Incarnation) -> Option<Signs>;
+
     /// Where `peer` is, seen from here. The default if its link is not open.
     fn way(&self, now: Time, peer: &Incarnation) -> Way;
 

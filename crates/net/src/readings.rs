@@ -64,6 +64,28 @@ pub struct Health {
     pub wait: Duration,
 }
 
+/// The part of [`Health`] that says whether a peer is there, and where. Each field is as it is there.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Signs {
+    pub heard_at: Option<Time>,
+    pub unbroken_since: Time,
+    pub in_touch_at: Option<Time>,
+    pub round_trip: Duration,
+    pub loss: f32,
+    pub address: Option<SocketAddr>,
+    pub moved_at: Option<Time>,
+}
+
+impl From<Health> for Signs {
+    #[inline]
+    fn from(health: Health) -> Self {
+        let Health { heard_at, unbroken_since, in_touch_at, round_trip, loss, .. } = health;
+        let Health { address, moved_at, .. } = health;
+        Self { heard_at, unbroken_since, in_touch_at, round_trip, loss, address, moved_at }
+    }
+}
+
 /// Where a peer is, seen from here.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Way {

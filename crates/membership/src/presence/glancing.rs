@@ -31,7 +31,7 @@ impl Presence {
         if follows {
             let at = usize::from(view.index(&self.hub()?)?);
             let Reach { voice, present, restarted_at, home, .. } = self.seats[at];
-            let hub = self.reach_of(now, &view.seats[at], voice, net.health(&voice).as_ref());
+            let hub = self.reach_of(now, &view.seats[at], voice, net.signs(&voice).as_ref());
             self.seats[at] = Reach { present, restarted_at, home, ..hub };
         }
         Some(if follows { now + self.beat() } else { until })
