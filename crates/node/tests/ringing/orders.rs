@@ -134,6 +134,8 @@ fn a_watcher_who_was_long_away_gets_a_summary_that_has_not_changed() {
     let mut pulses = Pulses::default();
     for is_news in [true, false] {
         lan.within(60_000, is_watched);
+        // The poster forgets what has lapsed when it next writes.
+        lan.advance(1_000);
         lan.act(1, |peer, now| peer.post_summary(now, (watch, &channel), b"well", is_news));
         lan.advance(1_000);
         let peer = &mut lan.devices[POST].peer;
