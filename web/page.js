@@ -309,7 +309,10 @@ function drawCall(section, call, own, several) {
   section.ariaLabel = call.name;
   section.hidden = call.aside;
   const { verb, detail } = call.leaving;
-  section.classList.toggle("brief", call.chosen && verb === "Hang up" && call.people.length <= 2);
+  const isBrief = call.chosen && verb === "Hang up" && call.people.length <= 2;
+  // It goes to the top, where a list that has been scrolled would hide it.
+  if (isBrief && !section.classList.contains("brief")) find(document, "main").scrollTop = 0;
+  section.classList.toggle("brief", isBrief);
   find(section, ".title").hidden = !several;
   write(find(section, "h2"), call.name);
   find(section, ".banner").hidden = own;
