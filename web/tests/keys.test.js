@@ -78,6 +78,7 @@ test("a held Space talks wherever the keyboard is, and does nothing else", async
     // As a keyboard repeats it.
     await page.keyboard.down("Space");
     await page.keyboard.up("Space");
+    await sees(page, "Hold to talk");
     assert.equal(await settled(page), "Hold to talk", where);
     assert.deepEqual(await state(), before, where);
   };
