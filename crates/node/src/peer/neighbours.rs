@@ -233,7 +233,8 @@ impl Peer {
         );
     }
 
-    fn remember_all(&mut self, met: Vec<(DeviceId, SocketAddr)>) {
+    /// The latest comes last. All are ranked anew at each call, so many are best given at once.
+    pub(crate) fn remember_all(&mut self, met: Vec<(DeviceId, SocketAddr)>) {
         if self.neighbours.remember(met) {
             self.upkeep.unsaved = true;
             self.share_neighbours();
