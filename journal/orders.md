@@ -60,6 +60,8 @@ The PyPI package `capvalidator` passed an Alert, an Update and a Cancel against 
 
 ## Left
 
+[The count was later made faster, and orders put in the audit.](finishing-orders.md)
+
 - Only the sender has the count. A second dispatcher sees none.
 - An audit of the log leaves orders out.
 - The checker judges what is owed within one call at a time. Across calls only a scenario's bounds do, and no seed has both orders and deputies.

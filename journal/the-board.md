@@ -36,6 +36,8 @@ A unit test passes 1,500 posts of 200 bytes over one hop, with no loss. That tak
 
 ## Left
 
+[Beats have since been proved.](finishing-orders.md#beats-are-proved)
+
 - The links and the release are the poster's alone.
 - A watcher does not check that a poster is on that channel.
 - The limit on the rate is for each way to the post. With several carriers they add up.
