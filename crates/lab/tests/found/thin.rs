@@ -11,6 +11,7 @@ found! {
     deep_queue_12;
     deep_queue_40: shows("Thin links have gaps", [Gap], 1.4..=4.0);
     first_word;
+    knocks_fill_the_uplink;
     narrow_after_a_queue;
     narrow_ten;
     text_tips_a_backhaul;

@@ -10,6 +10,7 @@ mod net;
 mod paths;
 mod proof;
 mod seam;
+mod taps;
 mod uplink;
 
 use std::time::Duration;
