@@ -54,6 +54,8 @@ pub struct Listener {
     pub handed_at: Option<Time>,
     /// When it was asked to forward, if it has not said since that it does.
     pub unconfirmed_at: Option<Time>,
+    /// Whether it has said that it could bring a talk to the whole call.
+    pub has_room: bool,
     /// If we doubt that it listens: since when, and when it is next asked.
     pub doubt: Option<(Time, Time)>,
 }
@@ -121,6 +123,11 @@ impl Listener {
     /// Notes that it is asked to forward.
     pub fn ask_to_pass(&mut self, now: Time) {
         self.unconfirmed_at = self.unconfirmed_at.filter(|at| now - *at < SHUN).or(Some(now));
+    }
+
+    /// Whether it has missed a bundle so lately that its forwarder may not reach it.
+    pub fn has_stalled(&self, now: Time) -> bool {
+        self.stalled_at.is_some_and(|at| now - at < SHUN)
     }
 
     pub fn is_poor(&self, now: Time) -> bool {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use muster_membership::Seats;
+use muster_link::Links;
+use muster_membership::{Seats, View};
 
 use crate::frame::{PER_SECOND, PERIOD};
 use crate::packet::MAX_BUNDLE;
 use crate::routes::MAX_FRAMES;
+use crate::tree::copies_in_burst;
 
 /// Whoever talks to a large call must leave room for its changes, and for a second talker. So a bundle
 /// also grows by a frame when so many listeners get a packet of their own, and past [`MAX_FRAMES`].
@@ -15,6 +17,8 @@ const LISTENERS: [usize; 5] = [20, 40, 60, 66, 72];
 const PLANNED_SHARE: usize = 66;
 /// A tree may take this much more, since each forwarder fewer makes all the others later.
 const TREE_SHARE: usize = 6;
+/// The bytes that IP, UDP and the link add to a packet.
+pub const LINK_BYTES: usize = 57;
 /// The bytes that IP, UDP, the link and a bundle add to its frames; that a signature and a set of
 /// seats add; and that SFrame adds to a frame.
 const PACKET_BYTES: usize = 62;
@@ -77,6 +81,12 @@ impl Load {
         let frames = self.max_frames(listeners);
         let least = (listeners * self.stream(frames, false)).min(2 * self.stream(frames, true));
         self.uplink.is_none_or(|uplink| least <= uplink as usize * PLANNED_SHARE / 100)
+    }
+
+    /// Whether a forwarder with an uplink like ours could not serve so many `listeners` by itself.
+    pub fn is_deep(&self, listeners: usize, frames: usize) -> bool {
+        let bytes = self.stream(frames, true) * frames / (8 * PER_SECOND);
+        self.uplink.is_some_and(|it| listeners > copies_in_burst(bytes, it, Duration::ZERO))
     }
 
     /// How many talkers fit, if all their listeners have uplinks of this many bits a second.
@@ -188,6 +198,17 @@ impl Load {
             false => (most, None),
         }
     }
+}
+
+/// Whether an `uplink` has room for so many `bytes` in the time of so many `frames`.
+pub fn carries(uplink: u32, bytes: usize, frames: usize) -> bool {
+    bytes * 8 * PER_SECOND / frames.max(1) <= uplink as usize * PLANNED_SHARE / 100
+}
+
+/// What a second hop would add for `seats`. `None` if most share our radio.
+pub fn hop_among(links: &Links, view: &View, seats: Seats) -> Option<Duration> {
+    let near = seats.filter(view, |seat| links.is_near(&seat.incarnation));
+    (2 * near.len() < seats.len()).then(|| links.usual_trip() / 2)
 }
 
 /// How long a bundle's first frame waits to leave, in seconds, where voice takes `used` of an `uplink`.

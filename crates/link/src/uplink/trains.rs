@@ -246,6 +246,12 @@ impl Trains {
         self.all.iter().any(shows) && !self.are_replies_unsteady()
     }
 
+    /// The most bits a second that a burst from `time` on has surely been carried at.
+    pub fn shown_rate(&self, time: Time) -> u32 {
+        let rate = |it: &Train| Some(it.length() / (it.spread()?.max(0.0) + 2.0 * self.noise()));
+        (self.since(time).filter_map(rate).fold(0.0, f32::max) * 8_000.0) as u32
+    }
+
     /// That of any mark from `time` on.
     pub fn longest_wait(&self, time: Time) -> Duration {
         let samples = self.since(time).flat_map(|train| &train.marks).filter_map(|mark| mark.1);

@@ -8,3 +8,4 @@ mod key_switch;
 mod multicast;
 mod network;
 mod shut_out;
+mod trees;
