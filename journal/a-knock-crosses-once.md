@@ -1,6 +1,6 @@
 # A knock's bytes cross once
 
-Taps are built, and are not in the product: see [thin-waits.md](thin-waits.md).
+The product has [a narrow form](#the-form-that-landed) of this: only a device that has lost several calls taps. The wider form, which the sections before that describe, waits: see [thin-waits.md](thin-waits.md).
 
 All runs are simulated. Bytes include 28 of headers. "Hard" is 60 seeds of 9 to 12 peers with a cap, a backhaul or a slow radio.
 
@@ -100,3 +100,35 @@ A device also knocks at its own address, which now costs a tap.
 
 New knocks that are answered are now three fifths of the bytes. A knock is new after 4 s, and whenever what it lacks changes. An enquiry could lose its padding if a beckon carried a cookie.
 Every door that beckons still gets the request, though the leader may have it already: a closing needs them all, and the link cannot tell.
+
+## The form that landed
+
+The wider form changes nearly every run, and costs a round trip where no link is thin. The flood needs far less: it comes from a device that hears nothing, and searches once for each of its calls.
+
+**The rule.** A device with several calls that has heard nothing for 600 ms has 48 kbit/s of whole knocks for all of them. Beyond that it taps, and its sweeps only tap, 50 times a second together.
+That lasts for a second after it hears again. A door keeps nothing: it beckons, and then gets an ordinary knock. A call that has no members yet is left out, since a person waits for that search.
+
+Each cell has the p50 of all waits, and the worst run's p99, in ms. Seeds are from 7101: four in the first six rows, and six in the rest.
+
+| Form | Three channels on 200 kbit/s | Six on 280 kbit/s |
+| --- | --- | --- |
+| Before | 1,910; 5,665 | 3,364; 7,421 |
+| 96 kbit/s, after 900 ms of silence | 601; 1,486 | 503; 1,449 |
+| That, but it ends with the first datagram that is heard | 691; 3,027 | 959; 2,665 |
+| That, with nothing sent in place of a tap | 280; 607 | 454; 1,820 |
+| 96 kbit/s, after 600 ms | 260; 1,476 | 515; 1,449 |
+| 48 kbit/s, after 900 ms | 286; 2,002 | 495; 1,288 |
+| 48 kbit/s, after 600 ms | 256; 1,780 | 496; 1,114 |
+| No whole knocks at all, after 600 ms | 291; 1,422 | 526; 1,362 |
+| 48 kbit/s after 600 ms, with sweeps a third as fast | 274; 2,014 | 496; 1,425 |
+| 32 kbit/s after 400 ms, with sweeps half as fast | 306; 1,521 | 528; 1,301 |
+| **48 kbit/s after 600 ms, and repeats count at a door that has replied** | **254; 784** | **495; 1,026** |
+| The same after 900 ms | 289; 1,222 | 495; 1,288 |
+| The same with 96 kbit/s | 236; 1,476 | 498; 1,716 |
+
+- **The slow runs were not the search's.** No bound moved them, so one was traced. Once a door had beckoned, it got the knock again every 20 ms, and in slices too, since that had been "unanswered" for seconds.
+  Now only a knock that is news is free, no tap follows one for 200 ms, and the time until slices runs from the first beckon.
+- **Sending nothing needs no new datagram,** and did as well on thin links. But on wide ones the three channels' worst wait went from 221 ms to 429, where taps gave 241. A sweep would also pass doors that it had never asked.
+- **The cost** is on those wide links: a median of 174 ms where it was 131, with 48 kbit/s and before the last rule.
+- **An only call still floods.** On 200 kbit/s its member is back after 1.4 s. With the bound that was 0.15 to 0.22 s, on four seeds. It is left out because every lone returner would pay the round trip, and a device that is
+  out of range cannot tell which kind of link it has. Bounding only its sweeps, and its knocks once it has seen a queue, gained nothing.

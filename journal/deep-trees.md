@@ -1,6 +1,6 @@
 # Trees as deep as the uplinks need
 
-This is built, and is not in the product: see [thin-waits.md](thin-waits.md).
+The trees are in the product, in [a form](#the-form-that-landed) that needs no shorter headers. Those wait: see [thin-waits.md](thin-waits.md).
 
 ## The problem
 
@@ -55,6 +55,24 @@ as it was on those seeds (+1%). `time` failed 25 times against 32, and `progress
 - **No search for a bridge while the talker has a cap** changed nothing at the onset. I had guessed that missed bundles began the storm. Late bulletins do.
 - **Views on thin uplinks** (28 members at 112 kbit/s, with leaves, joins and the leader's death) is not mended. It played 68, 76 and 70%, against 63, 81 and 83, and
   joins took 11 to 20 s at worst, against 7 to 19. The shards of each view fill the same uplinks. Four frames to a bundle gave 70 to 82%.
+
+## The form that landed
+
+The first form changed every bundle's bytes, and every tree's turns. Now a speaker gives its cap only if one level would be too slow at that, in the spare bits of the flags, and only such a tree takes the longer stride.
+A forwarder with room confirms with an item of its own. So any other call sends the same bytes as before.
+
+| Frames played, %, on seeds 7101 to 7103 | Shallow | Wide | 28 on 112 kbit/s, with changes |
+| --- | --- | --- | --- |
+| Before | 79, 82, 77 | 68, 61, 67 | 65, 87, 49 |
+| **The trees** | **89, 90, 90** | **96, 92, 93** | 75, 75, 67 |
+| With [a thin hub's bulletins down a tree](what-pairs-cost.md#a-thin-hub) | 90, 90, 89 | 96, 90, 95 | 67, 65, 75 |
+| With that, and no search for a bridge after late audio | 84, 88, 81 | 96, 91, 93 | |
+
+The two rules for a thin hub gained nothing here, so they stay out. The first also added 7% to *wide*'s packets. A forwarder that went deep by its own cap, unasked, played the first two scenarios just the same, and that rule is gone.
+
+All these runs still break `time`. The median of a run's worst gap fell from 1,120 to 640 ms, from 1,240 to 640, and from 2,400 to 1,560.
+In the last scenario joins are no better, and may be worse: a median of 8.3 s against 6.4, and `progress` broke on three seeds against two.
+`thin_links` and `sixty_on_500_kbit` gave the same figures as before on three seeds each.
 
 ## Not built
 
