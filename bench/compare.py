@@ -78,10 +78,12 @@ def rival(name: str, calls: int, members: int) -> Row:
 def main() -> None:
     parser = options(__doc__)
     parser.add_argument("--rivals", nargs="*", choices=COMMANDS, default=list(COMMANDS))
+    parser.add_argument("--sizes", nargs="+", choices=SHAPES, default=list(SHAPES))
     args = parser.parse_args()
     table = Table("floors", "CPU µs", "packets", "bytes", "delay p99 ms", "played %", "PSS MB")
     for run in range(args.runs):
-        for size, (scenario, calls, members) in SHAPES.items():
+        for size in args.sizes:
+            scenario, calls, members = SHAPES[size]
             rows = {
                 "UDP": floor(calls, members),
                 "Muster": muster(args.muster, scenario, args.seed + run),
