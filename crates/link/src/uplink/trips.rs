@@ -29,6 +29,8 @@ const YOUNG: Duration = ms(700);
 const ELSEWHERE: Duration = ms(100);
 /// Late replies that come closer together may all be of one stall.
 const APART: Duration = ms(50);
+/// Among many members, so many may be late at once for reasons of their own.
+const BY_CHANCE: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Trips {
@@ -38,17 +40,38 @@ pub(super) struct Trips {
     jitter: (Duration, Time),
     /// When the first and the latest wait of the queue were seen.
     seen: (Time, Time),
+    /// How many links have been late since the first.
+    late_links: usize,
+    /// Whether that is more than stalls at their far ends explain.
+    is_borne_out: bool,
 }
 
-/// The least round trip of the window before and of this one, and when this one began.
+/// What else than a queue may make a reply late.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Excuses {
+    /// Our own pacing, under a cap.
+    pub capped: bool,
+    /// Our own processor, for so long.
+    pub stalled: Duration,
+    /// The member's processor, if so many reply to us that a queue of ours would make others late too.
+    pub among_many: bool,
+}
+
+/// What is kept of the round trips of one link, or of all.
 #[derive(Default)]
-pub(crate) struct Quickest(Option<([Duration; 2], Time)>);
+pub(crate) struct Quickest {
+    /// The least of the window before and of this one, and when this one began.
+    least: Option<([Duration; 2], Time)>,
+    /// The last queue that it was late in, by when that was first seen.
+    late_in: Option<Time>,
+}
 
 impl Trips {
     /// It must have been seen at more than one moment: whoever wakes from a stall reads and answers
     /// all that has waited at once.
     pub fn queue(&self, now: Time) -> Duration {
-        if self.seen.1 - self.seen.0 >= APART { self.queue.queue(now) } else { Duration::ZERO }
+        let is_seen = self.is_borne_out && self.seen.1 - self.seen.0 >= APART;
+        if is_seen { self.queue.queue(now) } else { Duration::ZERO }
     }
 
     /// The same, unless it has stood for so long that a link which is really cut must be tried again.
@@ -62,16 +85,15 @@ impl Trips {
     }
 
     /// Takes a round trip, however surprising, on the link whose quickest is `link`. Gives its excess.
-    /// Our own processor may have `stalled` it for so long.
     pub fn add(
         &mut self,
         now: Time,
         trip: Duration,
         link: &mut Quickest,
-        (capped, stalled): (bool, Duration),
+        Excuses { capped, stalled, among_many }: Excuses,
     ) -> Duration {
         // A settled call has no round trips, and its route may have changed meanwhile.
-        self.quickest.0.take_if(|(_, began)| now - *began >= 2 * DETOUR);
+        self.quickest.least.take_if(|(_, began)| now - *began >= 2 * DETOUR);
         let usual = self.quickest.add(now, trip, FIRST);
         let excess = trip.saturating_sub(link.add(now, trip, usual + FURTHER).max(usual));
         if excess > PAUSED {
@@ -85,26 +107,36 @@ impl Trips {
                 self.queue.add(now, Duration::ZERO);
             }
         } else {
-            self.add_wait(now, excess);
+            self.extend(now, excess);
+            self.late_links += usize::from(link.late_in.replace(self.seen.0) != Some(self.seen.0));
+            self.is_borne_out |= !among_many || self.late_links > BY_CHANCE;
         }
         excess
     }
 
     /// Takes a wait that was seen on one way alone.
     pub fn add_wait(&mut self, now: Time, wait: Duration) {
-        self.seen = (if self.queue.queue(now).is_zero() { now } else { self.seen.0 }, now);
+        self.extend(now, wait);
+        self.is_borne_out = true;
+    }
+
+    fn extend(&mut self, now: Time, wait: Duration) {
+        if self.queue.queue(now).is_zero() {
+            (self.seen.0, self.late_links, self.is_borne_out) = (now, 0, false);
+        }
+        self.seen.1 = now;
         self.queue.add(now, wait.min(FULL_QUEUE));
     }
 }
 
 impl Quickest {
     pub fn get(&self) -> Option<Duration> {
-        self.0.map(|(least, _)| least[0].min(least[1]))
+        self.least.map(|(least, _)| least[0].min(least[1]))
     }
 
     /// Takes a round trip, and gives the least. Before any, there has been one of `first`.
     fn add(&mut self, now: Time, trip: Duration, first: Duration) -> Duration {
-        let (least, began) = self.0.get_or_insert(([first; 2], now));
+        let (least, began) = self.least.get_or_insert(([first; 2], now));
         if now - *began >= DETOUR {
             (*least, *began) = ([least[1], trip], now);
         }
@@ -124,7 +156,7 @@ mod tests {
         spans.map(|(span, trip)| {
             for _ in 0..span / 50 {
                 now = now + ms(50);
-                trips.add(now, ms(trip), &mut link, (false, Duration::ZERO));
+                trips.add(now, ms(trip), &mut link, Excuses::default());
             }
             trips.queue(now).as_millis()
         })
@@ -142,7 +174,7 @@ mod tests {
             let (mut device, at) =
                 (crate::uplink::Device::default(), |it| Time::default() + ms(it));
             for (now, trip) in [(0, 40), (900, 400), (second, 500)] {
-                device.heard_trip(at(now), ms(trip), &mut Quickest::default());
+                device.heard_trip(at(now), ms(trip), &mut Quickest::default(), false);
             }
             device.past(at(1_000))
         };
@@ -156,11 +188,28 @@ mod tests {
             for (now, trip) in [(0, 60), (900, 150), (960, 150)] {
                 let now = Time::default() + ms(now);
                 device.processor.note_stall(now, ms(stall));
-                device.heard_trip(now, ms(trip), &mut link);
+                device.heard_trip(now, ms(trip), &mut link, false);
             }
             device.past(Time::default() + ms(1_000))
         };
         assert_eq!([55, 0].map(past), [muster_net::Past::Calm, muster_net::Past::Queued]);
+    }
+
+    #[test]
+    fn the_hub_of_many_takes_two_late_members_for_stalled_and_three_for_a_queue() {
+        use muster_net::Past::{Calm, Short};
+        let past = |(links, late): (usize, usize)| {
+            let mut uplink = crate::uplink::Uplink::default();
+            (uplink.is_hub, uplink.links) = (true, links);
+            let mut members: [Quickest; 3] = Default::default();
+            let at = |millis| Time::default() + ms(millis);
+            members.iter_mut().for_each(|it| _ = uplink.heard_trip(at(0), ms(60), it));
+            for turn in 0..6 {
+                uplink.heard_trip(at(900 + 20 * turn as u64), ms(360), &mut members[turn % late]);
+            }
+            uplink.pressure(at(2_000)).past
+        };
+        assert_eq!([(59, 1), (59, 2), (59, 3), (3, 1)].map(past), [Calm, Calm, Short, Short]);
     }
 
     #[test]
