@@ -57,6 +57,8 @@ impl Processor {
     pub fn take_waiting(&mut self, now: Time, peer: Option<&mut Peer>) -> Vec<(Time, SimInput)> {
         let (mut waiting, is_told) = (std::mem::take(&mut self.waiting), self.is_driven());
         let alarm = waiting.iter().find(|it| is_told && matches!(it.1, SimInput::Alarm));
+        // A driver reports only a timer that ended a sleep.
+        let alarm = alarm.filter(|(due, _)| *due >= self.busy_until);
         peer.zip(alarm).into_iter().for_each(|(peer, (due, _))| peer.note_wake(now, now - *due));
         for (at, input) in &mut waiting {
             let is_dated =
