@@ -29,6 +29,8 @@ pub struct Pressure {
     /// While it is, how long it may stall. Others are most likely as slow, so what comes from them may be
     /// this much later, and a reply twice as much, before it is taken for lost.
     pub lag: Duration,
+    /// Whether its own work has held it up again and again in the last minute, as on a slow tablet.
+    pub slow: bool,
     /// How many other calls the device is in.
     pub other_calls: u32,
 }

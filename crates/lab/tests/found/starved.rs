@@ -56,6 +56,21 @@ fn only_a_starved_leader_spends_bytes_on_quicker_votes() {
 }
 
 #[test]
+fn a_slow_leader_with_a_core_to_itself_does_too_and_a_quick_one_does_not() {
+    let text = "duration_s = 7\npeers = 24\ncall = [{ name = 'ops', members = '0-23' }]
+        network = { delay_ms = 25 }
+        step = [{ at_s = 3, do = 'leave', who = 23 }, { at_s = 4, do = 'leave', who = 22 },
+                { at_s = 5, do = 'leave', who = 21 }, { at_s = 6, do = 'leave', who = 20 }]";
+    let [quick, slow] = [1.0, 10.0].map(|computing| {
+        let options = Options { computing, census: true, ..Options::default() };
+        let report = Sim::new(Scenario::parse(text, None).unwrap(), options).run().check();
+        assert!(report.violations.is_empty() && report.views == 4, "{report}");
+        report.census["Certified"].bytes / report.census["Certified"].datagrams
+    });
+    assert!(quick < 250 && slow > 6 * 64, "{quick} and {slow} bytes");
+}
+
+#[test]
 fn a_bridge_is_still_found() {
     let report = play(30, 1, "{ at_s = 3, do = 'split', sides = ['0-3', '4-8'] }");
     assert!(sent(&report, &["Reaches"]) > 0 && report.views == 0, "{report}");

@@ -42,6 +42,7 @@ impl Uplink {
             shared: device.shares_air(now),
             thin: device.cap.is_some() || is_late(),
             starved: is_remembered(now, device.processor.starved_at),
+            slow: is_remembered(now, device.processor.slow_at),
             lag: device.processor.lag(now),
             other_calls: self.calls() - 1,
         }

@@ -1,4 +1,4 @@
-//! Whether the device is short of processor time, by how late it is woken.
+//! Whether the device is short of processor time, by how late it is woken and how long it computes.
 
 use std::time::Duration;
 
@@ -12,12 +12,17 @@ const WAKES: u32 = 16;
 const WORST: (Duration, u32) = (ms(250), 16);
 /// Stalls count for this long after the device was last short.
 const JUST_NOW: Duration = ms(1_500);
+/// A processor is slow if two wakes take as long as the first, within the second. One may be a pause.
+const LONG_WAKE: (Duration, Duration) = (ms(30), ms(5_000));
 
 #[derive(Default)]
 pub(super) struct Processor {
     lateness: Duration,
     /// When it was last short.
     pub starved_at: Option<Time>,
+    /// When it was last slow.
+    pub slow_at: Option<Time>,
+    long_wake_at: Option<Time>,
     /// The longest of its latest stalls, and as of when.
     worst: (Duration, Time),
 }
@@ -29,6 +34,16 @@ impl Processor {
             self.starved_at = Some(now);
         }
         self.note_stall(now, late);
+    }
+
+    /// A wake has `taken` so long to hand over what it had to send.
+    pub fn note_work(&mut self, now: Time, taken: Duration) {
+        if taken >= LONG_WAKE.0
+            && self.long_wake_at.replace(now).is_some_and(|at| now - at < LONG_WAKE.1)
+        {
+            self.slow_at = Some(now);
+        }
+        self.note_stall(now, taken);
     }
 
     /// Nothing has been sent or read for so `long`.
@@ -45,5 +60,22 @@ impl Processor {
     /// The longest of its latest stalls, less what has faded of that.
     pub fn faded(&self, now: Time) -> Duration {
         self.worst.0.saturating_sub((now - self.worst.1) / WORST.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_processor_is_slow_only_if_long_wakes_recur() {
+        let is_slow = |(taken, apart): (u64, u64)| {
+            let mut processor = Processor::default();
+            for now in [1_000, 1_000 + apart] {
+                processor.note_work(Time::default() + ms(now), ms(taken));
+            }
+            processor.slow_at.is_some()
+        };
+        assert_eq!([(55, 200), (14, 200), (900, 20_000)].map(is_slow), [true, false, false]);
     }
 }

@@ -41,7 +41,8 @@ impl Membership {
     /// Ed25519 votes trade bytes for processor time. That pays only if we are short of the one and all have
     /// room for the other: see `journal/listed-votes.md`.
     pub(super) fn leaders_warrant(&self, now: Time, net: &dyn Net) -> Warrant {
-        let pays = net.pressure(now).starved && self.all_have_room(now, net);
+        let pressure = net.pressure(now);
+        let pays = (pressure.starved || pressure.slow) && self.all_have_room(now, net);
         if pays { Warrant::HurriedLeader } else { Warrant::Leader }
     }
 
