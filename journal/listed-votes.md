@@ -56,3 +56,25 @@ The first build took `leader_lost` from a p99 of about 330 to over 600, in all t
 They now go apart, and only those that the old leader is not known to have announced.
 
 We had expected the gain to be in latency, at the counters. It is 3 ms of 150.
+
+## The trigger, mended
+
+The choice was between mending it and deleting the mechanism. **It stays, since it gains where real leaders take it.** With four busy calls on 32 cores the leader passed for starved in ten runs of twelve, for at least some seconds.
+On eight cores, in [four turns](one-late-member.md#what-it-gains) with a leader that keeps its room:
+
+| Real `busy_call` | BLS | Ed25519 while starved |
+| --- | --- | --- |
+| p50 | 203, 195, 214, 207 | **177, 181, 173, 183** |
+| p99 | 360, 325, 543, 371 | 281, 317, 345, 408 |
+| µs of CPU for each frame played | 741 to 790 | 638 to 698 |
+| Bytes for each frame played | 841 to 900 | 1,051 to 1,086 |
+
+Two things were wrong, and are changed:
+
+- **The simulator** now reports only the timers that ended a sleep, as the driver does. A leader at `--computing 1` stays with BLS. This changes only runs in which computing takes time, where a peer now has no lag unless its wakes are late.
+- **A slow processor** is a second trigger: two wakes of 30 ms within 5 s, in the last minute. One may be a pause. It acts on nothing but the form of votes.
+
+At `--computing 4`, seeds 806 to 809 then had a p50 of 223 to 234, and a p99 of 498, 458, 418 and 456, against a goal of 400. They sent 1,056 to 1,097 bytes a frame, so the trigger held.
+**The second trigger's own gain was not measured:** the runs without it, those at 1 and eight more with it were stopped unfinished after 75 s. The evidence for it is the first table. The 30 ms lie between a tablet's commit for 60 and a server's, and were not tuned.
+
+Making the driver count as the simulator did was the other way. Every busy leader would then be starved, which also lengthens its bundles and its deadlines.

@@ -74,8 +74,8 @@ The same build against 0.7.0, in turn on 32 cores, on seeds 201 to 203. The two 
 | µs of CPU for each frame played | 818, 866, 826 | 944, 907, 820 | |
 | `leader_lost`, p99 | 335, 331, 287 | 330, 312, 277 | 270 |
 
-No gain is shown. **In one run of three, of either build, the leader lost its room,** and the p50 was 35 to 45 ms higher. The allowance for stalls did not prevent that. Which sign did it is not known, since a real run does not record it.
-That, and the stalls below, are what to trace next. They cost more than anything that the simulator shows.
+No gain is shown. **In one run of three, of either build, the leader lost its room,** and the p50 was 35 to 45 ms higher. The allowance for stalls did not prevent that. It was [a member who had been paused](one-late-member.md).
+That, and the stalls below, cost more than anything that the simulator shows.
 
 ## Not explained
 

@@ -117,4 +117,50 @@ In the other runs nearly all false evictions were on two to four hosts.
 - **The fleet:** a wait is 42 ms of computing and 141 of waiting for a core. Talk alone takes about 80 cores, against a floor of 38, and a few hosts lose half of theirs. The simulator's 366 ms shows that enough processor would meet the goal of 500, though not twice the limit.
   The next lever is what a late peer does: those on a starved host are dropped and come back, which is more work for all.
 - **The crowd:** the leader's computing, which nothing has changed. It was not played again.
-- **A busy call of 60** is at 300 to 570 ms. [Its leader sometimes stops voting ahead](the-slowest-joins.md#real-processes), for a reason that is not traced.
+- **A busy call of 60** was at 300 to 570 ms, since its leader sometimes stopped voting ahead. [That is mended](one-late-member.md), and it is at 280 to 410 on eight cores.
+
+## Did the work on speed make the fleet's tail?
+
+Two of its changes act only on starved peers: [Ed25519 votes](listed-votes.md), and [deadlines that grow by the lag](voice-and-the-vote.md#what-was-built). One build had a switch for each.
+It played 150 real peers on **two cores**, in 35 calls like the fleet's, with 2.5 changes a second and a split of 20 from 130. Eight ran at once, two of each kind. A run has about 150 waits, so its p99 is the second slowest.
+
+| p99, s | Seed 600 | 601 | 602 | 603 | p50 on the first three, ms |
+| --- | --- | --- | --- | --- | --- |
+| Both, as shipped | 2.4, 1.9 | 3.7, 3.3 | 2.1, 1.4 | 18.9, 28.7 | 260 to 371 |
+| The lag alone | 2.4, 2.2 | 3.7, 2.9 | 1.9, 3.1 | 33.2, 29.0 | 287 to 417 |
+| Ed25519 alone | 4.5, 2.8 | 2.4, 3.9 | 2.0, 2.2 | 14.1, 23.8 | 279 to 484 |
+| Neither | 2.9, 3.5 | 4.1, 20.4 | 2.0, 2.3 | 19.0, 39.4 | 306 to 557 |
+
+**Neither change is needed for such a tail, and the two together were no worse than none.** In the last turn the host kept the machine waiting, for 19 s over all its cores against 0.1 in the others, and all eight went to 14 s or more.
+Two cores are then too few, and work queues up. That is the fleet's worst run again, where one host stalled. With the lag, 84 to 90% of frames were still played there, and without it 67 to 85%.
+
+Single waits of 8 to 20 s also came in the calm turns, in three runs of twelve with the lag and two of twelve without. They were not traced. All peers shared their cores, so this says nothing of one starved host among quick ones.
+
+## Link-time optimisation stays thin
+
+[Fat optimisation in one unit](cold-wakes.md#what-failed) was to become the default if it added under four minutes to the build. Both were built from nothing, at once, on an idle machine of 32 cores.
+Thin took 153 s, and 134 by itself. Fat was stopped unfinished after 470. So it adds over five minutes, and its 7 to 9% stay with whoever sets the two variables.
+
+## The heal on six cores
+
+**It still breaks promise 5, and nothing was cut.** Four heals ran at once on six cores each, while simulations filled the other eight, and the host kept the machine waiting for 36 to 129 s in each turn of 75.
+Twenty of 24 runs broke it, on seeds 700 to 711. The longest gap was 320 to 2,320 ms, and the slowest merge 0.9 to 2.1 s. The two calmest turns broke it in six runs of eight.
+That is worse than [before](voice-and-the-vote.md#the-heal-traced), but no older build ran beside it, so it does not tell a regression from a worse host.
+
+One run of `33818465` was profiled, on six cores that others used too. The table is in % of samples, by the names of functions.
+
+| | During the split | The four seconds of the heal |
+| --- | --- | --- |
+| The kernel, and what has no other name | 20 | 22 |
+| The node, and Rust's library | 21 | 18 |
+| Links | 20 | 13 |
+| Ed25519 and X25519 | 2 | 11 |
+| The C library, mostly allocating and copying | 10 | 9 |
+| Membership and consensus | 7 | 7 |
+| Ciphers and hashes | 6 | 6 |
+| Media | 6 | 5 |
+| The lab | 5 | 5 |
+| BLS | 3 | 4 |
+
+No function of ours has over 1.5%. Only the curves grow in the heal, and to do without them altogether would gain a ninth, where the heal asks for three times the usual work.
+So no cut that keeps the bytes is in sight. Fewer packets in that second are still the lever.
