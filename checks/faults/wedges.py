@@ -127,8 +127,12 @@ def meet_the_barred(scene: Scene, answer: str) -> None:
     with Network(scene, everybody, [], tapped=False) as network:
         bring_up(everybody[:4])
         expel(scene, outcast, [ana, ben, cy])
-        for person in (ben, cy, outcast):
+        for person in (ben, cy):
             person.kill()
+        # Killed before his disk has it, he would return to the old call, and open none with Eli.
+        outcast.hang_up()
+        assert outcast.process
+        outcast.process.wait(10)
         network.split([ana])
         bring_up([outcast, eli])
         need("Ana is cut off", lambda: ana.phase == "cut_off", 5)
