@@ -71,3 +71,78 @@ One run each, of release builds, on a machine with three to eight times as much 
 **Neither is shown to level off.** A view costs 10 to 35% less, and memory grew by 0.3 MB a minute over the last twenty.
 We had guessed that few notes are open. After 14 minutes the courier still took 30%, much of it for open ones. Most likely those are owed to card holders who have come back, and may not be given them.
 Other walks of all notes remain, in saving a page, in `carry_cancels` and in `note_carried`, and `People::follow` goes through up to 1,024 people at each review.
+
+## What each part comes to
+
+The same churn ran for 50 minutes on a release build of `33818465`, with one stayer under heaptrack and another under `perf`. The machine had two to eight times as much load as cores.
+
+| Minute | 1 | 10 | 20 | 40 | 49 |
+| --- | --- | --- | --- | --- | --- |
+| Views | 372 | 3,389 | 6,877 | 12,633 | 15,248 |
+| A stayer's MB | 6 | 16 | 23 | 30 | 33 to 38 |
+| Its ms for each view | 8 | 11 | 12 | 18 | 18 |
+| `calls/`, and the log, MB | 1; 3 | 5; 31 | 7; 64 | 17; 65 | 15; 66 |
+| Median ms to join: a newcomer; a card holder who comes back | 192; 223 | 191; 285 | 146; 252 | 250; 573 | 222; 547 |
+
+All six got each of 2,713 texts once, and the three logs that were looked at had them all.
+
+| What grows | At minute 28 | Its bound | Change |
+| --- | --- | --- | --- |
+| The archive in memory | 5.7 MB, and 0.2 a minute | 8 MB, near view 14,500 | None. It is most of the slope, and no leak. A lower limit would shorten the life of tickets |
+| Its file | | Twice that, after 29,000 views | It is written afresh once 2 MB are outdated, so it stays under 11 MB. That costs a write of 8 MB four times as often |
+| Cancels | About 3.5 MB, and most of the file of notes | Half of the 1,000 spare notes | See below |
+| The file of bars | 48 bytes at a stayer. 128 KB, after 50 minutes, at one who kept hanging up | **None** | Only the last hang-up of each branch is kept |
+| The log's turnover | 12 to 20 MB for some seconds, about once a minute | The file of kept rows, of up to 37 MB, and one other | None. The memory comes back |
+| Multicast DNS | 10 to 16% of the CPU | Two minutes of visitors | None |
+
+**Cancels.** One names everybody who was given the alert, which here was 80 guests who never came back. A note that anybody was owed went last, so cancels slowly took the older half of the board.
+Now only a text and our own cancel are kept longer for somebody who has gone. The rest go in their turn, unless somebody who is still listed lacks them. The lore still tells a returner what is over.
+A bound on the bytes of the spare notes was weighed and not built: in a call of 500 it would keep far fewer than 1,000.
+
+**The time to join** grew only for those with an old home. Of such a start's 120 ms of CPU, 45% went to reading its files, chiefly 5.4 MB of notes. Another 12% went to ranking 512 remembered addresses, once for each of them. They are now ranked once.
+
+**Bars.** Of the two copies of a list the longer was taken for the later, so simply dropping entries would have let an old copy hide a new bar. A condensed list says how many it has left out, and those count.
+Our guess that a stayer's file grows was wrong for this commit.
+
+**Indexes.** The lore keeps its order, counts and sum. The board knows its unsaved notes, its uncounted receipts and its own cancels. A new member reopens only the notes that it is owed. Development builds check the last two, and the sum, against the whole walk.
+Sixty seeds, half with notes and roll calls, and four scenarios played as before, byte for byte.
+
+### Afterwards
+
+One soak, stopped after 20 minutes and so not audited. Its build had frame pointers and no LTO, and lacked the change to the addresses. Its load was different too, so its CPU does not compare with the above.
+
+| Minute | 1 | 10 | 20 |
+| --- | --- | --- | --- |
+| Views | 367 | 3,495 | 7,088 |
+| A stayer's MB | 7 | 15 to 18 | 20 to 22 |
+| Its ms for each view | 9 | 13 | 20 |
+| `calls/`, MB | 1 | 5 | 9 |
+
+**It shows no levelling off, and could not:** the board is first full at about minute 14, and the archive at minute 42. **Nor is a view shown to be cheaper.**
+
+| % of a stayer's samples | Before: minute 8 | 17 | After: minute 9 | 17 |
+| --- | --- | --- | --- | --- |
+| `Courier::work` | 14 | 19 | 9 | **25** |
+| `open_notes`, within it | 1.5 | 3.6 | 1.2 | 1.2 |
+| `carry_cancels` | 0.7 | 1.6 | 0.3 | Under 0.5 |
+| `People::follow` | 1.5 | 2.1 | 1.5 | 1.2 |
+
+We had taken the sorting of the lore for the courier's main cost, since the compiler had folded its parts into one. Without LTO, `on_their_way` stands out, with 9.6%.
+By reading: a member who got a cancel as a note is never told that fact, so it never counts as knowing all. At each wake its neighbour in the ring then goes through all the lore, and all the notes.
+[memory-under-churn.patch](memory-under-churn.patch) remembers that outcome, and which cancels it rests on. **It compiles, and has not been run.**
+A new note still walks the board, in `make_room` (1.3%) and `put_in_order`.
+
+## The survey
+
+A view at a member of 60 was to take 5 ms in place of 12, by keeping counts in place of surveys. **That was not reached, and no count is kept.**
+Nearly all that a survey finds is an age, which changes with no event. Fewer surveys would change when members act, and so every seeded run.
+
+Instead a survey now reads only seven figures of each link, looks up the hub's word of a seat twice and not three times, and uses its list again. Ids are hashed as four words. These were measured only together.
+
+| `busy_call` for 20 s in the simulator, s of CPU | Before | After |
+| --- | --- | --- |
+| Side by side: in all; the survey | 58.1; 13.5 | 50.6; 10.5 |
+| Both on one core | 55.3; 12.2 | 52.7; 10.9 |
+| The same on another | 49.9; 11.0 | 47.6; 9.9 |
+
+So the survey is 10 to 22% cheaper, and the whole 5 to 13%. The simulator shares the checks of signatures among its peers, so a real member gains less. That was not measured.
